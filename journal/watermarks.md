@@ -79,3 +79,17 @@ three copies, counting the comparison and 5 s of compaction. The target is 500,0
 |---|---|---|---|
 | As first written; the profile was mostly its memory table and its packing of one-row blocks | 43 | 207,000 | 368,000, 352,000, 372,000 |
 | With cheaper merges and larger flushes | 18 | 272,000 | 532,000, 546,000, 585,000 |
+
+## An outage that the clocks hide
+
+Lag was the distance from the watermark to `as_of`, both in the cluster's time. A registry leader that has just restarted learns the length
+of an outage only from wall clocks. The history checker twice found scores that passed as fresh for that reason, and each fix made the
+leader guess better. One case was left: clocks behind the log by less than the outage lasted. `HiddenOutageTest` shows it.
+
+| Option | Verdict |
+|---|---|
+| After every restart, move time on by 6 s | Sound, but a quick restart leaves the cluster ahead of its writers, and `event_time` streams stale, for up to a minute. |
+| Heartbeats carry the age of each node's last proof, to bound the outage | Sound while some node survives. After a power cut of all it is the first option again. |
+| **Judge the watermark as `as_of` is judged: by the age of the proof that covers it** | Chosen. It needs only the node's steady clock, and replaced the 5% of slack for slow cluster time. |
+
+The price: a node that has just started refuses a strict model until the watermark passes its first proof, which takes as long as the stream lags.

@@ -13,6 +13,7 @@ import dev.furrow.features.Values;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.models.LoadedModel;
+import dev.furrow.server.node.Currency;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 
@@ -62,23 +63,25 @@ record Assessment(
     Instants.requireFresh(timeline, asOf);
     long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
     long tolerated = catalog.model(question.model()).toleratedLag(version, asOf);
-    // The cluster's time may run a twentieth slow, and a stream's lag is measured in it.
-    long slack = Math.min(feeds.micros(), STRICT_LAG) / 19;
-    if (feeds.micros() > tolerated - proofAge - slack) {
+    long lag = proofAge + Math.min(feeds.micros(), Long.MAX_VALUE - proofAge);
+    // Wrong clocks can hide an outage from the cluster's time, but not from this node's steady one.
+    boolean unproven = lag <= STRICT_LAG && !Currency.isFresh(timeline, asOf - feeds.micros());
+    if (unproven) {
+      lag = STRICT_LAG + Times.MILLISECOND;
+    }
+    if (lag > tolerated) {
       String cause =
-          feeds.micros() > proofAge
-              ? feeds.describe()
-              : "this copy is " + Durations.formatMicros(proofAge) + " behind";
+          unproven
+              ? feeds.table() + " is not known to have been complete in the last 5s"
+              : feeds.micros() > proofAge
+                  ? feeds.describe()
+                  : "this copy is " + Durations.formatMicros(proofAge) + " behind";
       throw new FurrowException(
           ErrorCode.STALE,
-          "%s; the lag is %s in all, and %s accepts %s; see `furrow override` to accept more"
-              .formatted(
-                  cause,
-                  Durations.formatMicros(proofAge + feeds.micros()),
-                  question.model(),
-                  Durations.formatMicros(tolerated)));
+          "%s, and %s accepts a lag of %s; see `furrow override` to accept more"
+              .formatted(cause, question.model(), Durations.formatMicros(tolerated)));
     }
-    return proofAge + feeds.micros();
+    return lag;
   }
 
   private void requireAvailable(Values values) {

@@ -1,5 +1,7 @@
 package dev.furrow.timeline.feed;
 
+import dev.furrow.catalog.models.ModelSpec;
+
 /**
  * A node's evidence of being current. At a moment on its steady clock the node sent a nonce, and
  * the leader echoed it with an entry proposed afterwards. So that entry, and any later one, shows
@@ -9,17 +11,22 @@ public final class Proofs {
   /** The age when there is no proof: beyond any limit, yet safe to add to. */
   public static final long NONE = Long.MAX_VALUE / 4;
 
-  private static final int KEPT = 64;
+  /** Proofs this much older than the newest are past the limit on lag, like no proof at all. */
+  private static final long KEPT_NANOS = ModelSpec.STRICT_LAG.toNanos();
 
   /** Pairs of entry time and sending moment, newest first. */
   private volatile long[] pairs = {};
 
   public void add(long entryTime, long sentNanos) {
     long[] before = pairs;
-    long[] after = new long[Math.min(before.length + 2, 2 * KEPT)];
+    int kept = before.length;
+    while (kept > 0 && sentNanos - before[kept - 1] > KEPT_NANOS) {
+      kept -= 2;
+    }
+    long[] after = new long[kept + 2];
     after[0] = entryTime;
     after[1] = sentNanos;
-    System.arraycopy(before, 0, after, 2, after.length - 2);
+    System.arraycopy(before, 0, after, 2, kept);
     pairs = after;
   }
 

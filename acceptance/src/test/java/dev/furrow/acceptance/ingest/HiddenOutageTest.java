@@ -1,0 +1,43 @@
+package dev.furrow.acceptance.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.acceptance.TestCluster;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The registry is down for longer than the limit on lag, and its clock hides most of that. */
+class HiddenOutageTest {
+  @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
+
+  private static final Duration OUTAGE = Duration.ofSeconds(5);
+
+  @Test
+  void aWatermarkFromBeforeTheOutageIsStale() throws InterruptedException {
+    try (Accounts accounts = new Accounts(CLUSTER, "events", "watermark: event_time")) {
+      accounts.register("strict");
+      accounts.register("tolerant");
+      accounts.client.heartbeat("events", accounts.now());
+      accounts.promote("strict");
+      accounts.promote("tolerant");
+      accounts.client.heartbeat("events", accounts.now());
+
+      CLUSTER.nodes().kill("n1");
+      Thread.sleep(OUTAGE);
+      CLUSTER.nodes().launch("n1", "-Dfurrow.clockSkewSeconds=" + -OUTAGE.toSeconds());
+      CLUSTER.nodes().startMissing();
+
+      assertThatThrownBy(() -> accounts.score("strict", 1))
+          .isInstanceOfSatisfying(
+              FurrowException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STALE));
+      assertThat(accounts.score("tolerant", 1).degraded()).isTrue();
+
+      accounts.client.heartbeat("events", accounts.now());
+      assertThat(accounts.score("strict", 1).degraded()).isFalse();
+    }
+  }
+}
