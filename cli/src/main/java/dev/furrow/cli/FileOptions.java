@@ -58,14 +58,6 @@ final class FileOptions {
   }
 
   TableSchema applyTo(TableSchema table) {
-    return new TableSchema(
-        table.id(),
-        table.name(),
-        table.entityColumn(),
-        table.idColumn(),
-        table.timeColumn(),
-        table.fields(),
-        timeRules(table.timeRules()),
-        table.maxFuture());
+    return table.withTime(table.timeColumn(), timeRules(table.timeRules()));
   }
 }

@@ -56,6 +56,13 @@ public record TableSchema(
         id, name, entityColumn, null, "event_time", fields, TimeRules.STRICT, DEFAULT_MAX_FUTURE);
   }
 
+  /**
+   * The same table, for a writer that has its own name for the time, or its own way to spell it.
+   */
+  public TableSchema withTime(String column, TimeRules rules) {
+    return new TableSchema(id, name, entityColumn, idColumn, column, fields, rules, maxFuture);
+  }
+
   public boolean hasIds() {
     return idColumn != null;
   }

@@ -172,17 +172,10 @@ public final class FeastRoutes {
     TableSchema schema = table.schema();
     Map<String, List<JsonNode>> columns = required(push.df(), "df");
     // Feast names its time column itself, and writes UTC without saying so.
-    TimeRules rules = schema.timeRules();
     TableSchema asFeastWrites =
-        new TableSchema(
-            schema.id(),
-            schema.name(),
-            schema.entityColumn(),
-            schema.idColumn(),
+        schema.withTime(
             columns.containsKey(schema.timeColumn()) ? schema.timeColumn() : FEAST_TIME_COLUMN,
-            schema.fields(),
-            new TimeRules("UTC", rules.unit(), null),
-            schema.maxFuture());
+            new TimeRules("UTC", schema.timeRules().unit(), null));
     JsonRows json = new JsonRows(new RowReader(asFeastWrites));
     return ingest.write(
         table,
