@@ -12,9 +12,7 @@ import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.FurrowException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** The cluster's creation, and its nodes' coming and going. */
 final class ClusterRules {
@@ -107,9 +105,9 @@ final class ClusterRules {
               .formatted(name, hosted));
     }
     for (Partitions partitions : decision.catalog.partitions()) {
-      Map<Integer, String> owners = new TreeMap<>(partitions.owners());
-      if (owners.values().removeIf(name::equals)) {
-        decision.change(new Change.PutPartitions(partitions.withOwners(owners)));
+      Partitions rest = partitions.keeping(node -> !node.equals(name));
+      if (!rest.equals(partitions)) {
+        decision.change(new Change.PutPartitions(rest));
       }
     }
     decision.change(new Change.RemoveNode(name));

@@ -21,6 +21,7 @@ import dev.furrow.core.ViewId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the registry. Each yields a {@link Result.Done} unless it names another result. */
@@ -80,8 +81,13 @@ public sealed interface Command {
   /** Says that a record was not in the partition that {@code keyed_by_entity} promises. */
   record ReportMisKeying(int tableId) implements Internal {}
 
-  /** Replaces the owners of a table's partitions. */
-  record AssignPartitions(int tableId, Map<Integer, String> owners) implements Internal {}
+  /** Says that a node on trial keeps up with its partitions of a table's topic. */
+  record ReportTrialPassed(int tableId, String node) implements Internal {}
+
+  /** Replaces the readers of a table's partitions. */
+  record AssignPartitions(
+      int tableId, Map<Integer, String> owners, Map<Integer, String> trials, Set<String> spares)
+      implements Internal {}
 
   /** Makes a view's first {@code featureCount} features available: those that were backfilled. */
   record PublishBackfill(ViewId view, int featureCount) implements Internal {}

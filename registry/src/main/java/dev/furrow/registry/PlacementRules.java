@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Which moves of shards and partitions are safe. Which are wise is for their proposer to say. */
@@ -115,16 +116,30 @@ final class PlacementRules {
     return decision.done();
   }
 
+  static Result report(Decision decision, Command.ReportTrialPassed command) {
+    return changeReaders(
+        decision, command.tableId(), topic -> topic.withTrialPassedBy(command.node()));
+  }
+
   static Result assign(Decision decision, Command.AssignPartitions command) {
-    Partitions before = decision.catalog.findPartitions(command.tableId());
+    return changeReaders(
+        decision,
+        command.tableId(),
+        topic ->
+            topic
+                .withReaders(command.owners(), command.trials(), command.spares())
+                .keeping(node -> decision.catalog.findNode(node) != null));
+  }
+
+  private static Result changeReaders(
+      Decision decision, int tableId, UnaryOperator<Partitions> change) {
+    Partitions before = decision.catalog.findPartitions(tableId);
     if (before == null) {
-      throw FurrowException.refused("no partitions are known for table " + command.tableId());
+      throw FurrowException.refused("no partitions are known for table " + tableId);
     }
-    Map<Integer, String> owners = new TreeMap<>(command.owners());
-    owners.keySet().removeIf(partition -> partition < 0 || partition >= before.count());
-    owners.values().removeIf(node -> decision.catalog.findNode(node) == null);
-    if (!owners.equals(before.owners())) {
-      decision.change(new Change.PutPartitions(before.withOwners(owners)));
+    Partitions after = change.apply(before);
+    if (!after.equals(before)) {
+      decision.change(new Change.PutPartitions(after));
     }
     return decision.done();
   }

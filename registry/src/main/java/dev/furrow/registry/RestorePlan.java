@@ -5,7 +5,6 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.shards.Partitions;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +29,7 @@ public final class RestorePlan {
     return switch (change) {
       case Change.PutCluster _, Change.PutNode _, Change.PutPlacement _ -> Stream.of();
       case Change.PutPartitions(Partitions old) ->
-          Stream.of(new Change.PutPartitions(old.withOwners(Map.of())));
+          Stream.of(new Change.PutPartitions(old.keeping(_ -> false)));
       default -> Stream.of(change);
     };
   }

@@ -14,6 +14,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -144,10 +145,16 @@ class CutsTest {
     int table = cluster.catalog().table("events").id();
     cluster.internal(new Command.ReportPartitions(table, 3));
     cluster.internal(
-        new Command.AssignPartitions(table, Map.of(0, "a", 1, "d", 2, "stranger", 3, "a")));
+        new Command.AssignPartitions(
+            table,
+            Map.of(0, "a", 1, "d", 2, "stranger", 3, "a"),
+            Map.of(0, "b", 1, "d"),
+            Set.of("stranger")));
+    cluster.internal(new Command.ReportTrialPassed(table, "b"));
+    cluster.internal(new Command.ReportTrialPassed(table, "c"));
     cluster.internal(new Command.ReportPartitions(table, 2));
     cluster.run(new Command.RemoveNode("d"));
     assertThat(cluster.catalog().findPartitions(table))
-        .isEqualTo(Partitions.unowned(table, 3).withOwners(Map.of(0, "a")));
+        .isEqualTo(Partitions.unowned(table, 3).withReaders(Map.of(0, "a"), Map.of(), Set.of("b")));
   }
 }

@@ -11,8 +11,13 @@ import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** What one node is to read of one table's topic. Reading starts afresh whenever this changes. */
-record Assignment(Table table, KafkaSettings kafka, Watermark rule, List<Integer> partitions) {
+/**
+ * What one node is to read of one table's topic. Reading starts afresh whenever this changes.
+ *
+ * @param onTrial whether the partitions are still another node's, and this one runs a {@link Trial}
+ */
+record Assignment(
+    Table table, KafkaSettings kafka, Watermark rule, List<Integer> partitions, boolean onTrial) {
   /** Null if the node has no business with the table's topic. */
   static @Nullable Assignment of(NodeContext node, int tableId) {
     Catalog catalog = node.catalog();
@@ -23,11 +28,16 @@ record Assignment(Table table, KafkaSettings kafka, Watermark rule, List<Integer
     }
     Partitions all = catalog.findPartitions(tableId);
     List<Integer> own = all == null ? List.of() : all.ownedBy(node.self().name());
+    List<Integer> tried = all == null ? List.of() : all.triedBy(node.self().name());
+    if (own.isEmpty() && !tried.isEmpty()) {
+      // Under this rule a watermark says how far behind the reader is, whatever the producers do.
+      return new Assignment(table, stream.kafka(), Watermark.CAUGHT_UP, tried, true);
+    }
     // Until the registry knows the partitions, its leader looks for them.
     boolean scout = (all == null || all.owners().isEmpty()) && node.timeline().isLeader();
     return own.isEmpty() && !scout
         ? null
-        : new Assignment(table, stream.kafka(), stream.watermark(), own);
+        : new Assignment(table, stream.kafka(), stream.watermark(), own, false);
   }
 
   TopicPartition topicPartition(int partition) {

@@ -32,7 +32,7 @@ final class Cursor implements AutoCloseable {
       Assignment assignment,
       Topic topic,
       RecordDecoder decoder,
-      Quarantine quarantine,
+      Destination destination,
       ReaderStatus status) {}
 
   private final Context context;
@@ -156,8 +156,7 @@ final class Cursor implements AutoCloseable {
   /** Turns what was taken into one write for each shard. */
   void endRound() {
     if (!rejects.isEmpty()) {
-      CompletableFuture<?> stored =
-          context.quarantine().store(context.assignment().table(), List.copyOf(rejects));
+      CompletableFuture<?> stored = context.destination().quarantine(List.copyOf(rejects));
       rejectsStored = CompletableFuture.allOf(rejectsStored, stored);
       rejects.clear();
     }

@@ -8,6 +8,7 @@ import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.replication.Receipt;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -15,6 +16,7 @@ import dev.furrow.store.ShardStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Starts a {@link ShardFeed} from the offsets that its shard holds. */
 final class FeedOpener {
@@ -40,9 +42,7 @@ final class FeedOpener {
   /** Waits, and throws {@link FurrowException} while the shard cannot take writes. */
   ShardFeed open(int shard, TableSchema schema, TopicWatch watch) {
     Topic topic = watch.topic();
-    // An empty write proves that the shard is up, and lands after this node's earlier writes.
-    ShardWrite nothing = ShardWrite.streamed(schema.id(), RowBatch.EMPTY, List.of());
-    long time = Futures.await(node.shards().write(shard, nothing)).acceptedAt();
+    long time = Futures.await(knock(shard, schema.id())).acceptedAt();
     Stored lanes =
         Futures.await(storedLanes.on(shard, time, new Lanes(schema.id(), topic.partitionCount())));
     long[] stored = lanes.offsets();
@@ -63,7 +63,19 @@ final class FeedOpener {
             node.catalog().history(schema.id()), lanes.watermarks()[partition], start, time);
       }
     }
-    return new ShardFeed(node.shards(), shard, schema, topic, stored, next, node.shardCount());
+    return new ShardFeed(
+        write -> node.shards().write(shard, write),
+        shard,
+        schema,
+        topic,
+        stored,
+        next,
+        node.shardCount());
+  }
+
+  /** An empty write proves that the shard is up, and lands after this node's earlier writes. */
+  CompletableFuture<Receipt> knock(int shard, int tableId) {
+    return node.shards().write(shard, ShardWrite.streamed(tableId, RowBatch.EMPTY, List.of()));
   }
 
   private static Stored read(ShardStore store, Lanes lanes) {

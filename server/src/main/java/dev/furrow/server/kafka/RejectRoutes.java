@@ -110,7 +110,8 @@ final class RejectRoutes {
     }
     Map<String, String> properties =
         Secrets.ofNode(node.dataFolder()).resolve(table.team(), stream.kafka().properties());
-    Assignment definition = new Assignment(table, stream.kafka(), stream.watermark(), List.of());
+    Assignment definition =
+        new Assignment(table, stream.kafka(), stream.watermark(), List.of(), false);
     try (RecordDecoder decoder = new RecordDecoder(definition, properties)) {
       RejectReplay.Outcome outcome =
           replay.run(

@@ -2,7 +2,6 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.node.NodeContext;
-import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,25 +38,15 @@ final class Session implements AutoCloseable {
   private final Cursor.Context context;
   private final Clients clients;
   private final TopicWatch watch;
-  private final FeedOpener opener;
-  private final Counter rowsRead;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
 
-  Session(
-      NodeContext node,
-      Cursor.Context context,
-      Clients clients,
-      TopicWatch watch,
-      FeedOpener opener) {
+  Session(NodeContext node, Cursor.Context context, Clients clients, TopicWatch watch) {
     this.node = node;
     this.context = context;
     this.clients = clients;
     this.watch = watch;
-    this.opener = opener;
-    String table = context.assignment().table().name();
-    rowsRead = node.metrics().counter("furrow.ingest.rows", "table", table, "via", "kafka");
     for (int shard = 0; shard < node.shardCount() && !context.topic().own().isEmpty(); shard++) {
       open(shard);
     }
@@ -95,7 +84,7 @@ final class Session implements AutoCloseable {
     if (!node.catalog().table(tableId()).equals(context.assignment().table())) {
       return false;
     }
-    rowsRead.increment(cursor.take(records, node.timeline().now()));
+    context.destination().count(cursor.take(records, node.timeline().now()));
     return true;
   }
 
@@ -148,7 +137,7 @@ final class Session implements AutoCloseable {
         () -> {
           while (!closed) {
             try {
-              opened.add(opener.open(shard, context.assignment().table().schema(), watch));
+              opened.add(context.destination().open(shard));
               context.status().solved(subject);
               return;
             } catch (RuntimeException e) {

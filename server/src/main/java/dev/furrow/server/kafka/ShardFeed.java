@@ -8,7 +8,6 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
-import dev.furrow.replication.Shards;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /**
  * The pipeline of writes from one reader to one shard.
@@ -43,7 +43,7 @@ final class ShardFeed {
 
   private record Sent(CompletableFuture<Receipt> receipt, long bytes, long since) {}
 
-  private final Shards shards;
+  private final Function<ShardWrite, CompletableFuture<Receipt>> writer;
   private final int shard;
   private final int tableId;
   private final List<FieldType> types;
@@ -67,14 +67,14 @@ final class ShardFeed {
   private boolean broken;
 
   ShardFeed(
-      Shards shards,
+      Function<ShardWrite, CompletableFuture<Receipt>> writer,
       int shard,
       TableSchema schema,
       Topic topic,
       long[] stored,
       long[] next,
       int shardCount) {
-    this.shards = shards;
+    this.writer = writer;
     this.shard = shard;
     this.tableId = schema.id();
     this.types = schema.types();
@@ -156,7 +156,7 @@ final class ShardFeed {
       Waiting first = waiting.removeFirst();
       broken = first.rejectsStored().state() != Future.State.SUCCESS;
       if (!broken) {
-        sent.add(new Sent(shards.write(shard, first.write()), first.bytes(), first.since()));
+        sent.add(new Sent(writer.apply(first.write()), first.bytes(), first.since()));
       }
     }
     while (!broken && !sent.isEmpty() && sent.getFirst().receipt().isDone()) {

@@ -81,15 +81,22 @@ final class TopicReader {
       TopicWatch watch = new TopicWatch(assignment, admin, node.timeline()::time, status);
       reportPartitions(watch.topic().partitionCount());
       status.restart();
+      Trial trial = assignment.onTrial() ? new Trial(node, assignment, watch, opener) : null;
+      Destination destination =
+          trial != null ? trial : new Storing(node, assignment.table(), watch, opener, quarantine);
       Cursor.Context context =
-          new Cursor.Context(assignment, watch.topic(), decoder, quarantine, status);
-      try (Session session = new Session(node, context, clients, watch, opener)) {
+          new Cursor.Context(assignment, watch.topic(), decoder, destination, status);
+      try (Session session = new Session(node, context, clients, watch)) {
         while (!stopped
             && assignment.equals(Assignment.of(node, tableId))
             && watch.advance()
             && session.round()) {
           relayedBySlot.forEach((slot, time) -> watch.relay(new Heartbeat(slot, time)));
-          if (status.sawMisKeying()
+          if (trial != null && trial.isPassed()) {
+            submit(new Command.ReportTrialPassed(tableId, node.self().name()));
+          }
+          if (trial == null
+              && status.sawMisKeying()
               && node.catalog().isKeyedByEntity(assignment.table(), node.timeline().time())) {
             submit(new Command.ReportMisKeying(tableId));
           }

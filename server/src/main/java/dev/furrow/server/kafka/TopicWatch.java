@@ -140,6 +140,18 @@ final class TopicWatch {
     return answer;
   }
 
+  /** Each of the node's partitions so many records before its end, or at its oldest; waits. */
+  long[] nearEnds(long records) {
+    long[] offsets = new long[topic.partitionCount()];
+    Futures.await(offsets(OffsetSpec.latest()))
+        .forEach((at, end) -> offsets[at.partition()] = end.offset() - records);
+    Futures.await(offsets(OffsetSpec.earliest()))
+        .forEach(
+            (at, oldest) ->
+                offsets[at.partition()] = Math.max(offsets[at.partition()], oldest.offset()));
+    return offsets;
+  }
+
   private static OffsetSpec atTime(long micros) {
     return OffsetSpec.forTimestamp(Math.max(0, micros / Times.MILLISECOND));
   }

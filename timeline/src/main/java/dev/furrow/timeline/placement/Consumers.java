@@ -7,12 +7,23 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** One round's assignment of Kafka partitions: each topic evenly, and moving as few as it can. */
+/**
+ * One round's assignment of Kafka partitions: each topic evenly, and moving as few as it can.
+ *
+ * <p>A node that is new to a topic takes seconds to connect and to compile its code, and scores
+ * would be refused meanwhile. So a partition goes only to a proven node: one that reads the topic
+ * already, or has passed a trial beside the owner. The exception is a partition that nobody reads,
+ * when there is no such node.
+ */
 final class Consumers {
   private final Catalog catalog;
   private final Roster roster;
@@ -36,44 +47,88 @@ final class Consumers {
     catalog.partitions().forEach(topic -> topic.owners().values().forEach(total::add));
   }
 
-  /** The owner of each partition from now on. */
-  Map<Integer, String> owners(Partitions topic) {
-    Map<Integer, String> owners = new TreeMap<>(topic.owners());
-    if (willing.isEmpty()) {
-      return owners;
-    }
-    Tally ofTopic = new Tally();
-    owners.values().forEach(ofTopic::add);
-    Comparator<String> byLoad = comparingInt(ofTopic::of).thenComparingInt(total::of);
-    for (int partition = 0; partition < topic.count(); partition++) {
-      String owner = owners.get(partition);
-      String next = null;
-      if (owner == null || mustLetGo(owner)) {
-        Comparator<String> ablestFirst = comparing(node -> !keepsUp.test(node));
-        next = willing.stream().min(ablestFirst.thenComparing(byLoad)).orElseThrow();
-      } else if (ofTopic.of(owner) > 1) {
-        next =
-            willing.stream()
-                .filter(node -> ofTopic.of(node) + 1 < ofTopic.of(owner) && roster.isSettled(node))
-                .filter(keepsUp)
-                .min(byLoad)
-                .orElse(null);
-      }
-      if (next != null) {
-        owners.put(partition, next);
-        ofTopic.add(next);
-        total.add(next);
-        if (owner != null) {
-          ofTopic.remove(owner);
-          total.remove(owner);
-        }
-      }
-    }
-    return owners;
+  /** The topic with its readers from now on. */
+  Partitions assign(Partitions topic) {
+    return willing.isEmpty() ? topic : new Plan(topic).make();
   }
 
-  private boolean mustLetGo(String owner) {
-    NodeRecord node = catalog.findNode(owner);
-    return node == null || roster.isDead(owner) || (node.draining() && !willing.contains(owner));
+  private boolean isGone(String node) {
+    return catalog.findNode(node) == null || roster.isDead(node);
+  }
+
+  private boolean isLeaving(String node) {
+    return isGone(node) || (catalog.node(node).draining() && !willing.contains(node));
+  }
+
+  private Stream<String> rested() {
+    return willing.stream().filter(roster::isSettled).filter(keepsUp);
+  }
+
+  private final class Plan {
+    private final Partitions topic;
+    private final Map<Integer, String> owners;
+    private final Map<Integer, String> trials = new TreeMap<>();
+    private final Set<String> proven = new HashSet<>();
+
+    /** Counts a partition that is on trial as if it had moved. */
+    private final Tally ofTopic = new Tally();
+
+    private final Comparator<String> provenFirst = comparing(node -> !proven.contains(node));
+    private final Comparator<String> byLoad =
+        comparingInt(ofTopic::of).thenComparing(provenFirst).thenComparingInt(total::of);
+
+    Plan(Partitions topic) {
+      this.topic = topic;
+      owners = new TreeMap<>(topic.owners());
+      owners.values().forEach(ofTopic::add);
+      proven.addAll(owners.values());
+      proven.addAll(topic.spares());
+      proven.removeIf(Consumers.this::isLeaving);
+    }
+
+    Partitions make() {
+      for (int partition = 0; partition < topic.count(); partition++) {
+        place(partition);
+      }
+      Set<String> spares = new HashSet<>(proven);
+      owners.values().forEach(spares::remove);
+      // A lone reader needs somebody who can take over at once.
+      if (proven.size() == 1 && trials.isEmpty()) {
+        rested()
+            .filter(node -> !proven.contains(node) && !owners.containsValue(node))
+            .min(byLoad)
+            .ifPresent(node -> trials.put(0, node));
+      }
+      return topic.withReaders(owners, trials, spares);
+    }
+
+    private void place(int partition) {
+      String owner = owners.get(partition);
+      Optional<String> next = owner == null || isLeaving(owner) ? ablest() : lighterThan(owner);
+      if (next.isEmpty()) {
+        return;
+      }
+      String node = next.get();
+      boolean moves = owner == null || isGone(owner) || proven.contains(node);
+      (moves ? owners : trials).put(partition, node);
+      ofTopic.add(node);
+      total.add(node);
+      if (owner != null) {
+        ofTopic.remove(owner);
+        total.remove(owner);
+      }
+    }
+
+    private Optional<String> ablest() {
+      return willing.stream()
+          .min(provenFirst.thenComparing(node -> !keepsUp.test(node)).thenComparing(byLoad));
+    }
+
+    private Optional<String> lighterThan(String owner) {
+      int load = ofTopic.of(owner);
+      return load <= 1
+          ? Optional.empty()
+          : rested().filter(node -> ofTopic.of(node) + 1 < load).min(byLoad);
+    }
   }
 }

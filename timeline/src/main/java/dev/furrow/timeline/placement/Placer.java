@@ -101,9 +101,11 @@ public final class Placer {
     }
     Consumers consumers = new Consumers(catalog, roster, this::keepsUp);
     for (Partitions topic : catalog.partitions()) {
-      Map<Integer, String> owners = consumers.owners(topic);
-      if (!owners.equals(topic.owners())) {
-        commands.add(new Command.AssignPartitions(topic.tableId(), owners));
+      Partitions next = consumers.assign(topic);
+      if (!next.equals(topic)) {
+        commands.add(
+            new Command.AssignPartitions(
+                topic.tableId(), next.owners(), next.trials(), next.spares()));
       }
     }
     return commands;

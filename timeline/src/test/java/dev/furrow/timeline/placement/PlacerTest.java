@@ -4,19 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.NodeRecord;
-import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.registry.Command;
-import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlacerTest {
@@ -160,38 +154,5 @@ class PlacerTest {
       assertThat(cluster.placements()).allMatch(placement -> placement.members().size() == 3);
       assertThat(spread(cluster, cluster::hosted)).as("seed %d", seed).isLessThanOrEqualTo(1);
     }
-  }
-
-  @Test
-  void partitionsGoEvenlyToLiveNodesAndStayWhereTheyAre() {
-    Roster roster = new Roster();
-    List<String> names = List.of("a", "b", "c");
-    Catalog catalog =
-        Catalog.EMPTY.with(
-            names.stream()
-                .<Change>map(name -> new Change.PutNode(new NodeRecord(name, "h", 1, "", false)))
-                .toList());
-    names.forEach(name -> roster.heard(name, 1, 0, true, List.of()));
-    Map<Integer, String> first =
-        new Consumers(catalog, roster, _ -> true).owners(Partitions.unowned(16, 6));
-    assertThat(names).allMatch(name -> Collections.frequency(first.values(), name) == 2);
-
-    roster.advance(ofSeconds(2));
-    Stream.of("a", "b").forEach(name -> roster.heard(name, 1, 0, true, List.of()));
-    Map<Integer, String> second =
-        new Consumers(catalog, roster, _ -> true)
-            .owners(Partitions.unowned(16, 6).withOwners(first));
-    assertThat(Collections.frequency(second.values(), "a")).isEqualTo(3);
-    assertThat(Collections.frequency(second.values(), "b")).isEqualTo(3);
-    first.forEach((partition, owner) -> assertThat(owner).isIn("c", second.get(partition)));
-
-    for (int i = 0; i < 10; i++) {
-      roster.advance(ofSeconds(1));
-      names.forEach(name -> roster.heard(name, 1, 0, true, List.of()));
-    }
-    Partitions uneven = Partitions.unowned(16, 6).withOwners(second);
-    assertThat(new Consumers(catalog, roster, name -> !name.equals("c")).owners(uneven))
-        .isEqualTo(second);
-    assertThat(new Consumers(catalog, roster, _ -> true).owners(uneven)).containsValue("c");
   }
 }

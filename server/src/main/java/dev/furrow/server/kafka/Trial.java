@@ -1,0 +1,88 @@
+package dev.furrow.server.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Mark;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.replication.Receipt;
+import dev.furrow.server.node.NodeContext;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * A node's proof that it could take over some partitions, while their owner reads on. It connects
+ * to every shard, and then does all of a reader's work but throws the writes away. It starts some
+ * way back, so that to pass it must read faster than the topic grows, by when its code is compiled.
+ */
+final class Trial implements Destination {
+  private static final long RECORDS_BEHIND = 200_000;
+
+  /** Above what the intervals of marks and probes cause, and well under what scoring allows. */
+  private static final long MOST_LAG = 2 * Times.SECOND;
+
+  private static final long STEADY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final NodeContext node;
+  private final TableSchema schema;
+  private final Topic topic;
+  private final long[] start;
+
+  /** By partition. */
+  private final long[] watermarks;
+
+  private long laggedAt;
+
+  /** Waits for the shards and the broker. */
+  Trial(NodeContext node, Assignment assignment, TopicWatch watch, FeedOpener opener) {
+    this.node = node;
+    schema = assignment.table().schema();
+    topic = watch.topic();
+    // A shard that is down is just as down for the owner.
+    Futures.awaitAll(
+        IntStream.range(0, node.shardCount())
+            .mapToObj(shard -> opener.knock(shard, schema.id()).handle((_, _) -> shard))
+            .toList());
+    start = watch.nearEnds(RECORDS_BEHIND / Math.max(1, topic.own().size()));
+    watermarks = new long[topic.partitionCount()];
+    Arrays.fill(watermarks, Times.BEGINNING);
+    laggedAt = System.nanoTime();
+  }
+
+  /** Ask after every round. */
+  boolean isPassed() {
+    long oldestAllowed = node.timeline().now() - MOST_LAG;
+    if (topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)) {
+      laggedAt = System.nanoTime();
+    }
+    return System.nanoTime() - laggedAt > STEADY_NANOS;
+  }
+
+  @Override
+  public ShardFeed open(int shard) {
+    long[] stored = Arrays.stream(start).map(topic::tagged).toArray();
+    return new ShardFeed(
+        this::discard, shard, schema, topic, stored, start.clone(), node.shardCount());
+  }
+
+  private CompletableFuture<Receipt> discard(ShardWrite write) {
+    var _ = write.encode();
+    for (Mark mark : write.marks()) {
+      watermarks[mark.lane()] = Math.max(watermarks[mark.lane()], mark.watermark());
+    }
+    return completedFuture(new Receipt(Times.NEVER, true));
+  }
+
+  @Override
+  public CompletableFuture<?> quarantine(List<Reject> rejects) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public void count(int rows) {}
+}

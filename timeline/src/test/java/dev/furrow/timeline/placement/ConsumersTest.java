@@ -1,0 +1,106 @@
+package dev.furrow.timeline.placement;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Collections.frequency;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.Partitions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ConsumersTest {
+  private final Roster roster = new Roster();
+  private final Set<String> behind = new HashSet<>();
+  private Catalog catalog = Catalog.EMPTY;
+
+  @Test
+  void aNodeThatReturnsGetsItsShareOnlyAfterATrial() {
+    Partitions first = start(6, "a", "b", "c");
+    assertThat(shares(first.owners(), "a", "b", "c")).containsExactly(2, 2, 2);
+
+    Partitions without = after(first, "a", "b");
+    assertThat(shares(without.owners(), "a", "b")).containsExactly(3, 3);
+    first.owners().forEach((at, owner) -> assertThat(owner).isIn("c", without.owners().get(at)));
+
+    behind.add("c");
+    assertThat(after(without, "a", "b", "c")).isEqualTo(without);
+    behind.clear();
+    Partitions trying = after(without, "a", "b", "c");
+    assertThat(trying.owners()).isEqualTo(without.owners());
+    assertThat(trying.triedBy("c")).hasSize(2);
+
+    Partitions even = after(trying.withTrialPassedBy("c"), "a", "b", "c");
+    assertThat(even.ownedBy("c")).isEqualTo(trying.triedBy("c"));
+    assertThat(shares(even.owners(), "a", "b", "c")).containsExactly(2, 2, 2);
+    assertThat(even.trials()).isEmpty();
+    assertThat(even.spares()).isEmpty();
+  }
+
+  @Test
+  void aDeadReadersPartitionGoesToAnotherReaderAndNotToAnIdleNode() {
+    Partitions next = after(start(2, "a", "b", "c", "d"), "b", "c", "d");
+
+    assertThat(next.ownedBy("b")).hasSize(2);
+    assertThat(next.trials().values()).containsExactly("c");
+  }
+
+  @Test
+  void aLoneReaderHasASpareWhichIsForgottenWhenItDies() {
+    Partitions trying = after(start(1, "a", "b", "c"), "a", "b", "c");
+    Partitions covered = after(trying.withTrialPassedBy("b"), "a", "b", "c");
+    assertThat(covered.ownedBy("a")).hasSize(1);
+    assertThat(covered.spares()).containsExactly("b");
+    assertThat(covered.trials()).isEmpty();
+
+    Partitions uncovered = after(covered, "a", "c");
+    assertThat(uncovered.spares()).isEmpty();
+    Partitions again = after(uncovered.withTrialPassedBy("c"), "a", "b", "c");
+    assertThat(after(again, "b", "c").ownedBy("c")).hasSize(1);
+  }
+
+  @Test
+  void aDrainingReaderKeepsItsPartitionsUntilAnotherNodeIsProven() {
+    Partitions first = start(2, "a");
+    join("b");
+    catalog = catalog.with(List.of(new Change.PutNode(catalog.node("a").withDraining(true))));
+
+    Partitions trying = after(first, "a", "b");
+    assertThat(trying.owners()).isEqualTo(first.owners());
+    assertThat(after(trying.withTrialPassedBy("b"), "a", "b").ownedBy("b")).hasSize(2);
+  }
+
+  private Partitions start(int partitions, String... nodes) {
+    Stream.of(nodes).forEach(this::join);
+    return after(Partitions.unowned(16, partitions), nodes);
+  }
+
+  private void join(String name) {
+    catalog = catalog.with(List.of(new Change.PutNode(new NodeRecord(name, "h", 1, "", false))));
+  }
+
+  /** The assignment, which must have settled, once only these nodes have been up for a while. */
+  private Partitions after(Partitions topic, String... up) {
+    for (int second = 0; second < 10; second++) {
+      roster.advance(ofSeconds(1));
+      Stream.of(up).forEach(name -> roster.heard(name, 1, 0, true, List.of()));
+    }
+    Partitions settled = assign(assign(topic));
+    assertThat(assign(settled)).isEqualTo(settled);
+    return settled;
+  }
+
+  private Partitions assign(Partitions topic) {
+    return new Consumers(catalog, roster, name -> !behind.contains(name)).assign(topic);
+  }
+
+  private static List<Integer> shares(Map<Integer, String> owners, String... nodes) {
+    return Stream.of(nodes).map(name -> frequency(owners.values(), name)).toList();
+  }
+}
