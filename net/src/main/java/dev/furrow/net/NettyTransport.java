@@ -51,6 +51,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
           Runtime.getRuntime().availableProcessors(),
           Thread.ofPlatform().name("peer-tls-", 1).daemon().factory());
 
+  private volatile Consumer<String> hangUps = _ -> {};
+
   /** Starts listening. Until a type has its handler, calls of that type are UNAVAILABLE. */
   public NettyTransport(LocalNode self) throws IOException {
     this.self = self;
@@ -80,6 +82,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (handlers.putIfAbsent(type.id(), handler) != null) {
       throw new IllegalStateException("two handlers for message type " + type.id());
     }
+  }
+
+  @Override
+  public void onHangUp(Consumer<String> listener) {
+    hangUps = listener;
   }
 
   @Override
@@ -140,7 +147,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (listenerTls != null) {
       channel.pipeline().addLast(listenerTls.newHandler(channel.alloc(), handshakes));
     }
-    Handshake handshake = new Handshake(self, Handshake.Side.LISTENER, channel.attr(PEER)::set);
+    Consumer<String> onTrusted =
+        peer -> {
+          channel.attr(PEER).set(peer);
+          channel.closeFuture().addListener(_ -> hangUps.accept(peer));
+        };
+    Handshake handshake = new Handshake(self, Handshake.Side.LISTENER, onTrusted);
     setUp(channel, handshake, frame -> answer(channel, frame));
   }
 
@@ -207,6 +219,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public void close() {
+    hangUps = _ -> {};
     loops.close();
     handshakes.shutdown();
   }

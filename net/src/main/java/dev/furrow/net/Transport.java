@@ -2,6 +2,7 @@ package dev.furrow.net;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Messages between the nodes of one cluster, a node and itself included. No method blocks. Messages
@@ -21,6 +22,12 @@ public interface Transport {
   }
 
   void on(MessageType type, Handler handler);
+
+  /**
+   * Names who is told, on an event loop, of a node whose connection to this one has closed. That is
+   * the first sign of its death, but no proof.
+   */
+  void onHangUp(Consumer<String> listener);
 
   void send(NodeAddress to, MessageType type, byte[] body);
 

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's timeline: it follows the leader's feed, and runs a registry member if it has a seat. */
 public final class NodeTimeline implements Timeline, AutoCloseable {
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
   private static final Duration REMEMBER_EVERY = Duration.ofSeconds(1);
   private static final long FRESH_PROOF_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -85,6 +86,8 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     listen(Messages.LEADER_HINT, (_, body) -> onHint(Messages.decode(body, Peers.Peer.class)));
     listen(Messages.HEARTBEAT, (from, body) -> onHeartbeat(from, Heartbeat.decode(body)));
     transport.on(Messages.SUBMIT, (_, body) -> onSubmit(body));
+    listen(Messages.PING, (_, _) -> {});
+    transport.onHangUp(this::onHangUp);
     member.start(transport);
     pulse.start();
     memoryLoop.repeat(this::remember);
@@ -167,6 +170,22 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
       replica.onHeartbeat(from, heartbeat);
     } else if (leader != null && !leader.equals(local.name()) && isProofFresh()) {
       transport.send(heartbeat.address(), Messages.LEADER_HINT, Messages.encode(peers.of(leader)));
+    }
+  }
+
+  /** A killed process is known at once by its closed ports; only a frozen one takes waiting out. */
+  private void onHangUp(String node) {
+    RegistryReplica replica = member.replica();
+    if (replica != null && (replica.isLeader() || node.equals(locator.leader()))) {
+      var _ =
+          peers
+              .call(node, Messages.PING, Transport.EMPTY, PING_TIMEOUT)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      replica.onGone(node);
+                    }
+                  });
     }
   }
 

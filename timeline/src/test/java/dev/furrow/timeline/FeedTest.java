@@ -18,8 +18,10 @@ import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -119,6 +121,27 @@ class FeedTest {
       cluster.write(cluster.nodesBut(deaf), 3, PATIENCE);
       assertThat(cluster.node("n1").timeline.liveNodes())
           .containsExactlyInAnyOrder("n1", "n2", "n3");
+    }
+  }
+
+  @Test
+  void aNodeThatHangsUpIsGivenUpOnWhileASilentOneIsStillWaitedFor() throws Exception {
+    try (var cluster = new TestCluster(root, 5).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      String silent = cluster.nodesBut(leader).getFirst().name;
+      String killed = cluster.nodesBut(leader).getLast().name;
+      Set<String> running = new HashSet<>(leader.timeline.liveNodes());
+      running.remove(killed);
+      cluster.isolate(silent);
+      // By silence alone, the first would now be given up on first.
+      Thread.sleep(300);
+      cluster.stop(killed);
+
+      await()
+          .atMost(PATIENCE)
+          .pollInterval(Duration.ofMillis(10))
+          .until(leader.timeline::liveNodes, running::equals);
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -175,7 +176,8 @@ final class ManyNodesTrial {
               waitingSince.putIfAbsent(shard, now);
             }
             long durable = leads ? held + 1 : 0;
-            reports.add(new ShardReport(shard, placement.epochNumber(), durable, held, held, true));
+            reports.add(
+                new ShardReport(shard, placement.epochNumber(), durable, held, held, 0, true));
           });
       var heartbeat =
           new Heartbeat(
@@ -228,6 +230,11 @@ final class ManyNodesTrial {
       if (type.equals(Messages.HEARTBEAT)) {
         heartbeatHandlers.put(self, handler);
       }
+    }
+
+    @Override
+    public void onHangUp(Consumer<String> listener) {
+      real.onHangUp(listener);
     }
 
     @Override

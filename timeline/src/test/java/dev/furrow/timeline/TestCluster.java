@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -268,6 +269,11 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void on(MessageType type, Handler handler) {
       real.on(type, handler);
+    }
+
+    @Override
+    public void onHangUp(Consumer<String> listener) {
+      real.onHangUp(listener);
     }
 
     @Override

@@ -8,6 +8,7 @@ package dev.furrow.catalog.shards;
  * @param durablePosition synced on a majority in this epoch; 0 unless this process leads the epoch
  * @param timesSyncedThrough the position through which acceptance times are on this node's disk
  * @param heldThrough the position through which both entries and their times are on its disk
+ * @param lagMillis how long the oldest accepted entry that it has not applied has been waiting
  * @param healthy false while the node's log is failing or the copy is being rebuilt
  */
 public record ShardReport(
@@ -16,4 +17,10 @@ public record ShardReport(
     long durablePosition,
     long timesSyncedThrough,
     long heldThrough,
-    boolean healthy) {}
+    long lagMillis,
+    boolean healthy) {
+  public ShardReport withLag(long millis) {
+    return new ShardReport(
+        shard, epoch, durablePosition, timesSyncedThrough, heldThrough, millis, healthy);
+  }
+}

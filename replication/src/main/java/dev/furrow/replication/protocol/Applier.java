@@ -105,6 +105,15 @@ final class Applier {
     return accepted.time() - readableAt > CURRENT_WITHIN_MICROS ? State.CATCHING_UP : State.CURRENT;
   }
 
+  /** How long ago the first entry that is not applied yet was accepted, or 0. */
+  long lagBehind(Progress accepted) {
+    if (applied >= accepted.position()) {
+      return 0;
+    }
+    Cut next = log.cutAfter(applied);
+    return Math.max(0, accepted.time() - (next == null ? Math.max(0, readableAt) : next.time()));
+  }
+
   void requestFlush() {
     if (opened) {
       store.requestFlush();

@@ -5,6 +5,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.CopyStatus.Role;
 import dev.furrow.replication.Receipt;
@@ -220,6 +221,7 @@ final class Replica {
         leadership == null ? 0 : leadership.durable(),
         log.timesSynced(),
         Math.min(log.synced(), log.timesSynced()),
+        accepted == null ? 0 : applier.lagBehind(accepted) / Times.MILLISECOND,
         !troubled && (leadership == null || !leadership.isCutOff()));
   }
 

@@ -6,6 +6,7 @@ import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
+import dev.furrow.registry.PlacementStep;
 import dev.furrow.registry.Proposal;
 import dev.furrow.timeline.placement.Placer;
 import dev.furrow.timeline.placement.Roster;
@@ -18,12 +19,14 @@ import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Update;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,8 +92,13 @@ final class Leader {
     group
         .lastLeaderContact()
         .forEach(
-            (last, at) ->
-                roster.presumeSilent(last, Duration.ofNanos(Math.min(advancedAt - at, longest))));
+            (last, at) -> {
+              if (group.isGone(last)) {
+                roster.presumeDead(last);
+              } else {
+                roster.presumeSilent(last, Duration.ofNanos(Math.min(advancedAt - at, longest)));
+              }
+            });
   }
 
   long term() {
@@ -128,6 +136,11 @@ final class Leader {
     ticker.onReports(heartbeat.reports());
     admit(from, heartbeat);
     releaseCourtesies();
+  }
+
+  void onGone(String name) {
+    roster.presumeDead(name);
+    step();
   }
 
   /** While a process is live, its name is not for a late message of the last one, nor a second. */
@@ -205,12 +218,27 @@ final class Leader {
           catalog.created()
               ? placer.propose(catalog, state::position)
               : List.of(genesis.next(catalog));
+      commands.forEach(Leader::logPrimaries);
       placing =
           CompletableFuture.allOf(
               commands.stream().map(proposer::propose).toArray(CompletableFuture<?>[]::new));
     }
     if (catalog.created()) {
       seats.step(catalog, roster, term);
+    }
+  }
+
+  private static void logPrimaries(Command command) {
+    if (command instanceof Command.Place place) {
+      Map<String, List<Integer>> shards = new TreeMap<>();
+      for (PlacementStep step : place.steps()) {
+        if (step instanceof PlacementStep.NewEpoch epoch) {
+          shards.computeIfAbsent(epoch.primary(), _ -> new ArrayList<>()).add(epoch.shard());
+        }
+      }
+      if (!shards.isEmpty()) {
+        LOG.info("Starting new epochs, with these shards for each primary: {}", shards);
+      }
     }
   }
 

@@ -83,6 +83,19 @@ public final class RegistryReplica implements Closeable {
     }
   }
 
+  /** Acts on evidence that a node has died, without waiting for its silence to say so. */
+  public void onGone(String name) {
+    loop.execute(
+        () -> {
+          Leader leading = leader;
+          if (leading != null) {
+            leading.onGone(name);
+          } else {
+            group.replaceLeader(name);
+          }
+        });
+  }
+
   /** Stamps a node's proposal with the cluster's time, and commits it. */
   @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
   public CompletableFuture<Outcome> submit(byte[] proposal) {

@@ -247,7 +247,8 @@ public final class Member implements AutoCloseable {
 
   /**
    * Ratis waits for ever, and says nothing, if the next entry to apply is not in its log, as when
-   * it misses a second snapshot. Such a member still wins elections, and then never leads.
+   * it misses a second snapshot, or if an exception has ended the thread that commits. Such a
+   * member still wins elections and sends heartbeats, and then never leads.
    */
   private void restartIfStuck(RaftGroup group) throws IOException {
     long waiting = group.firstUnapplied();

@@ -35,7 +35,7 @@ public final class Placer {
   /** The first nodes up should not get all the primaries, so this long must pass with no more. */
   private static final Duration FIRST_START_WAIT = Duration.ofSeconds(5);
 
-  /** After a node holds every entry again, it still has to apply them and compile its code. */
+  /** After a node has applied every entry again, it still has to compact and compile. */
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
 
   /** What is remembered of a shard between calls. */
@@ -172,7 +172,7 @@ public final class Placer {
       for (String member : placement.members()) {
         if (watch.caughtUpAt > 0
             && watch.caughtUpAt != Long.MAX_VALUE
-            && !primaries.holds(member, placement.shard(), watch.caughtUpAt)) {
+            && !primaries.isCurrent(member, placement.shard(), watch.caughtUpAt)) {
           behindAt.put(member, roster.now());
         }
       }
@@ -217,7 +217,7 @@ public final class Placer {
       // A swap must not leave the shard without a majority that can take writes.
       long ready =
           members.stream().filter(m -> primaries.holds(m, shard, watch.caughtUpAt)).count();
-      if (!primaries.holds(learner, shard, watch.caughtUpAt) || ready <= members.size() / 2) {
+      if (!primaries.isCurrent(learner, shard, watch.caughtUpAt) || ready <= members.size() / 2) {
         return null;
       }
       boolean stays = members.contains(epoch.primary());
@@ -245,7 +245,8 @@ public final class Placer {
       if (age(watch).compareTo(watch.patience.multipliedBy(4)) < 0) {
         return null;
       }
-      String lighter = primaries.lighter(placement, epoch.primary(), watch.caughtUpAt);
+      String lighter =
+          primaries.lighter(placement, epoch.primary(), watch.caughtUpAt, Placer.this::keepsUp);
       return lighter != null && handingOver.add(lighter)
           ? newEpoch(placement, lighter, placement.members())
           : null;

@@ -9,10 +9,17 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One round's choices of primaries. Any choice is safe; a good one resumes writes sooner. */
 final class Primaries {
+  /** A primary answers a write once it has applied it, so writers wait as long as it lags. */
+  private static final long CURRENT_MILLIS = 500;
+
+  /** A handover fails the writes under way, so a running primary may lag by more. */
+  private static final long STALLED_MILLIS = 1_500;
+
   private final Catalog catalog;
   private final Roster roster;
   private final Tally led = new Tally();
@@ -36,24 +43,26 @@ final class Primaries {
         || (roster.processId(node) != 0 && roster.processId(node) != epoch.processId());
   }
 
-  /** The live member that holds the most, preferring healthy ones, then those that lead least. */
+  /** The live member that is healthy, lags least, holds most and leads fewest, in that order. */
   @Nullable String best(int shard, List<String> members) {
     return members.stream()
         .filter(node -> roster.isLive(node) && catalog.findNode(node) != null)
         .min(
             comparing((String node) -> !isHealthy(node, shard))
+                .thenComparingLong(node -> Math.max(CURRENT_MILLIS, lag(node, shard)))
                 .thenComparingLong(node -> -held(node, shard))
                 .thenComparing(this::isDraining)
                 .thenComparingInt(led::of))
         .orElse(null);
   }
 
-  /** A member that can do what the running primary can't: reach a majority, or start the epoch. */
+  /** A member that can do what the primary can't: reach a majority, start the epoch or keep up. */
   @Nullable String abler(ShardPlacement placement, Epoch epoch) {
     int shard = placement.shard();
     String primary = epoch.primary();
     boolean lacksData = held(primary, shard) < epoch.start();
-    if (!roster.isLive(primary) || (isHealthy(primary, shard) && !lacksData)) {
+    boolean stalled = lag(primary, shard) > STALLED_MILLIS;
+    if (!roster.isLive(primary) || (isHealthy(primary, shard) && !lacksData && !stalled)) {
       return null;
     }
     String other =
@@ -63,18 +72,26 @@ final class Primaries {
     boolean helps =
         other != null
             && isHealthy(other, shard)
-            && (!isHealthy(primary, shard) || held(other, shard) >= epoch.start());
+            && (!isHealthy(primary, shard)
+                || (lacksData
+                    ? held(other, shard) >= epoch.start()
+                    : isCurrent(other, shard, epoch.start())));
     return hasMajority && helps ? other : null;
   }
 
   /**
    * A caught-up member whose taking over would even out the primaries, or empty a draining node.
+   *
+   * @param keepsUp whether a node is done with catching up, on all of its shards
    */
-  @Nullable String lighter(ShardPlacement placement, String primary, long caughtUpAt) {
+  @Nullable String lighter(
+      ShardPlacement placement, String primary, long caughtUpAt, Predicate<String> keepsUp) {
     return placement.members().stream()
         .filter(node -> roster.isSettled(node) && !isDraining(node))
-        .filter(node -> holds(node, placement.shard(), caughtUpAt))
-        .filter(node -> isDraining(primary) || led.of(node) + 1 < led.of(primary))
+        .filter(node -> isCurrent(node, placement.shard(), caughtUpAt))
+        .filter(
+            node ->
+                isDraining(primary) || (led.of(node) + 1 < led.of(primary) && keepsUp.test(node)))
         .min(comparingInt(led::of))
         .orElse(null);
   }
@@ -97,6 +114,16 @@ final class Primaries {
 
   boolean holds(String node, int shard, long position) {
     return isHealthy(node, shard) && held(node, shard) >= position;
+  }
+
+  /** Entries reach a copy's log much faster than its store. */
+  boolean isCurrent(String node, int shard, long position) {
+    return holds(node, shard, position) && lag(node, shard) <= CURRENT_MILLIS;
+  }
+
+  private long lag(String node, int shard) {
+    ShardReport report = roster.report(node, shard);
+    return report == null ? Long.MAX_VALUE : report.lagMillis();
   }
 
   private boolean isHealthy(String node, int shard) {

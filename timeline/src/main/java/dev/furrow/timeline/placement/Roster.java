@@ -46,9 +46,16 @@ public final class Roster {
     return now;
   }
 
-  /** Starts a node off as silent for a while already. */
+  /** Counts a node as silent for this long already. */
   public void presumeSilent(String node, Duration silence) {
     entries.computeIfAbsent(node, _ -> new Entry()).heardAt = now.minus(silence);
+  }
+
+  /** Counts a node as dead until it is heard again. */
+  public void presumeDead(String node) {
+    if (!isSilent(node)) {
+      presumeSilent(node, DEAD_AFTER.plusMillis(1));
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.furrow.timeline.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.timeline.gate.LogPosition;
@@ -12,11 +14,14 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -27,6 +32,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +45,10 @@ final class GatedRpc implements RaftServerRpc {
   private static final int SNAPSHOT = 3;
   private static final int TAKE_OVER = 4;
 
+  private static final long SNAPSHOT_RETRY_NANOS = MILLISECONDS.toNanos(100);
+
   /** The last leader to get through the gate, and when. */
-  record Contact(String leader, long nanos) {}
+  record Contact(Voter leader, long nanos) {}
 
   private final Voter self;
   private final RaftLink link;
@@ -67,7 +75,12 @@ final class GatedRpc implements RaftServerRpc {
     return lastContact;
   }
 
-  byte[] receive(RaftServer server, byte[] message) throws IOException {
+  /**
+   * One message at a time, each to its end. Ratis checks an append's term under its lock, but adds
+   * and syncs the entries outside it. A vote in between would not count those entries, and a second
+   * append would be confirmed because the first had begun.
+   */
+  synchronized byte[] receive(RaftServer server, byte[] message) throws IOException {
     Bytes.Reader in = new Bytes.Reader(message).expectVersion(VERSION, "a registry message");
     int kind = in.int8();
     require(in.string().equals(self.toString()), "the message is for another disk");
@@ -93,10 +106,30 @@ final class GatedRpc implements RaftServerRpc {
     return reply.toByteArray();
   }
 
+  /**
+   * Starts an election here, as if the leader had handed over. Ratis ignores it in a later term.
+   */
+  synchronized void takeOver(RaftServer.Division member, Voter leader, LogPosition last)
+      throws IOException {
+    var header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(ByteString.copyFromUtf8(leader.toString()))
+            .setReplyId(member.getId().toByteString())
+            .setRaftGroupId(
+                RaftGroupIdProto.newBuilder().setId(member.getGroup().getGroupId().toByteString()));
+    member
+        .getRaftServer()
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
+                .build());
+  }
+
   private void admitLeader(RaftRpcRequestProto header, long term) throws IOException {
     RecoveryGate rules = gate;
     require(rules != null && rules.admitsLeader(term), "the recovery gate refuses this leader");
-    lastContact = new Contact(voter(header.getRequestorId()).node(), System.nanoTime());
+    lastContact = new Contact(voter(header.getRequestorId()), System.nanoTime());
   }
 
   /** A candidate votes for itself, so requests are checked on the way out as well as in. */
@@ -131,11 +164,7 @@ final class GatedRpc implements RaftServerRpc {
     var reply =
         AppendEntriesReplyProto.parseFrom(call(APPEND, request.getServerRequest(), request));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-      // Ratis's appender would take the server's lock to pass this on, while a leader that is
-      // stepping down holds that lock and waits for the appender: five seconds without a vote.
-      RaftPeerId follower = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
-      rejections.getOrDefault(follower, _ -> {}).accept(reply.getTerm());
-      throw new IOException(follower + " follows a later leader");
+      throw rejected(request.getServerRequest(), reply.getTerm());
     }
     return reply;
   }
@@ -143,7 +172,28 @@ final class GatedRpc implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(call(SNAPSHOT, request.getServerRequest(), request));
+    try {
+      var reply =
+          InstallSnapshotReplyProto.parseFrom(call(SNAPSHOT, request.getServerRequest(), request));
+      if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+        throw rejected(request.getServerRequest(), reply.getTerm());
+      }
+      return reply;
+    } catch (IOException e) {
+      // Ratis pauses after a failed append, but would send a snapshot again in a tight loop.
+      LockSupport.parkNanos(SNAPSHOT_RETRY_NANOS);
+      throw e;
+    }
+  }
+
+  /**
+   * Ratis's appender would take the server's lock to pass a rejection on, while a leader that is
+   * stepping down holds that lock and waits for the appender: five seconds without a vote.
+   */
+  private IOException rejected(RaftRpcRequestProto header, long laterTerm) {
+    RaftPeerId follower = RaftPeerId.valueOf(header.getReplyId());
+    rejections.getOrDefault(follower, _ -> {}).accept(laterTerm);
+    return new IOException(follower + " follows a later leader");
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -32,14 +33,20 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One member of the registry's Raft group. It takes no part until its {@link #gate} opens. */
 public final class RaftGroup implements Closeable {
   public static final int MAX_ENTRY = 7 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+  private static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
    * Which member of which group this is.
@@ -64,6 +71,7 @@ public final class RaftGroup implements Closeable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RecoveryGate gate;
+  private volatile GatedRpc.@Nullable Contact lastWordOfDead;
 
   public RaftGroup(Settings settings, ReplicatedState state, RaftLink link) throws IOException {
     this.settings = settings;
@@ -199,7 +207,42 @@ public final class RaftGroup implements Closeable {
   /** The last leader that this member followed, and the {@code nanoTime} of its last message. */
   public Map<String, Long> lastLeaderContact() {
     GatedRpc.Contact contact = rpc.lastContact();
-    return contact == null ? Map.of() : Map.of(contact.leader(), contact.nanos());
+    return contact == null ? Map.of() : Map.of(contact.leader().node(), contact.nanos());
+  }
+
+  /**
+   * If this member follows that node, calls an election without waiting for Raft's time-out. The
+   * members do so in turn, lest they split the vote.
+   */
+  public void replaceLeader(String node) {
+    GatedRpc.Contact contact = rpc.lastContact();
+    if (contact == null || !contact.leader().node().equals(node)) {
+      return;
+    }
+    lastWordOfDead = contact;
+    long turn =
+        voters().stream()
+            .map(Voter::node)
+            .filter(other -> !other.equals(node) && other.compareTo(settings.self().node()) < 0)
+            .count();
+    requests.after(turn * TURN_NANOS, () -> standFor(contact.leader()));
+  }
+
+  private void standFor(Voter dead) {
+    LogPosition last = standing().last();
+    try {
+      if (isGone(dead.node()) && gate.admitsPreVote(last)) {
+        rpc.takeOver(division, dead, last);
+      }
+    } catch (IOException e) {
+      LOG.debug("This member can't stand for election yet", e);
+    }
+  }
+
+  /** Whether that node was the last leader, and has been found dead since its last message. */
+  public boolean isGone(String node) {
+    GatedRpc.Contact last = lastWordOfDead;
+    return last != null && last.equals(rpc.lastContact()) && last.leader().node().equals(node);
   }
 
   public LogPosition lastApplied() {
@@ -244,10 +287,15 @@ public final class RaftGroup implements Closeable {
         && Arrays.stream(matched).allMatch(index -> index >= membership.getLogEntryIndex());
   }
 
-  /** The index of the first committed entry that is not applied yet, or -1. */
+  /**
+   * The index of the first entry that this member should have applied and has not, or -1. A leader
+   * should apply its whole log, since one that lacks a majority steps down.
+   */
   public long firstUnapplied() {
     long applied = division.getInfo().getLastAppliedIndex();
-    return applied < division.getRaftLog().getLastCommittedIndex() ? applied + 1 : -1;
+    RaftLog log = division.getRaftLog();
+    long due = isElected() ? log.getNextIndex() - 1 : log.getLastCommittedIndex();
+    return applied < due ? applied + 1 : -1;
   }
 
   /** Whether it won an election, even if it is not ready to lead. */

@@ -54,6 +54,8 @@ final class RatisSettings {
   private static void log(RaftProperties properties, boolean alone) {
     // Recording the commit index would double the entries and the syncs.
     Log.setLogMetadataEnabled(properties, false);
+    // Composing takes any append for a repeat of one under way that starts at the same index.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgePreservationLogNum(properties, 64);
     Log.setPurgeGap(properties, 1);

@@ -41,6 +41,8 @@ public record Heartbeat(
       out.varint(report.timesSyncedThrough()).varint(report.heldThrough());
       out.int8(report.healthy() ? 1 : 0);
     }
+    // Last, because a node of an earlier release neither sends nor reads them.
+    reports.forEach(report -> out.varint(report.lagMillis()));
     return out.toArray();
   }
 
@@ -65,7 +67,10 @@ public record Heartbeat(
     for (int left = in.count(); left > 0; left--) {
       reports.add(
           new ShardReport(
-              in.count(), in.count(), in.varint(), in.varint(), in.varint(), in.int8() == 1));
+              in.count(), in.count(), in.varint(), in.varint(), in.varint(), 0, in.int8() == 1));
+    }
+    if (in.remaining() > 0) {
+      reports.replaceAll(report -> report.withLag(in.varint()));
     }
     return reports;
   }

@@ -31,6 +31,9 @@ public final class Messages {
 
   public static final MessageType SUBMIT = new MessageType(9, CONTROL);
 
+  /** From a member, to a node that hung up: are you still there? */
+  public static final MessageType PING = new MessageType(10, CONTROL);
+
   static final int VERSION = 1;
 
   private Messages() {}

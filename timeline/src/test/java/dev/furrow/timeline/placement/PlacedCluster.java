@@ -32,6 +32,9 @@ final class PlacedCluster {
   /** Nodes whose copies hold only this much. */
   final Map<String, Long> holdsOnly = new HashMap<>();
 
+  /** Nodes whose copies have not applied what they hold, and by how many milliseconds. */
+  final Map<String, Long> lags = new HashMap<>();
+
   private final Registry registry = new Registry();
   private final Roster roster = new Roster();
   private final Placer placer = new Placer(roster, REPLACE_AFTER);
@@ -102,7 +105,13 @@ final class PlacedCluster {
             p -> {
               long held = holdsOnly.getOrDefault(node, registry.position(p.shard()));
               return new ShardReport(
-                  p.shard(), p.epochNumber(), 0, held, held, !unhealthy.contains(node));
+                  p.shard(),
+                  p.epochNumber(),
+                  0,
+                  held,
+                  held,
+                  lags.getOrDefault(node, 0L),
+                  !unhealthy.contains(node));
             })
         .toList();
   }

@@ -9,6 +9,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.registry.Command;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -77,9 +78,32 @@ class PlacerTest {
     assertThat(cluster.led("n0")).as("while it is behind").isZero();
 
     cluster.holdsOnly.clear();
+    cluster.lags.put("n0", 60_000L);
+    cluster.run(ofSeconds(30));
+    assertThat(cluster.led("n0")).as("while it applies its log").isZero();
+    assertThat(cluster.placements()).allMatch(placement -> placement.epochNumber() <= 2);
+
+    cluster.lags.clear();
     cluster.run(ofSeconds(20));
     assertThat(spread(cluster, cluster::led)).isZero();
     assertThat(cluster.isAtRest()).isTrue();
+  }
+
+  @Test
+  void aCopyThatHasNotAppliedItsLogLeadsOnlyIfNoOtherHas() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    cluster.lags.putAll(Map.of("n0", 5_000L, "n1", 5_000L, "n2", 5_000L));
+    assertThat(cluster.isAtRest()).isTrue();
+
+    cluster.lags.putAll(Map.of("n0", 0L, "n1", 1_000L, "n2", 0L));
+    cluster.kill("n0");
+    cluster.run(ofSeconds(2));
+    assertThat(cluster.led("n2")).isEqualTo(8);
+
+    cluster.lags.put("n1", 2_000L);
+    cluster.run(ofMillis(100));
+    assertThat(cluster.led("n2")).isEqualTo(12);
   }
 
   @Test

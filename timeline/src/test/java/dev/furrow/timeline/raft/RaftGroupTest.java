@@ -1,0 +1,115 @@
+package dev.furrow.timeline.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.FurrowException;
+import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.gate.Voter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftGroupTest {
+  private static final long HISTORY = 7;
+  private static final Voter FOLLOWER = new Voter("n1", 1);
+  private static final Voter DEPOSED = new Voter("n2", 2);
+  private static final Voter SUCCESSOR = new Voter("n3", 3);
+
+  @Test
+  void aFollowerHoldsWhatItConfirmsWhileItSyncsAnOldLeadersEntry(@TempDir Path folder)
+      throws IOException {
+    var settings =
+        new RaftGroup.Settings(
+            folder, HISTORY, FOLLOWER, List.of(FOLLOWER, DEPOSED, SUCCESSOR), 1_000);
+    RaftLink nobody = (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
+    try (RaftGroup follower = new RaftGroup(settings, new NoState(), nobody)) {
+      follower.gate().trustDisk();
+      for (long index = 0; index < 5; index++) {
+        TermIndex previous = index == 0 ? null : TermIndex.valueOf(2 * index, index - 1);
+        LogPosition old = new LogPosition(2 * index + 1, index);
+        LogPosition replacement = new LogPosition(2 * index + 2, index);
+        var slow =
+            CompletableFuture.runAsync(
+                () -> append(follower, DEPOSED, previous, old, RaftGroup.MAX_ENTRY));
+        while (follower.standing().term() < old.term() && !slow.isDone()) {
+          Thread.onSpinWait();
+        }
+
+        assertThat(append(follower, SUCCESSOR, previous, replacement, 1))
+            .isEqualTo(AppendResult.SUCCESS);
+        slow.join();
+        assertThat(follower.standing().last()).isEqualTo(replacement);
+      }
+    }
+  }
+
+  private static AppendResult append(
+      RaftGroup follower, Voter leader, TermIndex previous, LogPosition at, int bytes) {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(ByteString.copyFromUtf8(leader.toString()))
+                    .setReplyId(ByteString.copyFromUtf8(FOLLOWER.toString()))
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder()
+                            .setId(RaftGroupId.valueOf(new UUID(0, HISTORY)).toByteString())))
+            .setLeaderTerm(at.term())
+            .setLeaderCommit(-1)
+            .addEntries(
+                LogEntryProto.newBuilder()
+                    .setTerm(at.term())
+                    .setIndex(at.index())
+                    .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder()
+                            .setClientId(ClientId.randomId().toByteString())
+                            .setLogData(ByteString.copyFrom(new byte[bytes]))));
+    if (previous != null) {
+      request.setPreviousLog(previous.toProto());
+    }
+    RaftLink link =
+        (_, message) -> {
+          try {
+            return CompletableFuture.completedFuture(follower.receive(message));
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        };
+    try {
+      return new GatedRpc(leader, link).appendEntries(request.build()).getResult();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class NoState implements ReplicatedState {
+    @Override
+    public void apply(long term, byte[] entry) {}
+
+    @Override
+    public byte[] snapshot() {
+      return new byte[0];
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {}
+
+    @Override
+    public void roleChanged() {}
+  }
+}
