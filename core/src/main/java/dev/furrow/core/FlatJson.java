@@ -1,11 +1,11 @@
 package dev.furrow.core;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class FlatJson {
   private static final int MAX_BYTES = 16 << 10;
   private static final int MAX_NUMBER_BYTES = 64;
   private static final int MAX_OTHER_NAMES = 256;
-  private static final int MAX_OTHER_NAME_BYTES = 256;
+  private static final int MAX_LEAD_BYTES = 256;
   private static final int DECLINED = -1;
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = ONES << 7;
@@ -37,56 +37,74 @@ public final class FlatJson {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long TRUE = word("true");
+  private static final long FALSE = word("false");
+  private static final long NULL = word("null");
+
+  /** Zeros after the message stop every scan, and there is room to read two words from any byte. */
+  private static final int PADDING = 2 * Long.BYTES + 1;
+
   private static final class Name {
     final String text;
     final int index;
+    final int number;
 
-    /** The name and its closing quote, eight bytes to a word, and which bits of the last count. */
-    final long[] words;
+    /** What stood between the last separator and this name's value, as in {@code "id": }. */
+    byte[] lead = {};
 
-    final long lastMask;
+    /**
+     * The lead's first two words, and which of their bits count. Nothing matches these at first.
+     */
+    long first = -1;
+
+    long firstMask;
+    long second;
+    long secondMask;
 
     /** Messages tend to keep their order, so this is the first guess for the next name. */
     Name next = this;
 
     long lastSeenIn;
 
-    Name(String text, int index) {
+    Name(String text, int index, int number) {
+      this.number = number;
       this.text = text;
       this.index = index;
-      byte[] quoted = (text + '"').getBytes(US_ASCII);
-      words = new long[(quoted.length + 7) / 8];
-      byte[] padded = Arrays.copyOf(quoted, 8 * words.length);
-      Arrays.setAll(words, i -> (long) WORDS.get(padded, 8 * i));
-      lastMask = -1L >>> (8 * (padded.length - quoted.length));
     }
 
-    boolean isAt(byte[] json, int at) {
-      int last = words.length - 1;
-      if (at + 8 * words.length > json.length) {
-        return false;
-      }
-      for (int i = 0; i < last; i++) {
-        if ((long) WORDS.get(json, at + 8 * i) != words[i]) {
-          return false;
-        }
-      }
-      return ((long) WORDS.get(json, at + 8 * last) & lastMask) == words[last];
+    void learnLead(byte[] json, int from, int to) {
+      lead = Arrays.copyOfRange(json, from, to);
+      firstMask = mask(lead.length);
+      secondMask = mask(lead.length - Long.BYTES);
+      first = word(json, from) & firstMask;
+      second = word(json, from + Long.BYTES) & secondMask;
+    }
+
+    boolean leadsAt(byte[] json, int at) {
+      return (word(json, at) & firstMask) == first
+          && (word(json, at + Long.BYTES) & secondMask) == second
+          && (lead.length <= 2 * Long.BYTES
+              || Arrays.equals(
+                  json, at, Math.min(at + lead.length, json.length), lead, 0, lead.length));
     }
   }
 
   private final List<String> wanted;
   private final Map<String, Name> known = new HashMap<>();
-  private final Name opening = new Name("", -1);
-  private final Name[] names;
+  private final Name opening = new Name("", -1, -1);
+  private final List<Name> byNumber = new ArrayList<>();
+
+  /** By member. Numbers, since storing a reference costs the collector something. */
+  private final int[] names;
+
+  private final int[] indexes;
   private final byte[] kinds;
   private final int[] starts;
   private final int[] ends;
 
-  /** A copy of the message, followed by zeros, at which every scan stops. */
+  /** A copy of the message. */
   private byte[] json = {};
 
-  private char[] chars = {};
   private long messages;
   private int size;
 
@@ -94,7 +112,8 @@ public final class FlatJson {
   public FlatJson(List<String> wanted) {
     this.wanted = wanted;
     int most = wanted.size() + MAX_OTHER_NAMES;
-    names = new Name[most];
+    names = new int[most];
+    indexes = new int[most];
     kinds = new byte[most];
     starts = new int[most];
     ends = new int[most];
@@ -105,21 +124,24 @@ public final class FlatJson {
     if (length > MAX_BYTES) {
       return false;
     }
-    if (json.length < length + Long.BYTES) {
-      json = new byte[2 * length + Long.BYTES];
-      chars = new char[json.length];
+    if (json.length < length + PADDING) {
+      json = new byte[2 * length + PADDING];
     }
     System.arraycopy(message, offset, json, 0, length);
     WORDS.set(json, length, 0L);
-    new String(json, 0, length, ISO_8859_1).getChars(0, length, chars, 0); // Faster than a loop.
     messages++;
     size = 0;
     int at = skipSpace(0);
     if (json[at] != '{') {
       return false;
     }
+    Name name = opening;
     do {
-      at = member(skipSpace(at + 1));
+      if (!name.next.leadsAt(json, at + 1) && !learnNext(name, at + 1)) {
+        return false;
+      }
+      name = name.next;
+      at = member(name, at + 1 + name.lead.length);
     } while (at != DECLINED && json[at] == ',');
     return at != DECLINED && json[at] == '}' && skipSpace(at + 1) == length;
   }
@@ -129,12 +151,12 @@ public final class FlatJson {
   }
 
   public String name(int member) {
-    return names[member].text;
+    return byNumber.get(names[member]).text;
   }
 
   /** The place of the member's name among the wanted ones, or -1. */
   public int index(int member) {
-    return names[member].index;
+    return indexes[member];
   }
 
   public Kind kind(int member) {
@@ -146,11 +168,11 @@ public final class FlatJson {
   }
 
   /** The whole message, which the next one overwrites. */
-  public char[] chars() {
-    return chars;
+  public byte[] bytes() {
+    return json;
   }
 
-  /** Where in {@link #chars} the value starts, after any quote. */
+  /** Where in {@link #bytes} the value starts, after any quote. */
   public int start(int member) {
     return starts[member];
   }
@@ -159,40 +181,39 @@ public final class FlatJson {
     return new String(json, starts[member], length(member), US_ASCII);
   }
 
-  /** Returns where the next token starts. */
-  private int member(int start) {
-    if (json[start] != '"') {
-      return DECLINED;
-    }
-    Name previous = size == 0 ? opening : names[size - 1];
-    if (!previous.next.isAt(json, start + 1) && !learnNext(previous, start + 1)) {
-      return DECLINED;
-    }
-    Name name = previous.next;
-    int colon = skipSpace(start + name.text.length() + 2);
-    if (json[colon] != ':' || name.lastSeenIn == messages || size == names.length) {
+  /** Returns where the token after the value starts. */
+  private int member(Name name, int valueStart) {
+    if (name.lastSeenIn == messages || size == names.length) {
       return DECLINED;
     }
     name.lastSeenIn = messages;
-    names[size] = name;
-    int end = value(skipSpace(colon + 1));
+    names[size] = name.number;
+    indexes[size] = name.index;
+    int end = value(skipSpace(valueStart));
     return end == DECLINED ? DECLINED : skipSpace(end);
   }
 
-  private boolean learnNext(Name previous, int start) {
-    int end = endOfText(start);
-    if (end == DECLINED || end - start > MAX_OTHER_NAME_BYTES) {
+  private boolean learnNext(Name previous, int from) {
+    int start = skipSpace(from) + 1;
+    int end = json[start - 1] == '"' ? endOfText(start) : DECLINED;
+    if (end == DECLINED) {
+      return false;
+    }
+    int colon = skipSpace(end + 1);
+    if (json[colon] != ':' || colon - from > MAX_LEAD_BYTES) {
       return false;
     }
     String text = new String(json, start, end - start, US_ASCII);
     Name name = known.get(text);
     if (name == null) {
-      name = new Name(text, wanted.indexOf(text));
+      name = new Name(text, wanted.indexOf(text), byNumber.size());
       if (name.index < 0 && known.size() >= names.length) {
         return false;
       }
       known.put(text, name);
+      byNumber.add(name);
     }
+    name.learnLead(json, from, json[colon + 1] == ' ' ? colon + 2 : colon + 1);
     previous.next = name;
     return true;
   }
@@ -203,9 +224,9 @@ public final class FlatJson {
         int end = add(Kind.TEXT, start + 1, endOfText(start + 1));
         yield end == DECLINED ? DECLINED : end + 1;
       }
-      case 't' -> add(Kind.TRUE, start, endOfLiteral(start, "true"));
-      case 'f' -> add(Kind.FALSE, start, endOfLiteral(start, "false"));
-      case 'n' -> add(Kind.NULL, start, endOfLiteral(start, "null"));
+      case 't' -> add(Kind.TRUE, start, endOfLiteral(start, TRUE, 4));
+      case 'f' -> add(Kind.FALSE, start, endOfLiteral(start, FALSE, 5));
+      case 'n' -> add(Kind.NULL, start, endOfLiteral(start, NULL, 4));
       default -> add(Kind.NUMBER, start, endOfNumber(start));
     };
   }
@@ -221,7 +242,7 @@ public final class FlatJson {
   /** Looks at eight bytes at a time for a quote, a backslash, a control or what is not ASCII. */
   private int endOfText(int start) {
     for (int at = start; ; at += Long.BYTES) {
-      long word = (long) WORDS.get(json, at);
+      long word = word(json, at);
       long quotes = (word ^ ('"' * ONES)) - ONES;
       long backslashes = (word ^ ('\\' * ONES)) - ONES;
       long stops = (quotes | backslashes | (word - ' ' * ONES) | word) & HIGH_BITS;
@@ -232,13 +253,8 @@ public final class FlatJson {
     }
   }
 
-  private int endOfLiteral(int start, String literal) {
-    for (int i = 1; i < literal.length(); i++) {
-      if (json[start + i] != literal.charAt(i)) {
-        return DECLINED;
-      }
-    }
-    return start + literal.length();
+  private int endOfLiteral(int start, long literal, int length) {
+    return (word(json, start) & mask(length)) == literal ? start + length : DECLINED;
   }
 
   /** Stops before an exponent or at a leading zero, and what follows then declines the message. */
@@ -253,7 +269,7 @@ public final class FlatJson {
 
   private int endOfDigits(int start) {
     for (int at = start; ; at += Long.BYTES) {
-      long word = (long) WORDS.get(json, at);
+      long word = word(json, at);
       long others = ((word - '0' * ONES) | (word + (0x7F - '9') * ONES) | word) & HIGH_BITS;
       if (others != 0) {
         int end = at + (Long.numberOfTrailingZeros(others) >>> 3);
@@ -262,10 +278,26 @@ public final class FlatJson {
     }
   }
 
-  private int skipSpace(int start) {
+  private static long word(byte[] bytes, int at) {
+    return (long) WORDS.get(bytes, at);
+  }
+
+  private static long word(String text) {
+    return word(Arrays.copyOf(text.getBytes(US_ASCII), Long.BYTES), 0);
+  }
+
+  /** Selects so many of a word's first bytes. */
+  private static long mask(int bytes) {
+    return bytes >= Long.BYTES ? -1 : (1L << (8 * Math.max(0, bytes))) - 1;
+  }
+
+  private int skipSpace(int at) {
+    return json[at] > ' ' ? at : endOfSpace(at);
+  }
+
+  private int endOfSpace(int start) {
     int at = start;
-    while (json[at] <= ' '
-        && (json[at] == ' ' || json[at] == '\n' || json[at] == '\r' || json[at] == '\t')) {
+    while (json[at] == ' ' || json[at] == '\n' || json[at] == '\r' || json[at] == '\t') {
       at++;
     }
     return at;

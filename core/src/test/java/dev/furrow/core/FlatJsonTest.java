@@ -18,6 +18,7 @@ class FlatJsonTest {
       List.of(
           "{\"id\":7,\"a_rather_long_name\":\"some text, with {marks}\",\"seven_7\":-0.25}",
           " { \"seven_7\" : true ,\t\"other\":null, \"id\": \"\", \"\": false }\r\n",
+          "{\"a_name_of_over_two_words\": 1, \"a_name_of_over_two_wordz\":  2}",
           "{\"id\":12345678901234567890,\"i\":0,\"idd\":\"x\",\"?\":1}");
   private static final byte[] EDITS = "{}[]\":,\\ \n\0\u001f\u007f/-+.eE019tfnié".getBytes(UTF_8);
 
@@ -58,7 +59,7 @@ class FlatJsonTest {
     List<String> found = new ArrayList<>();
     for (int member = 0; member < flat.size(); member++) {
       assertThat(flat.index(member)).isEqualTo(WANTED.indexOf(flat.name(member)));
-      String value = new String(flat.chars(), flat.start(member), flat.length(member));
+      String value = new String(flat.bytes(), flat.start(member), flat.length(member), UTF_8);
       found.add(flat.name(member) + "=" + flat.kind(member) + value);
     }
     assertThat(found).isEqualTo(membersOf(message));

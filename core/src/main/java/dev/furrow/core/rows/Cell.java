@@ -1,7 +1,10 @@
 package dev.furrow.core.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.furrow.core.FurrowException;
 import java.math.BigDecimal;
+import java.nio.CharBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -18,9 +21,12 @@ public final class Cell {
   /** A double holds every whole number below this exactly. */
   private static final double EXACT_DOUBLES = 0x1p53;
 
+  private static final Consumer<Converter> TRUE = to -> to.bool(true);
+  private static final Consumer<Converter> FALSE = to -> to.bool(false);
+
   private final String name;
   private final Converter converter;
-  private char[] scratch = new char[32];
+  private byte[] scratch = new byte[32];
 
   /** Set where a table uses one column twice, say as its entity and its id. */
   private final @Nullable Cell twin;
@@ -37,26 +43,33 @@ public final class Cell {
 
   /** Blank text is a null, except in a string field. */
   public void text(String text) {
-    if (scratch.length < text.length()) {
-      scratch = new char[text.length()];
-    }
-    text.getChars(0, text.length(), scratch, 0);
-    text(scratch, 0, text.length());
+    text(text.toCharArray(), 0, text.length());
   }
 
   public void text(char[] text, int offset, int length) {
+    int bytes = encode(text, offset, length);
+    utf8(scratch, 0, bytes);
+  }
+
+  /** Valid UTF-8, which must not change until the row has been used. */
+  void utf8(byte[] text, int offset, int length) {
     try {
       converter.text(text, offset, length);
     } catch (FurrowException e) {
       throw refusal(e.getMessage());
     }
     if (twin != null) {
-      twin.text(text, offset, length);
+      twin.utf8(text, offset, length);
     }
   }
 
   /** A number as JSON spells it. */
   void numeral(char[] text, int offset, int length) {
+    int bytes = encode(text, offset, length);
+    numeral(scratch, 0, bytes);
+  }
+
+  void numeral(byte[] text, int offset, int length) {
     try {
       converter.numeral(text, offset, length);
     } catch (FurrowException e) {
@@ -93,7 +106,7 @@ public final class Cell {
   }
 
   public void bool(boolean value) {
-    give(to -> to.bool(value));
+    give(value ? TRUE : FALSE);
   }
 
   public void instant(Instant value) {
@@ -113,6 +126,26 @@ public final class Cell {
   /** An error about this column, for a value of a kind that no field can hold. */
   public FurrowException refusal(String cause) {
     return RowChecks.inField(name, cause);
+  }
+
+  /** Leaves the text in {@link #scratch} as UTF-8, and returns its length there. */
+  private int encode(char[] text, int offset, int length) {
+    if (scratch.length < length) {
+      scratch = new byte[length];
+    }
+    int seen = 0;
+    for (int i = 0; i < length; i++) {
+      seen |= text[offset + i];
+      scratch[i] = (byte) text[offset + i];
+    }
+    if (seen < 0x80) {
+      return length;
+    }
+    if (!UTF_8.newEncoder().canEncode(CharBuffer.wrap(text, offset, length))) {
+      throw refusal("the text is not valid Unicode");
+    }
+    scratch = new String(text, offset, length).getBytes(UTF_8);
+    return scratch.length;
   }
 
   private void give(Consumer<Converter> value) {

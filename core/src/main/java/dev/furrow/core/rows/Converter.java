@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.math.BigDecimal;
-import java.nio.CharBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -20,11 +19,12 @@ abstract class Converter {
     this.expected = expected;
   }
 
-  abstract void text(char[] text, int offset, int length);
+  /** Valid UTF-8, which must not change until the row has been used. */
+  abstract void text(byte[] text, int offset, int length);
 
   abstract void decimal(BigDecimal value);
 
-  void numeral(char[] text, int offset, int length) {
+  void numeral(byte[] text, int offset, int length) {
     text(text, offset, length);
   }
 
@@ -52,53 +52,45 @@ abstract class Converter {
     return Cell.bad(value, "is not " + expected);
   }
 
-  private static boolean isBlank(char[] text, int offset, int length) {
-    for (int i = offset; i < offset + length; i++) {
-      if (!Character.isWhitespace(text[i])) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean isBlank(byte[] text, int offset, int length) {
+    return length == 0
+        || (text[offset] <= ' ' && new String(text, offset, length, UTF_8).isBlank());
   }
 
   /** A string field, an entity key or an event id. A whole number stands for its digits. */
   static final class Textual extends Converter {
     private final Row.Text target;
     private final int maxBytes;
-    private final Runnable whenSet;
+    private final boolean[] present;
+    private final int field;
 
-    Textual(Row.Text target, int maxBytes, Runnable whenSet) {
+    /** For a key or an id. */
+    Textual(Row.Text target, int maxBytes) {
+      this(target, maxBytes, new boolean[1], 0);
+    }
+
+    Textual(Row.Text target, int maxBytes, boolean[] present, int field) {
       super("text");
       this.target = target;
       this.maxBytes = maxBytes;
-      this.whenSet = whenSet;
+      this.present = present;
+      this.field = field;
     }
 
     @Override
-    void text(char[] text, int offset, int length) {
-      checkLength(length);
-      byte[] bytes = target.reserve(length);
-      int seen = 0;
-      for (int i = 0; i < length; i++) {
-        seen |= text[offset + i];
-        bytes[i] = (byte) text[offset + i];
+    void text(byte[] text, int offset, int length) {
+      if (length > maxBytes) {
+        throw FurrowException.badInput("the text is over the limit of " + maxBytes + " bytes");
       }
-      target.length = length;
-      if (seen >= 0x80) {
-        if (!UTF_8.newEncoder().canEncode(CharBuffer.wrap(text, offset, length))) {
-          throw FurrowException.badInput("the text is not valid Unicode");
-        }
-        target.set(new String(text, offset, length).getBytes(UTF_8));
-        checkLength(target.length);
-      }
-      whenSet.run();
+      target.set(text, offset, length);
+      present[field] = true;
     }
 
     @Override
-    void numeral(char[] text, int offset, int length) {
+    void numeral(byte[] text, int offset, int length) {
       for (int i = offset; i < offset + length; i++) {
         if (text[i] < '0' || text[i] > '9') {
-          decimal(Decimals.parse(new String(text, offset, length)));
+          decimal(Decimals.parse(new String(text, offset, length, UTF_8)));
           return;
         }
       }
@@ -116,13 +108,7 @@ abstract class Converter {
     }
 
     private void set(String digits) {
-      text(digits.toCharArray(), 0, digits.length());
-    }
-
-    private void checkLength(int bytes) {
-      if (bytes > maxBytes) {
-        throw FurrowException.badInput("the text is over the limit of " + maxBytes + " bytes");
-      }
+      text(digits.getBytes(UTF_8), 0, digits.length());
     }
   }
 
@@ -138,12 +124,12 @@ abstract class Converter {
     }
 
     @Override
-    void text(char[] text, int offset, int length) {
+    void text(byte[] text, int offset, int length) {
       long plain = Decimals.plain(text, offset, length, scale);
       if (plain != Decimals.NOT_PLAIN) {
         target.accept(plain);
       } else if (!isBlank(text, offset, length)) {
-        decimal(Decimals.parse(new String(text, offset, length).strip()));
+        decimal(Decimals.parse(new String(text, offset, length, UTF_8).strip()));
       }
     }
 
@@ -172,12 +158,12 @@ abstract class Converter {
     }
 
     @Override
-    void text(char[] text, int offset, int length) {
+    void text(byte[] text, int offset, int length) {
       long plain = Decimals.plain(text, offset, length, SHORT_PLACES);
       if (-EXACT_LIMIT < plain && plain < EXACT_LIMIT) {
         set((double) plain / SHORT_DIVISOR); // Both are exact, so the division rounds correctly.
       } else if (!isBlank(text, offset, length)) {
-        decimal(Decimals.parse(new String(text, offset, length).strip()));
+        decimal(Decimals.parse(new String(text, offset, length, UTF_8).strip()));
       }
     }
 
@@ -206,8 +192,8 @@ abstract class Converter {
     }
 
     @Override
-    void text(char[] text, int offset, int length) {
-      String word = new String(text, offset, length).strip();
+    void text(byte[] text, int offset, int length) {
+      String word = new String(text, offset, length, UTF_8).strip();
       switch (word.toLowerCase(Locale.ROOT)) {
         case "true", "t", "yes", "y", "1", "1.0" -> bool(true);
         case "false", "f", "no", "n", "0", "0.0" -> bool(false);
@@ -242,7 +228,7 @@ abstract class Converter {
     }
 
     @Override
-    void text(char[] text, int offset, int length) {
+    void text(byte[] text, int offset, int length) {
       if (!isBlank(text, offset, length)) {
         target.accept(reader.read(text, offset, length));
       }

@@ -15,13 +15,13 @@ final class Decimals {
   private Decimals() {}
 
   /** The unscaled value of short text such as {@code -12.5}, found without allocating. */
-  static long plain(char[] text, int offset, int length, int scale) {
+  static long plain(byte[] text, int offset, int length, int scale) {
     boolean negative = length > 0 && text[offset] == '-';
     long value = 0;
     int digits = 0;
     int places = -1;
     for (int i = negative ? offset + 1 : offset; i < offset + length; i++) {
-      char next = text[i];
+      byte next = text[i];
       if (next == '.' && places < 0) {
         places = 0;
       } else if (next < '0' || next > '9' || (places == scale && next != '0')) {

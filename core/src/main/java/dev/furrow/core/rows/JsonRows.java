@@ -88,8 +88,8 @@ public final class JsonRows {
       }
       Cell cell = cells[flat.index(member)];
       switch (flat.kind(member)) {
-        case TEXT -> cell.text(flat.chars(), flat.start(member), flat.length(member));
-        case NUMBER -> cell.numeral(flat.chars(), flat.start(member), flat.length(member));
+        case TEXT -> cell.utf8(flat.bytes(), flat.start(member), flat.length(member));
+        case NUMBER -> cell.numeral(flat.bytes(), flat.start(member), flat.length(member));
         case TRUE -> cell.bool(true);
         case FALSE -> cell.bool(false);
         case NULL -> {}

@@ -15,7 +15,7 @@ final class Rfc3339 {
   private Rfc3339() {}
 
   /** Microseconds, or {@link #OTHER_SPELLING} for anything unusual or invalid. */
-  static long parse(char[] text, int at, int length) {
+  static long parse(byte[] text, int at, int length) {
     if (length <= SECONDS_END
         || text[at + 4] != '-'
         || text[at + 7] != '-'
@@ -65,7 +65,7 @@ final class Rfc3339 {
   }
 
   /** Two digits, or -1 if they are not digits or exceed {@code most}. */
-  private static int pair(char[] text, int at, int most) {
+  private static int pair(byte[] text, int at, int most) {
     int tens = text[at] - '0';
     int ones = text[at + 1] - '0';
     return tens < 0 || ones < 0 || ones > 9 || 10 * tens + ones > most ? -1 : 10 * tens + ones;

@@ -12,25 +12,23 @@ import org.jspecify.annotations.Nullable;
  * Its setters take values that are valid already. {@link RowReader} fills one from users' input.
  */
 public final class Row {
-  /** A reusable piece of UTF-8. */
+  /** Points at some UTF-8 in the input, so that it is copied only once: into the batch. */
   static final class Text {
-    byte[] bytes = new byte[16];
+    byte[] bytes = {};
+    int offset;
     int length;
 
-    void set(byte[] source, int offset, int count) {
-      System.arraycopy(source, offset, reserve(count), 0, count);
+    void set(byte[] source, int from, int count) {
+      // It is usually the same array, and storing a reference costs the collector something.
+      if (bytes != source) {
+        bytes = source;
+      }
+      offset = from;
       length = count;
     }
 
     void set(byte[] source) {
       set(source, 0, source.length);
-    }
-
-    byte[] reserve(int capacity) {
-      if (bytes.length < capacity) {
-        bytes = new byte[Math.max(capacity, 2 * bytes.length)];
-      }
-      return bytes;
     }
   }
 
@@ -88,10 +86,10 @@ public final class Row {
   }
 
   void canonicalizeId() {
-    textId.length = EntityKey.canonicalLength(textId.bytes, 0, textId.length);
+    textId.length = EntityKey.canonicalLength(textId.bytes, textId.offset, textId.length);
     numericId = 0;
-    if (EventIds.isNumeric(textId.bytes, 0, textId.length)) {
-      id(EventIds.number(textId.bytes, 0, textId.length));
+    if (EventIds.isNumeric(textId.bytes, textId.offset, textId.length)) {
+      id(EventIds.number(textId.bytes, textId.offset, textId.length));
     }
   }
 
@@ -129,7 +127,8 @@ public final class Row {
   }
 
   public EntityKey entityKey() {
-    return EntityKey.ofCanonical(Arrays.copyOf(entity.bytes, entity.length));
+    return EntityKey.ofCanonical(
+        Arrays.copyOfRange(entity.bytes, entity.offset, entity.offset + entity.length));
   }
 
   public long eventTime() {

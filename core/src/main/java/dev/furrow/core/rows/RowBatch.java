@@ -235,14 +235,15 @@ public final class RowBatch {
 
     public Builder add(Row row) {
       begin(row.entityHash, row.eventTime, row.numericId, row.retraction, row.availableAt);
-      addText(entities, row.entity.bytes, 0, row.entity.length);
-      addText(textIds, row.textId.bytes, 0, row.textId.length);
+      addText(entities, row.entity.bytes, row.entity.offset, row.entity.length);
+      addText(textIds, row.textId.bytes, row.textId.offset, row.textId.length);
       for (int field = 0; field < columns.length; field++) {
         Column column = columns[field];
         if (row.retraction || !row.present[field]) {
           column.addNull(size);
         } else if (column.textual) {
-          addText(column.texts, row.texts[field].bytes, 0, row.texts[field].length);
+          Row.Text text = row.texts[field];
+          addText(column.texts, text.bytes, text.offset, text.length);
         } else {
           column.values[size] = row.values[field];
         }

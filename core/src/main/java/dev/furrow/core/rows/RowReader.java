@@ -34,9 +34,9 @@ public final class RowReader {
     this.schema = schema;
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
-    add(schema.entityColumn(), new Converter.Textual(row.entity, EntityKey.MAX_BYTES, () -> {}));
+    add(schema.entityColumn(), new Converter.Textual(row.entity, EntityKey.MAX_BYTES));
     if (schema.idColumn() != null) {
-      add(schema.idColumn(), new Converter.Textual(row.textId, RowBatch.MAX_ID_BYTES, () -> {}));
+      add(schema.idColumn(), new Converter.Textual(row.textId, RowBatch.MAX_ID_BYTES));
     }
     add(schema.timeColumn(), new Converter.Time(times, row::time));
     for (int index = 0; index < schema.fields().size(); index++) {
@@ -92,8 +92,8 @@ public final class RowReader {
   public Row finish() {
     Row.Text entity = row.entity;
     require(entity.length > 0, schema.entityColumn());
-    entity.length = EntityKey.canonicalLength(entity.bytes, 0, entity.length);
-    row.entityHash = EntityKey.hash(entity.bytes, 0, entity.length);
+    entity.length = EntityKey.canonicalLength(entity.bytes, entity.offset, entity.length);
+    row.entityHash = EntityKey.hash(entity.bytes, entity.offset, entity.length);
     if (schema.idColumn() != null) {
       require(row.textId.length > 0, schema.idColumn());
       row.canonicalizeId();
@@ -115,8 +115,7 @@ public final class RowReader {
   private Converter converter(Field field, int index) {
     LongConsumer target = bits -> row.set(index, bits);
     return switch (field.type().kind()) {
-      case STRING ->
-          new Converter.Textual(row.texts[index], MAX_TEXT_BYTES, () -> row.present[index] = true);
+      case STRING -> new Converter.Textual(row.texts[index], MAX_TEXT_BYTES, row.present, index);
       case LONG, DECIMAL -> new Converter.Exact(field.type().scale(), target);
       case DOUBLE -> new Converter.Real(target);
       case BOOLEAN -> new Converter.Flag(target);

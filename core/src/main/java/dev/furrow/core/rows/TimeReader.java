@@ -1,5 +1,7 @@
 package dev.furrow.core.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.math.BigDecimal;
@@ -59,7 +61,7 @@ final class TimeReader {
     }
   }
 
-  long read(char[] text, int offset, int length) {
+  long read(byte[] text, int offset, int length) {
     if (formatter == null) {
       long micros = Rfc3339.parse(text, offset, length);
       if (micros == Rfc3339.OTHER_SPELLING && rules.unit() != null && microsExponent >= 0) {
@@ -69,7 +71,7 @@ final class TimeReader {
         return micros;
       }
     }
-    return read(new String(text, offset, length).strip());
+    return read(new String(text, offset, length, UTF_8).strip());
   }
 
   private long read(String text) {

@@ -1,5 +1,6 @@
 package dev.furrow.core.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeReaderTest {
   private static long read(TimeRules rules, String text) {
-    return new TimeReader(rules).read(text.toCharArray(), 0, text.length());
+    return new TimeReader(rules).read(text.getBytes(UTF_8), 0, text.getBytes(UTF_8).length);
   }
 
   @ParameterizedTest
@@ -72,10 +73,10 @@ class TimeReaderTest {
     for (int i = 0; i < 20_000; i++) {
       long micros = random.nextLong(-1L << 53, 1L << 55);
       ZoneOffset offset = ZoneOffset.ofTotalSeconds(900 * random.nextInt(-48, 49));
-      char[] text =
+      byte[] text =
           DateTimeFormatter.ISO_OFFSET_DATE_TIME
               .format(Times.instant(micros).plusNanos(random.nextInt(1000)).atOffset(offset))
-              .toCharArray();
+              .getBytes(UTF_8);
       assertThat(Rfc3339.parse(text, 0, text.length)).isEqualTo(micros);
     }
   }
