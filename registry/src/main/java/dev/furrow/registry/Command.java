@@ -21,7 +21,6 @@ import dev.furrow.core.ViewId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the registry. Each yields a {@link Result.Done} unless it names another result. */
@@ -82,11 +81,14 @@ public sealed interface Command {
   record ReportMisKeying(int tableId) implements Internal {}
 
   /** Says that a node on trial keeps up with its partitions of a table's topic. */
-  record ReportTrialPassed(int tableId, String node) implements Internal {}
+  record ReportTrialPassed(int tableId, String node, long processId) implements Internal {}
 
   /** Replaces the readers of a table's partitions. */
   record AssignPartitions(
-      int tableId, Map<Integer, String> owners, Map<Integer, String> trials, Set<String> spares)
+      int tableId,
+      Map<Integer, String> owners,
+      Map<Integer, String> trials,
+      Map<String, Long> proven)
       implements Internal {}
 
   /** Makes a view's first {@code featureCount} features available: those that were backfilled. */

@@ -118,7 +118,9 @@ final class PlacementRules {
 
   static Result report(Decision decision, Command.ReportTrialPassed command) {
     return changeReaders(
-        decision, command.tableId(), topic -> topic.withTrialPassedBy(command.node()));
+        decision,
+        command.tableId(),
+        topic -> topic.withTrialPassedBy(command.node(), command.processId()));
   }
 
   static Result assign(Decision decision, Command.AssignPartitions command) {
@@ -127,7 +129,7 @@ final class PlacementRules {
         command.tableId(),
         topic ->
             topic
-                .withReaders(command.owners(), command.trials(), command.spares())
+                .withReaders(command.owners(), command.trials(), command.proven())
                 .keeping(node -> decision.catalog.findNode(node) != null));
   }
 

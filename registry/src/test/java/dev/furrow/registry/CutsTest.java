@@ -14,7 +14,6 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -149,12 +148,13 @@ class CutsTest {
             table,
             Map.of(0, "a", 1, "d", 2, "stranger", 3, "a"),
             Map.of(0, "b", 1, "d"),
-            Set.of("stranger")));
-    cluster.internal(new Command.ReportTrialPassed(table, "b"));
-    cluster.internal(new Command.ReportTrialPassed(table, "c"));
+            Map.of("stranger", 1L)));
+    cluster.internal(new Command.ReportTrialPassed(table, "b", 7));
+    cluster.internal(new Command.ReportTrialPassed(table, "c", 8));
     cluster.internal(new Command.ReportPartitions(table, 2));
     cluster.run(new Command.RemoveNode("d"));
     assertThat(cluster.catalog().findPartitions(table))
-        .isEqualTo(Partitions.unowned(table, 3).withReaders(Map.of(0, "a"), Map.of(), Set.of("b")));
+        .isEqualTo(
+            Partitions.unowned(table, 3).withReaders(Map.of(0, "a"), Map.of(), Map.of("b", 7L)));
   }
 }

@@ -7,9 +7,7 @@ import dev.furrow.core.Times;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -18,7 +16,7 @@ import java.util.function.Predicate;
  * @param count how many partitions the topic has
  * @param owners node by partition; a partition with no owner yet is absent
  * @param trials node by partition, where a node reads beside the owner to prove that it keeps up
- * @param spares the nodes that have proved it and own no partition
+ * @param proven the process of each owner, and of each node that has passed its trial
  * @param misKeyedAt when a record was found outside its entity's partition, which voids {@code
  *     keyed_by_entity} until the table's Kafka settings change
  */
@@ -27,46 +25,46 @@ public record Partitions(
     int count,
     Map<Integer, String> owners,
     Map<Integer, String> trials,
-    Set<String> spares,
+    Map<String, Long> proven,
     @Micros long misKeyedAt) {
   public Partitions {
     owners = Collections.unmodifiableMap(new TreeMap<>(owners));
     // Older records have neither.
     trials = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(trials, Map.of())));
-    spares = Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(spares, Set.of())));
+    proven = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(proven, Map.of())));
   }
 
   public static Partitions unowned(int tableId, int count) {
-    return new Partitions(tableId, count, Map.of(), Map.of(), Set.of(), Times.NEVER);
+    return new Partitions(tableId, count, Map.of(), Map.of(), Map.of(), Times.NEVER);
   }
 
   public Partitions withCount(int count) {
-    return new Partitions(tableId, count, owners, trials, spares, misKeyedAt);
+    return new Partitions(tableId, count, owners, trials, proven, misKeyedAt);
   }
 
   public Partitions withReaders(
-      Map<Integer, String> owners, Map<Integer, String> trials, Set<String> spares) {
-    return new Partitions(tableId, count, owners, trials, spares, misKeyedAt);
+      Map<Integer, String> owners, Map<Integer, String> trials, Map<String, Long> proven) {
+    return new Partitions(tableId, count, owners, trials, proven, misKeyedAt);
   }
 
   public Partitions withMisKeyedAt(long time) {
-    return new Partitions(tableId, count, owners, trials, spares, time);
+    return new Partitions(tableId, count, owners, trials, proven, time);
   }
 
   /** Forgets the nodes that fail the test, and any partition that the topic does not have. */
   public Partitions keeping(Predicate<String> node) {
-    Set<String> kept = new TreeSet<>(spares);
-    kept.removeIf(node.negate());
+    Map<String, Long> kept = new TreeMap<>(proven);
+    kept.keySet().removeIf(node.negate());
     return withReaders(keeping(owners, node), keeping(trials, node), kept);
   }
 
-  /** Makes a spare of a node that is on trial. */
-  public Partitions withTrialPassedBy(String node) {
+  /** Changes nothing unless the node is on trial. */
+  public Partitions withTrialPassedBy(String node, long processId) {
     if (!trials.containsValue(node)) {
       return this;
     }
-    Set<String> more = new TreeSet<>(spares);
-    more.add(node);
+    Map<String, Long> more = new TreeMap<>(proven);
+    more.put(node, processId);
     return withReaders(owners, keeping(trials, other -> !other.equals(node)), more);
   }
 

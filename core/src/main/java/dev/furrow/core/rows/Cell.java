@@ -21,9 +21,6 @@ public final class Cell {
   /** A double holds every whole number below this exactly. */
   private static final double EXACT_DOUBLES = 0x1p53;
 
-  private static final Consumer<Converter> TRUE = to -> to.bool(true);
-  private static final Consumer<Converter> FALSE = to -> to.bool(false);
-
   private final String name;
   private final Converter converter;
   private byte[] scratch = new byte[32];
@@ -106,7 +103,7 @@ public final class Cell {
   }
 
   public void bool(boolean value) {
-    give(value ? TRUE : FALSE);
+    give(to -> to.bool(value));
   }
 
   public void instant(Instant value) {

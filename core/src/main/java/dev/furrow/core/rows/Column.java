@@ -8,6 +8,7 @@ import java.util.BitSet;
 final class Column {
   private static final long[] NO_VALUES = {};
   private static final byte[] NO_TEXT = {};
+  private static final Texts NO_TEXTS = new Texts(0);
 
   final boolean textual;
   final BitSet nulls;
@@ -17,14 +18,14 @@ final class Column {
   Column(FieldType type, int capacity) {
     textual = type.kind() == FieldType.Kind.STRING;
     nulls = new BitSet();
-    texts = new Texts(textual ? capacity : 0);
+    texts = textual ? new Texts(capacity) : NO_TEXTS;
     values = textual ? NO_VALUES : new long[capacity];
   }
 
   Column(BitSet nulls, long[] values) {
     this.textual = false;
     this.nulls = nulls;
-    this.texts = new Texts(0);
+    this.texts = NO_TEXTS;
     this.values = values;
   }
 

@@ -18,6 +18,7 @@ public final class Row {
     int offset;
     int length;
 
+    @SuppressWarnings("ReferenceEquality")
     void set(byte[] source, int from, int count) {
       // It is usually the same array, and storing a reference costs the collector something.
       if (bytes != source) {

@@ -5,15 +5,13 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * The binary form of a {@link RowBatch}: the field types, then one column after another. Numbers
- * are stored as distances from their column's least, in as many whole bytes as the greatest needs.
- * Hashes are computed again on reading, so they take no space and cannot be wrong.
+ * The binary form of a {@link RowBatch}: the field types, then one column after another. Hashes are
+ * computed again on reading, so they take no space and cannot be wrong.
  */
 final class RowCodec {
 
@@ -35,20 +33,20 @@ final class RowCodec {
       out.int8(type.kind().ordinal()).int8(type.scale());
     }
     writeTexts(batch.entities, size, out);
-    writeNumbers(batch.times, size, out);
-    writeNumbers(batch.numericIds, size, out);
+    PackedNumbers.write(batch.times, size, out);
+    PackedNumbers.write(batch.numericIds, size, out);
     writeTexts(batch.textIds, size, out);
     out.sized(batch.retractions.toByteArray());
     out.int8(batch.availableAt == null ? 0 : 1);
     if (batch.availableAt != null) {
-      writeNumbers(batch.availableAt, size, out);
+      PackedNumbers.write(batch.availableAt, size, out);
     }
     for (Column column : batch.columns) {
       out.sized(column.nulls.toByteArray());
       if (column.textual) {
         writeTexts(column.texts, size, out);
       } else {
-        writeNumbers(column.values, size, out);
+        PackedNumbers.write(column.values, size, out);
       }
     }
   }
@@ -122,54 +120,6 @@ final class RowCodec {
     return new FieldType(KINDS.get(kind), scale);
   }
 
-  private static void writeNumbers(long[] values, int size, Bytes.Writer out) {
-    long least = size == 0 ? 0 : values[0];
-    long greatest = least;
-    for (int row = 0; row < size; row++) {
-      least = Math.min(least, values[row]);
-      greatest = Math.max(greatest, values[row]);
-    }
-    int width = (Long.SIZE - Long.numberOfLeadingZeros(greatest - least) + 7) / 8;
-    out.int8(width).varint((least << 1) ^ (least >> 63));
-    ByteBuffer buffer = out.reserve(size * width + Long.BYTES);
-    int start = buffer.position();
-    // Each write's unused high bytes are overwritten by the next.
-    for (int row = 0; width > 0 && row < size; row++) {
-      buffer.putLong(start + row * width, values[row] - least);
-    }
-    buffer.position(start + size * width);
-  }
-
-  private static long[] readNumbers(int size, Bytes.Reader in) {
-    int width = in.int8();
-    long zigzag = in.varint();
-    long least = (zigzag >>> 1) ^ -(zigzag & 1);
-    if (width > Long.BYTES) {
-      throw damaged("numbers of " + width + " bytes");
-    }
-    ByteBuffer buffer = in.require((long) size * width);
-    long mask = width == Long.BYTES ? -1 : (1L << (8 * width)) - 1;
-    long[] values = new long[size];
-    int at = buffer.position();
-    for (int row = 0; row < size; row++, at += width) {
-      values[row] = least + (wordAt(buffer, at) & mask);
-    }
-    buffer.position(at);
-    return values;
-  }
-
-  /** Eight bytes, padded with zeros past the buffer's end. */
-  private static long wordAt(ByteBuffer buffer, int at) {
-    if (at <= buffer.limit() - Long.BYTES) {
-      return buffer.getLong(at);
-    }
-    long word = 0;
-    for (int i = buffer.limit() - 1; i >= at; i--) {
-      word = word << 8 | Byte.toUnsignedLong(buffer.get(i));
-    }
-    return word;
-  }
-
   private static void writeTexts(Texts texts, int size, Bytes.Writer out) {
     out.varint(texts.totalLength());
     if (texts.totalLength() > 0) {
@@ -177,7 +127,7 @@ final class RowCodec {
       for (int row = 0; row < size; row++) {
         lengths[row] = texts.length(row);
       }
-      writeNumbers(lengths, size, out);
+      PackedNumbers.write(lengths, size, out);
       out.raw(texts.bytes(), 0, texts.totalLength());
     }
   }
@@ -186,15 +136,21 @@ final class RowCodec {
     int total = in.count();
     int[] starts = new int[size + 1];
     if (total > 0) {
-      long[] lengths = readNumbers(size, in);
-      for (int row = 0; row < size; row++) {
-        if (lengths[row] < 0 || lengths[row] > total - starts[row]) {
+      PackedNumbers lengths = PackedNumbers.read(size, in);
+      for (int row = 0, end = 0; row < size; row++) {
+        long length = lengths.get(row);
+        if (length < 0 || length > total - end) {
           throw damaged("a text that runs past its column");
         }
-        starts[row + 1] = starts[row] + (int) lengths[row];
+        end += (int) length;
+        starts[row + 1] = end;
       }
     }
     return new Texts(in.raw(total), starts, size);
+  }
+
+  private static long[] readNumbers(int size, Bytes.Reader in) {
+    return PackedNumbers.read(size, in).toArray(size);
   }
 
   private static BitSet readBits(int size, Bytes.Reader in) {
@@ -205,7 +161,7 @@ final class RowCodec {
     return bits;
   }
 
-  private static FurrowException damaged(String what) {
+  static FurrowException damaged(String what) {
     return FurrowException.badInput("the batch of rows is damaged: it has " + what);
   }
 }

@@ -2,7 +2,6 @@ package dev.furrow.core.rows;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.LoadState;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,12 +37,7 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
   }
 
   public static ShardWrite decode(byte[] bytes) {
-    return decode(ByteBuffer.wrap(bytes));
-  }
-
-  /** Reads from the buffer's position to its limit, and keeps no reference to it. */
-  public static ShardWrite decode(ByteBuffer bytes) {
-    Bytes.Reader in = new Bytes.Reader(bytes.slice()).expectVersion(VERSION, "a shard write");
+    Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(VERSION, "a shard write");
     int tableId = in.count();
     long loadId = in.varint();
     List<Mark> marks = new ArrayList<>();

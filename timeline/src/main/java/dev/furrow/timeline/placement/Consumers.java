@@ -82,16 +82,29 @@ final class Consumers {
       owners = new TreeMap<>(topic.owners());
       owners.values().forEach(ofTopic::add);
       proven.addAll(owners.values());
-      proven.addAll(topic.spares());
+      proven.addAll(topic.proven().keySet());
       proven.removeIf(Consumers.this::isLeaving);
+      if (proven.stream().allMatch(this::hasRestarted)) {
+        proven.retainAll(owners.values()); // None is warmer than the owners.
+      } else {
+        proven.removeIf(this::hasRestarted);
+      }
     }
 
     Partitions make() {
       for (int partition = 0; partition < topic.count(); partition++) {
-        place(partition);
+        if (!proven.contains(owners.get(partition))) {
+          give(partition, ablest());
+        }
       }
-      Set<String> spares = new HashSet<>(proven);
-      owners.values().forEach(spares::remove);
+      topic
+          .owners()
+          .forEach(
+              (partition, owner) -> {
+                if (proven.contains(owner)) {
+                  lighterThan(owner).ifPresent(node -> give(partition, node));
+                }
+              });
       // A lone reader needs somebody who can take over at once.
       if (proven.size() == 1 && trials.isEmpty()) {
         rested()
@@ -99,16 +112,30 @@ final class Consumers {
             .min(byLoad)
             .ifPresent(node -> trials.put(0, node));
       }
-      return topic.withReaders(owners, trials, spares);
+      return topic.withReaders(owners, trials, processes());
     }
 
-    private void place(int partition) {
+    /** A restart can be quicker than a death is noticed, or fall between two leaders. */
+    private boolean hasRestarted(String node) {
+      long now = roster.processId(node);
+      return now != 0 && now != topic.proven().getOrDefault(node, now);
+    }
+
+    private Map<String, Long> processes() {
+      Map<String, Long> processes = new TreeMap<>(topic.proven());
+      processes.keySet().removeIf(node -> !proven.contains(node) && !owners.containsValue(node));
+      proven.stream()
+          .filter(roster::isLive)
+          .forEach(node -> processes.put(node, roster.processId(node)));
+      return processes;
+    }
+
+    /** Or has the node try it first. */
+    private void give(int partition, String node) {
       String owner = owners.get(partition);
-      Optional<String> next = owner == null || isLeaving(owner) ? ablest() : lighterThan(owner);
-      if (next.isEmpty()) {
+      if (node.equals(owner)) {
         return;
       }
-      String node = next.get();
       boolean moves = owner == null || isGone(owner) || proven.contains(node);
       (moves ? owners : trials).put(partition, node);
       ofTopic.add(node);
@@ -119,9 +146,10 @@ final class Consumers {
       }
     }
 
-    private Optional<String> ablest() {
+    private String ablest() {
       return willing.stream()
-          .min(provenFirst.thenComparing(node -> !keepsUp.test(node)).thenComparing(byLoad));
+          .min(provenFirst.thenComparing(node -> !keepsUp.test(node)).thenComparing(byLoad))
+          .orElseThrow();
     }
 
     private Optional<String> lighterThan(String owner) {

@@ -105,7 +105,7 @@ public final class Placer {
       if (!next.equals(topic)) {
         commands.add(
             new Command.AssignPartitions(
-                topic.tableId(), next.owners(), next.trials(), next.spares()));
+                topic.tableId(), next.owners(), next.trials(), next.proven()));
       }
     }
     return commands;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class ConsumersTest {
   private final Roster roster = new Roster();
   private final Set<String> behind = new HashSet<>();
+  private final Set<String> restarted = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
 
   @Test
@@ -36,11 +37,10 @@ class ConsumersTest {
     assertThat(trying.owners()).isEqualTo(without.owners());
     assertThat(trying.triedBy("c")).hasSize(2);
 
-    Partitions even = after(trying.withTrialPassedBy("c"), "a", "b", "c");
+    Partitions even = after(trying.withTrialPassedBy("c", 1), "a", "b", "c");
     assertThat(even.ownedBy("c")).isEqualTo(trying.triedBy("c"));
     assertThat(shares(even.owners(), "a", "b", "c")).containsExactly(2, 2, 2);
     assertThat(even.trials()).isEmpty();
-    assertThat(even.spares()).isEmpty();
   }
 
   @Test
@@ -54,14 +54,14 @@ class ConsumersTest {
   @Test
   void aLoneReaderHasASpareWhichIsForgottenWhenItDies() {
     Partitions trying = after(start(1, "a", "b", "c"), "a", "b", "c");
-    Partitions covered = after(trying.withTrialPassedBy("b"), "a", "b", "c");
+    Partitions covered = after(trying.withTrialPassedBy("b", 1), "a", "b", "c");
     assertThat(covered.ownedBy("a")).hasSize(1);
-    assertThat(covered.spares()).containsExactly("b");
+    assertThat(covered.proven()).containsOnlyKeys("a", "b");
     assertThat(covered.trials()).isEmpty();
 
     Partitions uncovered = after(covered, "a", "c");
-    assertThat(uncovered.spares()).isEmpty();
-    Partitions again = after(uncovered.withTrialPassedBy("c"), "a", "b", "c");
+    assertThat(uncovered.proven()).containsOnlyKeys("a");
+    Partitions again = after(uncovered.withTrialPassedBy("c", 1), "a", "b", "c");
     assertThat(after(again, "b", "c").ownedBy("c")).hasSize(1);
   }
 
@@ -73,7 +73,20 @@ class ConsumersTest {
 
     Partitions trying = after(first, "a", "b");
     assertThat(trying.owners()).isEqualTo(first.owners());
-    assertThat(after(trying.withTrialPassedBy("b"), "a", "b").ownedBy("b")).hasSize(2);
+    assertThat(after(trying.withTrialPassedBy("b", 1), "a", "b").ownedBy("b")).hasSize(2);
+  }
+
+  @Test
+  void aReaderThatRestartsUnnoticedLosesItsPartitionsUnlessAllDid() {
+    Partitions first = start(6, "a", "b", "c");
+
+    restarted.add("c");
+    Partitions next = after(first, "a", "b", "c");
+    assertThat(shares(next.owners(), "a", "b", "c")).containsExactly(3, 3, 0);
+    assertThat(next.triedBy("c")).hasSize(2);
+
+    restarted.addAll(List.of("a", "b"));
+    assertThat(after(first, "a", "b", "c").owners()).isEqualTo(first.owners());
   }
 
   private Partitions start(int partitions, String... nodes) {
@@ -89,7 +102,9 @@ class ConsumersTest {
   private Partitions after(Partitions topic, String... up) {
     for (int second = 0; second < 10; second++) {
       roster.advance(ofSeconds(1));
-      Stream.of(up).forEach(name -> roster.heard(name, 1, 0, true, List.of()));
+      Stream.of(up)
+          .forEach(
+              name -> roster.heard(name, restarted.contains(name) ? 2 : 1, 0, true, List.of()));
     }
     Partitions settled = assign(assign(topic));
     assertThat(assign(settled)).isEqualTo(settled);
