@@ -16,6 +16,10 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.KafkaBroker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -266,6 +270,34 @@ class KafkaStreamingTest {
       Event later = new Event(0, 4, accounts.now(), 100);
       topic.send(0, later.json());
       accounts.awaitTotals(1, List.of(event(1), event(2), event(3), later));
+    }
+  }
+
+  @Test
+  void aTruncatedPartitionStaysStoppedWhenItsOffsetsAreUsedAgain() throws IOException {
+    try (TestTopic topic = new TestTopic(broker, "shortened", 1);
+        Accounts accounts = reading(topic, "caught_up", "")) {
+      topic.send(List.of(event(1), event(2)));
+      accounts.awaitTotals(1, List.of(event(1), event(2)));
+
+      broker.process().kill();
+      Path segment = CLUSTER.dir().resolve("broker/data/shortened-0/" + "0".repeat(20) + ".log");
+      Files.write(segment, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+      broker.restart();
+      accounts.awaitProblem("lost records that had been read");
+      long lost = accounts.now();
+      try (KafkaProducer<byte[], byte[]> producer = broker.producer(Map.of())) {
+        IntStream.range(3, 6).forEach(id -> Futures.await(producer.send(topic.record(event(id)))));
+      }
+      eventually().until(() -> accounts.now() > lost + Times.SECOND);
+
+      // Any change starts a new reader, to which the stored offset would look sound.
+      accounts.define(topic.stream("caught_up", "properties: {client.id: another}"));
+      long changed = accounts.now();
+      eventually().until(() -> accounts.now() > changed + 2 * Times.SECOND);
+      assertThat(accounts.watermark()).isLessThan(lost);
+      assertThat(accounts.totals(0).count()).isEqualTo(2);
+      accounts.awaitProblem("lost records that had been read");
     }
   }
 

@@ -15,9 +15,13 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /** Makes the Kafka clients of one table. */
 final class Clients {
+  /** The client's only bound on what a compressed fetch unpacks to in one poll. */
+  static final int POLL_RECORDS = 1_000;
+
   private static final int CALL_TIMEOUT_MS = 3_000;
 
   private final Map<String, Object> settings = new HashMap<>();
+  private boolean checked;
 
   /** {@code properties} are the table's, with their secrets resolved. */
   Clients(KafkaSettings kafka, Map<String, String> properties) {
@@ -25,6 +29,11 @@ final class Clients {
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     settings.put("reconnect.backoff.max.ms", 500);
+    // By default a broker that has lost power is tried for 10 s, and no other meanwhile.
+    settings.put("socket.connection.setup.timeout.ms", 1_000);
+    settings.put("socket.connection.setup.timeout.max.ms", CALL_TIMEOUT_MS);
+    settings.put("request.timeout.ms", CALL_TIMEOUT_MS);
+    settings.put("default.api.timeout.ms", CALL_TIMEOUT_MS);
     settings.put("receive.buffer.bytes", -1); // The system's own tuning beats Kafka's 64 KiB.
     settings.putAll(properties);
     settings.remove(KafkaProperties.REGISTRY_LOGIN);
@@ -51,13 +60,11 @@ final class Clients {
   /** Call this before {@link #consumer}: it also checks what answers at the brokers' addresses. */
   Admin admin() {
     String protocol = String.valueOf(settings.get("security.protocol"));
-    if (!protocol.toUpperCase(Locale.ROOT).endsWith("SSL")) {
+    if (!checked && !protocol.toUpperCase(Locale.ROOT).endsWith("SSL")) {
       Preflight.requireKafka(String.valueOf(settings.get("bootstrap.servers")));
     }
-    Map<String, Object> all = new HashMap<>(settings);
-    all.put("request.timeout.ms", CALL_TIMEOUT_MS);
-    all.put("default.api.timeout.ms", CALL_TIMEOUT_MS);
-    return Admin.create(all);
+    checked = true;
+    return Admin.create(settings);
   }
 
   /** In no consumer group: the registry assigns partitions, and the shards keep the offsets. */
@@ -67,9 +74,11 @@ final class Clients {
     all.put("auto.offset.reset", "none");
     all.put("enable.auto.commit", false);
     all.put("allow.auto.create.topics", false);
-    all.put("max.poll.records", 10_000);
+    all.put("max.poll.records", POLL_RECORDS);
     all.put("fetch.max.bytes", 8 << 20);
-    all.put("request.timeout.ms", CALL_TIMEOUT_MS);
+    // A broker that is cut off from its peers answers as ever, with nothing new, and by default the
+    // consumer would stay with it for five minutes.
+    all.put("metadata.max.age.ms", CALL_TIMEOUT_MS);
     return new KafkaConsumer<>(all, new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }
 

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.core.Times;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +24,12 @@ final class Confirmations {
     if (ends.size() > MOST_PER_PARTITION) {
       ends.pollFirstEntry();
     }
+  }
+
+  /** Whether the partition has these very promises already. */
+  boolean isNewest(int partition, long[] promised) {
+    NavigableMap<Long, long[]> ends = byEnd.get(partition);
+    return ends != null && Arrays.equals(ends.lastEntry().getValue(), promised);
   }
 
   long confirmed(int partition, long position, int slot) {

@@ -14,14 +14,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ final class Cursor implements AutoCloseable {
   void add(ShardFeed feed) {
     for (int partition : topic.own()) {
       long offset = feed.nextOffsets()[partition];
-      if (offset < positions[partition]) {
+      if (offset < positions[partition] && !isTruncated(partition)) {
         positions[partition] = offset;
         consumer.seek(context.assignment().topicPartition(partition), offset);
         clocks.forget(partition);
@@ -119,7 +120,7 @@ final class Cursor implements AutoCloseable {
     try {
       return consumer.poll(wait);
     } catch (OffsetOutOfRangeException e) {
-      halt(e.offsetOutOfRangePartitions());
+      e.offsetOutOfRangePartitions().forEach((at, offset) -> halt(at, offset, e));
       return ConsumerRecords.empty();
     }
   }
@@ -127,30 +128,37 @@ final class Cursor implements AutoCloseable {
   /** Hands each record to its shard's feed, and returns how many rows were new. */
   int take(ConsumerRecords<ByteBuffer, ByteBuffer> records, long now) {
     int taken = 0;
-    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-      Row row = decode(record, now);
-      boolean large = false;
-      if (row != null) {
-        clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
-        ShardFeed feed = byShard[EntityKey.shardOf(row.entityHash(), byShard.length)];
-        if (feed != null && feed.offer(record.partition(), record.offset(), row)) {
-          taken++;
-          large = feed.holdsLargeWrite();
-        }
-      }
-      positions[record.partition()] = record.offset() + 1;
-      if (rejectBytes > ShardFeed.LARGE_WRITE) {
-        // A flood of bad records is read only as fast as the quarantine takes it.
-        endRound();
-        Futures.await(rejectsStored);
-        rejectBytes = 0;
-      } else if (large) {
-        endRound();
+    for (TopicPartition at : records.partitions()) {
+      for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records.records(at)) {
+        taken += take(record, now) ? 1 : 0;
       }
     }
     // Transaction markers and aborted records take offsets too.
     records.nextOffsets().forEach((at, next) -> positions[at.partition()] = next.offset());
     return taken;
+  }
+
+  private boolean take(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
+    Row row = decode(record, now);
+    positions[record.partition()] = record.offset() + 1;
+    if (row == null) {
+      if (rejectBytes > ShardFeed.LARGE_WRITE) {
+        // A flood of bad records is read only as fast as the quarantine takes it.
+        endRound();
+        Futures.await(rejectsStored);
+        rejectBytes = 0;
+      }
+      return false;
+    }
+    clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
+    ShardFeed feed = byShard[EntityKey.shardOf(row.entityHash(), byShard.length)];
+    if (feed == null || !feed.offer(record.partition(), record.offset(), row)) {
+      return false;
+    }
+    if (feed.holdsLargeWrite()) {
+      endRound();
+    }
+    return true;
   }
 
   /** Turns what was taken into one write for each shard. */
@@ -212,18 +220,35 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Skipping ahead would pass a short window off as whole, so the partition stops and lags. */
-  private void halt(Map<TopicPartition, Long> missing) {
-    consumer.pause(missing.keySet());
-    missing.forEach(
-        (at, offset) -> {
-          halted.set(at.partition());
-          context
-              .status()
-              .problem(
-                  "partition " + at.partition(),
-                  ("partition %d is stopped, because the broker no longer has offset %d; load the"
-                          + " missing events by batch, then set start_from to a time within that load")
-                      .formatted(at.partition(), offset));
-        });
+  private void halt(TopicPartition at, long offset, OffsetOutOfRangeException cause) {
+    consumer.pause(List.of(at));
+    halted.set(at.partition());
+    boolean expired = !(cause instanceof LogTruncationException) && hasExpired(at, offset);
+    if (!expired) {
+      positions[at.partition()] = Topic.TRUNCATED;
+    }
+    context
+        .status()
+        .problem(
+            "partition " + at.partition(),
+            ("partition %d is stopped, because the broker %s; load the missing events by batch,"
+                    + " then set start_from to a time within that load")
+                .formatted(
+                    at.partition(),
+                    expired
+                        ? "no longer has offset " + offset
+                        : "lost records that had been read"));
+  }
+
+  private boolean hasExpired(TopicPartition at, long offset) {
+    try {
+      return offset < consumer.beginningOffsets(List.of(at)).getOrDefault(at, 0L);
+    } catch (KafkaException e) {
+      return false; // Either way the partition stops, and the remedy is the same.
+    }
+  }
+
+  private boolean isTruncated(int partition) {
+    return halted.get(partition) && positions[partition] == Topic.TRUNCATED;
   }
 }

@@ -38,6 +38,7 @@ final class Session implements AutoCloseable {
   private final Cursor.Context context;
   private final Clients clients;
   private final TopicWatch watch;
+  private final long roundNanos;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
@@ -47,6 +48,8 @@ final class Session implements AutoCloseable {
     this.context = context;
     this.clients = clients;
     this.watch = watch;
+    roundNanos =
+        Math.clamp(node.shardCount() * ROUND_NANOS_PER_SHARD, ROUND_NANOS, IDLE_WAIT.toNanos());
     for (int shard = 0; shard < node.shardCount() && !context.topic().own().isEmpty(); shard++) {
       open(shard);
     }
@@ -62,9 +65,7 @@ final class Session implements AutoCloseable {
         ConsumerRecords<ByteBuffer, ByteBuffer> records =
             cursor.poll(alone ? IDLE_WAIT : FETCH_WAIT);
         start = alone ? System.nanoTime() : start;
-        // The first poll gives what was fetched after the last round; the second, what came since.
-        if (!take(cursor, records)
-            || (!records.isEmpty() && !take(cursor, cursor.poll(FETCH_WAIT)))) {
+        if (!takeUpToNow(cursor, records)) {
           return false;
         }
         cursor.endRound();
@@ -72,11 +73,26 @@ final class Session implements AutoCloseable {
       cursor.pump(this::open);
     }
     context.status().undeclared(context.decoder().undeclared());
-    long round =
-        Math.clamp(node.shardCount() * ROUND_NANOS_PER_SHARD, ROUND_NANOS, IDLE_WAIT.toNanos());
-    long pause = context.topic().own().isEmpty() ? IDLE_WAIT.toNanos() : round;
+    long pause = context.topic().own().isEmpty() ? IDLE_WAIT.toNanos() : roundNanos;
     LockSupport.parkNanos(start + pause - System.nanoTime());
     return true;
+  }
+
+  /**
+   * Takes two fetches: the one that the client made when the last round ended, and one for what has
+   * come since. A reader that is far behind stops when the round's time is up.
+   */
+  private boolean takeUpToNow(Cursor cursor, ConsumerRecords<ByteBuffer, ByteBuffer> first) {
+    long deadline = System.nanoTime() + roundNanos;
+    int fetches = 0;
+    for (var records = first; take(cursor, records); records = cursor.poll(FETCH_WAIT)) {
+      boolean fetchEnded = records.count() < Clients.POLL_RECORDS;
+      fetches += fetchEnded ? 1 : 0;
+      if (records.isEmpty() || fetches == 2 || System.nanoTime() - deadline > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** An old schema would drop a new field from events that are meant to have it. */

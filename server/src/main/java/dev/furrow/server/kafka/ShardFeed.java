@@ -134,7 +134,8 @@ final class ShardFeed {
     List<Mark> marks = new ArrayList<>();
     for (int partition : topic.own()) {
       long to = topic.tagged(next[partition]);
-      long watermark = Math.max(watermarks[partition], markedWatermark[partition]);
+      long shown = next[partition] == Topic.TRUNCATED ? Times.BEGINNING : watermarks[partition];
+      long watermark = Math.max(shown, markedWatermark[partition]);
       if (to != marked[partition] || watermark > markedWatermark[partition]) {
         marks.add(new Mark(partition, topic.partitionCount(), marked[partition], to, watermark));
         marked[partition] = to;

@@ -19,6 +19,12 @@ record Topic(long tag, int partitionCount, List<Integer> own) {
   private static final int OFFSET_BITS = 44;
   private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
 
+  /**
+   * Stored in place of an offset once the broker has lost records that were read. It will give
+   * their offsets to new records, which a later reader would skip without noticing.
+   */
+  static final long TRUNCATED = OFFSET_MASK;
+
   static Topic of(Assignment assignment, String topicId, int partitionCount) {
     String name = assignment.kafka().topic();
     byte[] identity = (name + " " + topicId + " " + assignment.kafka().startFrom()).getBytes(UTF_8);

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.admin.Admin;
 
 /** The thread that reads one table's topic on one node, for as long as it has an assignment. */
 final class TopicReader {
@@ -63,7 +62,7 @@ final class TopicReader {
         return;
       }
       try {
-        read(assignment);
+        readWhileDefinedAs(assignment);
       } catch (RuntimeException e) {
         status.failed(e);
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
@@ -71,39 +70,47 @@ final class TopicReader {
     }
   }
 
-  private void read(Assignment assignment) {
+  /** When only the partitions change, the brokers need no new check, which could take a second. */
+  private void readWhileDefinedAs(Assignment first) {
     Map<String, String> properties =
-        Secrets.ofNode(node.dataFolder())
-            .resolve(assignment.table().team(), assignment.kafka().properties());
-    Clients clients = new Clients(assignment.kafka(), properties);
-    Admin admin = clients.admin();
-    try (RecordDecoder decoder = new RecordDecoder(assignment, properties)) {
-      TopicWatch watch = new TopicWatch(assignment, admin, node.timeline()::time, status);
-      reportPartitions(watch.topic().partitionCount());
-      status.restart();
-      Trial trial = assignment.onTrial() ? new Trial(node, assignment, watch, opener) : null;
-      Destination destination =
-          trial != null ? trial : new Storing(node, assignment.table(), watch, opener, quarantine);
-      Cursor.Context context =
-          new Cursor.Context(assignment, watch.topic(), decoder, destination, status);
-      try (Session session = new Session(node, context, clients, watch)) {
-        while (!stopped
-            && assignment.equals(Assignment.of(node, tableId))
-            && watch.advance()
-            && session.round()) {
-          relayedBySlot.forEach((slot, time) -> watch.relay(new Heartbeat(slot, time)));
-          if (trial != null && trial.isPassed()) {
-            submit(new Command.ReportTrialPassed(tableId, node.self().name()));
-          }
-          if (trial == null
-              && status.sawMisKeying()
-              && node.catalog().isKeyedByEntity(assignment.table(), node.timeline().time())) {
-            submit(new Command.ReportMisKeying(tableId));
-          }
+        Secrets.ofNode(node.dataFolder()).resolve(first.table().team(), first.kafka().properties());
+    Clients clients = new Clients(first.kafka(), properties);
+    for (Assignment next = first;
+        !stopped && next != null && next.table().equals(first.table());
+        next = Assignment.of(node, tableId)) {
+      try (TopicWatch watch = new TopicWatch(next, clients, node.timeline()::time, status);
+          RecordDecoder decoder = new RecordDecoder(next, properties)) {
+        read(next, clients, watch, decoder);
+      }
+    }
+  }
+
+  private void read(
+      Assignment assignment, Clients clients, TopicWatch watch, RecordDecoder decoder) {
+    reportPartitions(watch.topic().partitionCount());
+    status.restart();
+    Trial trial = assignment.onTrial() ? new Trial(node, assignment, watch, opener) : null;
+    Destination destination =
+        trial != null ? trial : new Storing(node, assignment.table(), watch, opener, quarantine);
+    Cursor.Context context =
+        new Cursor.Context(assignment, watch.topic(), decoder, destination, status);
+    try (Session session = new Session(node, context, clients, watch)) {
+      while (!stopped
+          && assignment.equals(Assignment.of(node, tableId))
+          && watch.advance()
+          && session.round()) {
+        relayedBySlot.forEach((slot, time) -> watch.relay(new Heartbeat(slot, time)));
+        if (trial != null && trial.isPassed()) {
+          submit(
+              new Command.ReportTrialPassed(
+                  tableId, node.self().name(), node.timeline().processId()));
+        }
+        if (trial == null
+            && status.sawMisKeying()
+            && node.catalog().isKeyedByEntity(assignment.table(), node.timeline().time())) {
+          submit(new Command.ReportMisKeying(tableId));
         }
       }
-    } finally {
-      admin.close(Duration.ZERO);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -25,36 +26,46 @@ import org.jspecify.annotations.Nullable;
  * Keeps asking the broker about a topic, beside the reading: what partitions it has, and where they
  * end. A consumer's own lag figure will not do, since it stays at zero when the broker is cut off.
  */
-final class TopicWatch {
+final class TopicWatch implements AutoCloseable {
   private static final long DESCRIBE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long PROBE_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Assignment assignment;
-  private final Admin admin;
+  private final Clients clients;
   private final LongSupplier committedTime;
   private final ReaderStatus status;
   private final Confirmations confirmations = new Confirmations();
   private final Topic topic;
   private final long[] relayed;
+  private final Map<Integer, Probe> probes = new HashMap<>();
+  private volatile Admin admin;
+  private List<Integer> leaders;
   private @Nullable Future<TopicDescription> description;
-  private @Nullable Probe probe;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
-  private long[] lastConfirmed = {};
   private long describedAt = System.nanoTime();
   private long probedAt = describedAt - PROBE_NANOS;
 
   /** An offset, and the timestamp of the record there: {@link Times#NEVER} if there is none yet. */
   record Start(long offset, long time) {}
 
-  private record Probe(long[] promised, Future<Map<TopicPartition, ListOffsetsResultInfo>> ends) {}
+  private record Probe(long[] promised, Future<ListOffsetsResultInfo> end) {}
 
   /** Waits for the broker's first description of the topic. */
-  TopicWatch(Assignment assignment, Admin admin, LongSupplier committedTime, ReaderStatus status) {
+  TopicWatch(
+      Assignment assignment, Clients clients, LongSupplier committedTime, ReaderStatus status) {
     this.assignment = assignment;
-    this.admin = admin;
+    this.clients = clients;
     this.committedTime = committedTime;
     this.status = status;
-    topic = topicOf(Futures.await(describe()));
+    admin = clients.admin();
+    try {
+      TopicDescription found = Futures.await(describe());
+      topic = topicOf(found);
+      leaders = leadersOf(found);
+    } catch (RuntimeException e) {
+      admin.close(Duration.ZERO);
+      throw e;
+    }
     relayed = new long[Heartbeat.slots(assignment.rule())];
     Arrays.fill(relayed, Times.BEGINNING);
   }
@@ -77,7 +88,7 @@ final class TopicWatch {
   /** Never waits. Returns false once the topic has been replaced or has gained partitions. */
   boolean advance() {
     long now = System.nanoTime();
-    advanceProbe(now);
+    advanceProbes(now);
     if (description == null && now - describedAt >= DESCRIBE_NANOS) {
       description = describe();
       describedAt = now;
@@ -88,9 +99,10 @@ final class TopicWatch {
     Future<TopicDescription> answer = description;
     description = null;
     try {
-      boolean same = topicOf(Futures.await(answer)).equals(topic);
+      TopicDescription found = Futures.await(answer);
       status.connected();
-      return same;
+      follow(leadersOf(found));
+      return topicOf(found).equals(topic);
     } catch (FurrowException e) {
       status.failed(e);
       return true;
@@ -156,39 +168,73 @@ final class TopicWatch {
     return OffsetSpec.forTimestamp(Math.max(0, micros / Times.MILLISECOND));
   }
 
-  private void advanceProbe(long now) {
-    if (probe != null && probe.ends().isDone()) {
-      Probe answered = probe;
-      probe = null;
-      if (answered.ends().state() == Future.State.SUCCESS) {
-        lastConfirmed = answered.promised();
-        Futures.await(answered.ends())
-            .forEach(
-                (partition, end) ->
-                    confirmations.add(partition.partition(), end.offset(), answered.promised()));
-      }
-    }
-    if (probe != null || now - probedAt < PROBE_NANOS || topic.own().isEmpty()) {
+  /** Each partition goes at its own pace, so one without a leader holds back no other. */
+  private void advanceProbes(long now) {
+    probes.entrySet().removeIf(probe -> settle(probe.getKey(), probe.getValue()));
+    if (now - probedAt < PROBE_NANOS) {
       return;
     }
     long[] promised =
         assignment.rule().kind() == Watermark.Kind.CAUGHT_UP
             ? new long[] {committedTime.getAsLong()}
             : relayed.clone();
-    if (!Arrays.equals(promised, lastConfirmed)) {
-      probe = new Probe(promised, offsets(OffsetSpec.latest()));
+    List<Integer> due =
+        topic.own().stream()
+            .filter(at -> !probes.containsKey(at) && !confirmations.isNewest(at, promised))
+            .toList();
+    if (!due.isEmpty()) {
+      ListOffsetsResult ends = listOffsets(due, OffsetSpec.latest());
+      due.forEach(
+          at ->
+              probes.put(
+                  at, new Probe(promised, ends.partitionResult(assignment.topicPartition(at)))));
       probedAt = now;
     }
   }
 
-  /** The latest offset counts uncommitted records too: what waits behind them is still waiting. */
+  /** False while the probe has no answer. */
+  private boolean settle(int partition, Probe probe) {
+    if (!probe.end().isDone()) {
+      return false;
+    }
+    if (probe.end().state() == Future.State.SUCCESS) {
+      confirmations.add(partition, probe.end().resultNow().offset(), probe.promised());
+    }
+    return true;
+  }
+
+  /**
+   * The admin client keeps asking the leader that it knows until that one objects. A deposed leader
+   * that is cut off from its peers never does, and its old ends would pass for the topic's.
+   */
+  private void follow(List<Integer> newLeaders) {
+    if (!newLeaders.equals(leaders)) {
+      leaders = newLeaders;
+      Admin old = admin;
+      admin = clients.admin();
+      old.close(Duration.ZERO);
+    }
+  }
+
+  private static List<Integer> leadersOf(TopicDescription found) {
+    return found.partitions().stream()
+        .map(partition -> partition.leader() == null ? -1 : partition.leader().id())
+        .toList();
+  }
+
   private Future<Map<TopicPartition, ListOffsetsResultInfo>> offsets(OffsetSpec which) {
-    return admin
-        .listOffsets(
-            topic.own().stream().collect(Collectors.toMap(assignment::topicPartition, _ -> which)))
-        .all()
-        .toCompletionStage()
-        .toCompletableFuture();
+    return listOffsets(topic.own(), which).all();
+  }
+
+  /** The latest offset counts uncommitted records too: what waits behind them is still waiting. */
+  private ListOffsetsResult listOffsets(List<Integer> partitions, OffsetSpec which) {
+    return admin.listOffsets(
+        partitions.stream().collect(Collectors.toMap(assignment::topicPartition, _ -> which)));
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
   }
 
   private Future<TopicDescription> describe() {
