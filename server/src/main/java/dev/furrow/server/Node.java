@@ -87,7 +87,7 @@ final class Node implements AutoCloseable {
     Storage storage =
         own(
             new Storage(
-                Math.max(machine.maxMemory() - FIXED_HEAP_BYTES, FIXED_HEAP_BYTES / 4) / 4,
+                Math.max(machine.maxMemory() - FIXED_HEAP_BYTES, FIXED_HEAP_BYTES / 4) / 3,
                 Math.max(1, machine.availableProcessors() / 2),
                 checkpoints));
     ShardHost shards =

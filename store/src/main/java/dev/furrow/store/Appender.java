@@ -5,26 +5,28 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.Texts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Adds rows to the memory tables that are being filled. It is used under the store's lock. */
 final class Appender {
-  /** Rows are converted a column at a time, in runs that stay in the processor's cache. */
-  private static final int RUN_CELLS = 4096;
-
   /** The rows that flush into one segment. */
-  record Target(Table table, long loadId) {}
+  record Target(Table table, long loadId) {
+    /** Whether requests read its rows as they arrive. */
+    boolean isReadOften() {
+      return loadId == LoadState.STREAMED && table.id() != TableSchema.DECISIONS_ID;
+    }
+  }
 
   /** Newest first. A target has several only if its table gained a field meanwhile. */
   private Map<Target, List<MemTable>> filling = new LinkedHashMap<>();
 
-  private final long[] hashes = new long[128];
-  private long[] cells = {};
+  private final long[] hashes = new long[RowRun.MAX_ROWS];
+  private final RowRun run = new RowRun();
   private long bytes;
   private boolean hasHotEntity;
 
@@ -32,25 +34,17 @@ final class Appender {
     MemTable memory =
         memoryFor(new Target(table, loadId), Columns.FIRST_FIELD + batch.fieldCount());
     long before = memory.bytes();
-    int stride = Rows.strideOf(memory.width());
-    int run = Math.clamp(RUN_CELLS / stride, 1, hashes.length);
-    Texts keys = batch.entities();
-    for (int from = 0; from < batch.size(); from += run) {
-      int to = Math.min(batch.size(), from + run);
-      clearCells((to - from) * stride);
-      convertKeys(batch, from, to, acceptedAt, memory);
+    int most = RowRun.mostRows(memory.width());
+    for (int from = 0; from < batch.size(); from += most) {
+      run.reset(
+          memory.width(),
+          Math.min(most, batch.size() - from),
+          Columns.FIRST_FIELD + batch.fieldCount());
+      convertKeys(batch, from, acceptedAt, memory);
       for (int field = 0; field < batch.fieldCount(); field++) {
-        convertField(batch, field, from, to, table, memory);
+        convertField(batch, field, from, table, memory);
       }
-      for (int row = from; row < to; row++) {
-        hashes[row - from] = batch.entityHash(row);
-      }
-      memory.prefetch(hashes, to - from);
-      for (int row = from; row < to; row++) {
-        long hash = batch.entityHash(row);
-        memory.append(
-            hash, keys.bytes(), keys.offset(row), keys.length(row), cells, (row - from) * stride);
-      }
+      index(batch, from, memory.arrivals().append(run), memory);
     }
     bytes += memory.bytes() - before;
     hasHotEntity |= memory.hasHotEntity();
@@ -61,83 +55,99 @@ final class Appender {
     int width = Columns.FIRST_FIELD + values.length;
     MemTable memory = memoryFor(new Target(table, LoadState.STREAMED), width);
     long before = memory.bytes();
-    clearCells(Rows.strideOf(width));
-    cells[Columns.TIME] = time;
-    cells[Columns.ACCEPTED] = acceptedAt;
-    System.arraycopy(values, 0, cells, Columns.FIRST_FIELD, values.length);
-    cells[width] = ((1L << width) - 1) & ~(1L << Columns.AVAILABLE);
+    run.reset(width, 1, width);
+    run.set(Columns.TIME, 0, time);
+    run.set(Columns.ACCEPTED, 0, acceptedAt);
+    for (int field = 0; field < values.length; field++) {
+      run.set(Columns.FIRST_FIELD + field, 0, values[field]);
+    }
     memory.cover(time, time);
-    memory.append(entity.hash(), entity.bytes(), 0, entity.bytes().length, cells, 0);
+    int address = memory.arrivals().append(run);
+    memory.add(entity.hash(), entity.bytes(), 0, entity.bytes().length, address, 0);
     bytes += memory.bytes() - before;
   }
 
-  private void clearCells(int length) {
-    if (cells.length < length) {
-      cells = new long[length];
-    }
-    Arrays.fill(cells, 0, length, 0);
-  }
-
-  private void convertKeys(RowBatch batch, int from, int to, long acceptedAt, MemTable memory) {
-    int width = memory.width();
-    int stride = Rows.strideOf(width);
-    Texts ids = batch.textIds();
+  private void convertKeys(RowBatch batch, int from, long acceptedAt, MemTable memory) {
     long earliest = Long.MAX_VALUE;
     long latest = Long.MIN_VALUE;
-    for (int row = from, at = 0; row < to; row++, at += stride) {
+    for (int i = 0, row = from; i < run.size(); i++, row++) {
       long time = batch.eventTime(row);
       earliest = Math.min(earliest, time);
       latest = Math.max(latest, time);
       boolean textId = batch.hasTextId(row);
-      cells[at + Columns.TIME] = time;
-      cells[at + Columns.ACCEPTED] = acceptedAt;
-      cells[at + Columns.KIND] =
-          (textId ? Columns.TEXT_ID : 0) | (batch.isRetraction(row) ? Columns.RETRACTION : 0);
-      cells[at + Columns.ID] =
-          textId
-              ? memory.addText(ids.bytes(), ids.offset(row), ids.length(row))
-              : batch.numericId(row);
-      cells[at + width] = (1L << Columns.AVAILABLE) - 1;
+      run.set(Columns.TIME, i, time);
+      run.set(Columns.ACCEPTED, i, acceptedAt);
+      run.set(
+          Columns.KIND,
+          i,
+          (textId ? Columns.TEXT_ID : 0) | (batch.isRetraction(row) ? Columns.RETRACTION : 0));
+      run.set(Columns.ID, i, textId ? addText(batch.textIds(), row, memory) : batch.numericId(row));
       if (batch.availableAt(row) != Times.NEVER) {
-        cells[at + Columns.AVAILABLE] = batch.availableAt(row);
-        cells[at + width] |= 1L << Columns.AVAILABLE;
+        run.setPresent(Columns.AVAILABLE, i, batch.availableAt(row));
       }
     }
     memory.cover(earliest, latest);
   }
 
-  private void convertField(
-      RowBatch batch, int field, int from, int to, Table table, MemTable memory) {
+  private void convertField(RowBatch batch, int field, int from, Table table, MemTable memory) {
     int column = Columns.FIRST_FIELD + field;
-    int stride = Rows.strideOf(memory.width());
-    int presenceWord = memory.width() + (column >>> 6);
+    int to = from + run.size();
+    if (batch.types().get(field).kind() == FieldType.Kind.STRING) {
+      convertTexts(batch, field, from, table.dictionaries().declare(column), memory);
+    } else {
+      batch.copyValues(field, from, to, run.cells(), run.start(column));
+    }
+    for (int row = batch.nextNull(field, from); row < to; row = batch.nextNull(field, row + 1)) {
+      run.clear(column, row - from);
+    }
+  }
+
+  private void convertTexts(
+      RowBatch batch, int field, int from, StringDictionary dictionary, MemTable memory) {
+    Texts texts = batch.texts(field);
     boolean hasNulls = batch.hasNulls(field);
-    StringDictionary dictionary =
-        batch.types().get(field).kind() == FieldType.Kind.STRING
-            ? table.dictionaries().declare(column)
-            : null;
-    for (int row = from, at = 0; row < to; row++, at += stride) {
+    long[] cells = run.cells();
+    int start = run.start(Columns.FIRST_FIELD + field);
+    for (int i = 0, row = from; i < run.size(); i++, row++) {
       if (!hasNulls || !batch.isNull(field, row)) {
-        cells[at + column] =
-            dictionary == null
-                ? batch.value(field, row)
-                : encode(batch.texts(field), row, dictionary, memory);
-        cells[at + presenceWord] |= 1L << column;
+        long cell = dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row));
+        if (cell == StringDictionary.NO_CODE) {
+          cell = addText(texts, row, memory);
+          run.textBytes[i] += texts.length(row);
+        }
+        cells[start + i] = cell;
       }
     }
   }
 
-  private static long encode(Texts texts, int row, StringDictionary dictionary, MemTable memory) {
-    int code = dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row));
-    return code != StringDictionary.NO_CODE
-        ? code
-        : memory.addText(texts.bytes(), texts.offset(row), texts.length(row));
+  private static long addText(Texts texts, int row, MemTable memory) {
+    return memory.arrivals().addText(texts.bytes(), texts.offset(row), texts.length(row));
+  }
+
+  /** Gives each row of the run, whose first is at an address, to its entity. */
+  private void index(RowBatch batch, int from, int address, MemTable memory) {
+    for (int i = 0; i < run.size(); i++) {
+      hashes[i] = batch.entityHash(from + i);
+    }
+    memory.prefetch(hashes, run.size());
+    Texts keys = batch.entities();
+    int words = memory.arrivals().rowWords();
+    for (int i = 0, row = from; i < run.size(); i++, row++) {
+      memory.add(
+          batch.entityHash(row),
+          keys.bytes(),
+          keys.offset(row),
+          keys.length(row),
+          address + i * words,
+          run.textBytes[i]);
+    }
   }
 
   private MemTable memoryFor(Target target, int width) {
     List<MemTable> tables = filling.computeIfAbsent(target, _ -> new ArrayList<>());
     if (tables.isEmpty() || tables.getFirst().width() < width) {
-      MemTable memory = new MemTable(target.loadId(), width, target.table().dictionaries());
+      MemTable memory =
+          new MemTable(target.loadId(), width, target.table().dictionaries(), target.isReadOften());
       tables.addFirst(memory);
       target.table().replace(List.of(), List.of(memory));
       bytes += memory.bytes();

@@ -32,12 +32,22 @@ class BlockHeader {
     flags = 0;
     minTime = source.cell(Columns.TIME, from);
     maxTime = source.cell(Columns.TIME, to - 1);
-    maxAccepted = Long.MIN_VALUE;
-    for (int row = from; row < to; row++) {
-      maxAccepted = Math.max(maxAccepted, source.cell(Columns.ACCEPTED, row));
-      flags |= source.isRetraction(row) ? RETRACTIONS : 0;
-      flags |= source.isPresent(Columns.AVAILABLE, row) ? AVAILABILITY : 0;
-      flags |= row > from && source.sameIdentity(row - 1, row) ? REPEATS : 0;
+    long[] cells = source.cells();
+    int stride = source.stride();
+    int presence = source.width();
+    long latest = Long.MIN_VALUE;
+    long kinds = 0;
+    long present = 0;
+    for (int at = from * stride, end = to * stride; at < end; at += stride) {
+      latest = Math.max(latest, cells[at + Columns.ACCEPTED]);
+      kinds |= cells[at + Columns.KIND];
+      present |= cells[at + presence];
+    }
+    maxAccepted = latest;
+    flags |= (kinds & Columns.RETRACTION) != 0 ? RETRACTIONS : 0;
+    flags |= (present & (1L << Columns.AVAILABLE)) != 0 ? AVAILABILITY : 0;
+    for (int row = from + 1; row < to; row++) {
+      flags |= source.sameIdentity(row - 1, row) ? REPEATS : 0;
     }
   }
 

@@ -2,47 +2,104 @@ package dev.furrow.store;
 
 /** Writes the bodies that {@link PackedColumns} reads. */
 final class BlockPacker {
+  /** A descriptor, a base and a bit width. */
+  private static final int MOST_COLUMN_HEADER = 2 + Long.BYTES;
+
+  private static final int NO_BITMAP = -1;
+
   private final Buffer texts = new Buffer();
-  private long[] values = {};
+
+  /** The rows being packed, if their references to texts had to change. */
+  private long[] rewritten = {};
+
+  // The block being packed.
+  private long[] cells = {};
+  private int start;
+  private int end;
+  private int stride;
+  private int count;
 
   /** Appends the body of the rows that start at {@code from} and that {@code header} describes. */
   void pack(Rows rows, int from, BlockHeader header, Buffer out) {
-    if (values.length < header.rows) {
-      values = new long[Math.max(header.rows, 2 * values.length)];
-    }
+    int width = rows.width();
+    count = header.rows;
+    stride = rows.stride();
+    cells = rows.cells();
+    start = from * stride;
     texts.truncate(0);
-    out.fixed(rows.width(), Short.BYTES);
-    if (header.rows == 1 && !rows.hasTexts()) {
-      packOnlyRow(rows, from, out);
-      return;
+    if (rows.hasTexts()) {
+      gatherTexts(rows, from);
     }
-    for (int column = 0; column < rows.width(); column++) {
-      long origin =
-          switch (column) {
-            case Columns.TIME -> header.minTime;
-            case Columns.ACCEPTED -> header.maxAccepted;
-            default -> 0;
-          };
-      packColumn(rows, column, from, header.rows, origin, out);
-    }
+    end = start + count * stride;
+    out.fixed(width, Short.BYTES);
+    int at = out.claim(width * (MOST_COLUMN_HEADER + count * (Long.BYTES + 1)));
+    out.truncate(
+        count == 1
+            ? packOnlyRow(width, out.bytes(), at)
+            : packRows(width, header, out.bytes(), at));
     if (texts.size() > 0) {
       out.append(texts.bytes(), 0, texts.size());
     }
   }
 
-  /** Most blocks of a flush have one row, which is nothing but bases. */
-  private static void packOnlyRow(Rows rows, int row, Buffer out) {
-    int at = out.claim((1 + Long.BYTES) * rows.width());
-    for (int column = 0; column < rows.width(); column++) {
-      long base = column <= Columns.ACCEPTED ? 0 : rows.cell(column, row);
-      at =
-          putBase(
-              base, rows.isPresent(column, row) ? 0 : PackedColumns.ALL_ABSENT, out.bytes(), at);
+  private void gatherTexts(Rows rows, int from) {
+    if (rewritten.length < count * stride) {
+      rewritten = new long[2 * count * stride];
     }
-    out.truncate(at);
+    System.arraycopy(cells, start, rewritten, 0, count * stride);
+    cells = rewritten;
+    start = 0;
+    for (int column = Columns.ID; column < rows.width(); column++) {
+      boolean mayBeText = column == Columns.ID || rows.dictionaries().isString(column);
+      for (int i = 0; mayBeText && i < count; i++) {
+        if (rows.isText(column, from + i)) {
+          cells[i * stride + column] = rows.copyText(rows.cell(column, from + i), texts);
+        }
+      }
+    }
   }
 
-  /** Writes a column's descriptor and base, and returns where they end. */
+  /** One row is nothing but bases. Like the methods below, it returns where its bytes end. */
+  private int packOnlyRow(int width, byte[] bytes, int offset) {
+    long[] row = cells;
+    int presence = start + width;
+    int at = putBase(0, 0, bytes, putBase(0, 0, bytes, offset));
+    for (int column = Columns.KIND; column < width; column++) {
+      int absent = (int) (~row[presence + (column >>> 6)] >>> column) & 1;
+      at = putBase(row[start + column], absent * PackedColumns.ALL_ABSENT, bytes, at);
+    }
+    return at;
+  }
+
+  private int packRows(int width, BlockHeader header, byte[] bytes, int offset) {
+    int at = offset;
+    long everywhere = 0;
+    long somewhere = 0;
+    for (int column = 0; column < width; column++) {
+      int presence = start + width + (column >>> 6);
+      if (column % Long.SIZE == 0) {
+        everywhere = -1;
+        somewhere = 0;
+        for (int cell = presence; cell < end; cell += stride) {
+          everywhere &= cells[cell];
+          somewhere |= cells[cell];
+        }
+      }
+      long origin =
+          column > Columns.ACCEPTED
+              ? 0
+              : column == Columns.TIME ? header.minTime : header.maxAccepted;
+      if ((somewhere & (1L << column)) == 0) {
+        at = putBase(0, PackedColumns.ALL_ABSENT, bytes, at);
+      } else {
+        boolean complete = (everywhere & (1L << column)) != 0;
+        at = packColumn(column, origin, complete ? NO_BITMAP : presence, bytes, at);
+      }
+    }
+    return at;
+  }
+
+  /** Writes a column's descriptor and base. */
   private static int putBase(long base, int flags, byte[] bytes, int at) {
     long folded = Buffer.zigzag(base);
     int length = (bitLength(folded) + 7) >>> 3;
@@ -51,60 +108,56 @@ final class BlockPacker {
     return at + 1 + length;
   }
 
-  private void packColumn(Rows rows, int column, int from, int count, long origin, Buffer out) {
-    boolean anyText = rows.hasTexts();
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    int present = 0;
-    for (int i = 0; i < count; i++) {
-      long value = rows.cell(column, from + i);
-      if (anyText && rows.isText(column, from + i)) {
-        value = rows.copyText(value, texts);
-      }
-      values[i] = value;
-      min = Math.min(min, value);
-      max = Math.max(max, value);
-      present += rows.isPresent(column, from + i) ? 1 : 0;
+  private int packColumn(int column, long origin, int presence, byte[] bytes, int offset) {
+    long[] values = cells;
+    int step = stride;
+    int last = end;
+    long min = values[start + column];
+    long max = min;
+    for (int cell = start + column + step; cell < last; cell += step) {
+      min = Math.min(min, values[cell]);
+      max = Math.max(max, values[cell]);
     }
-
-    int absence =
-        present == count ? 0 : present == 0 ? PackedColumns.ALL_ABSENT : PackedColumns.SOME_ABSENT;
-    int at = out.claim(1 + Long.BYTES);
-    out.truncate(
-        putBase(min - origin, absence | (min == max ? 0 : PackedColumns.VARIES), out.bytes(), at));
-    if (absence == PackedColumns.SOME_ABSENT) {
-      packPresence(rows, column, from, count, out);
+    int flags =
+        (presence == NO_BITMAP ? 0 : PackedColumns.SOME_ABSENT)
+            | (min == max ? 0 : PackedColumns.VARIES);
+    int at = putBase(min - origin, flags, bytes, offset);
+    if (presence != NO_BITMAP) {
+      at = packBits(presence, column, 0, 1, bytes, at);
     }
-    if (min != max) {
-      int bits = bitLength(max - min);
-      packValues(count, min, bits > PackedColumns.MAX_PACKED_BITS ? Long.SIZE : bits, out);
+    if (min == max) {
+      return at;
     }
+    int bits = bitLength(max - min);
+    if (bits <= PackedColumns.MAX_PACKED_BITS) {
+      bytes[at] = (byte) bits;
+      return packBits(start + column, 0, min, bits, bytes, at + 1);
+    }
+    bytes[at++] = Long.SIZE;
+    for (int cell = start + column; cell < last; cell += step, at += Long.BYTES) {
+      Buffer.setLong(bytes, at, values[cell] - min);
+    }
+    return at;
   }
 
-  private static void packPresence(Rows rows, int column, int from, int count, Buffer out) {
-    for (int first = 0; first < count; first += Byte.SIZE) {
-      int bits = 0;
-      for (int i = first; i < Math.min(count, first + Byte.SIZE); i++) {
-        bits |= rows.isPresent(column, from + i) ? 1 << (i - first) : 0;
-      }
-      out.fixed(bits, 1);
-    }
-  }
-
-  private void packValues(int count, long min, int bits, Buffer out) {
-    int at = out.claim(1 + ((count * bits + 7) >>> 3));
-    byte[] bytes = out.bytes();
-    bytes[at++] = (byte) bits;
+  /** Packs some bits of one cell of each row: from {@code lowest} on, of its distance from min. */
+  private int packBits(int first, int lowest, long min, int bits, byte[] bytes, int offset) {
+    long[] values = cells;
+    int step = stride;
+    int last = end;
+    long mask = Buffer.lowBits(bits);
+    int at = offset;
     long pending = 0;
     int pendingBits = 0;
-    for (int i = 0; i < count; i++) {
-      pending |= (values[i] - min) << pendingBits;
+    for (int cell = first; cell < last; cell += step) {
+      pending |= (((values[cell] - min) >>> lowest) & mask) << pendingBits;
       pendingBits += bits;
       Buffer.setLong(bytes, at, pending);
       at += pendingBits >>> 3;
-      pending = pendingBits == Long.SIZE ? 0 : pending >>> (pendingBits & ~7);
+      pending >>>= pendingBits & ~7;
       pendingBits &= 7;
     }
+    return at + ((pendingBits + 7) >>> 3);
   }
 
   private static int bitLength(long value) {

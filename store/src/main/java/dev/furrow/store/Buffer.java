@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
 final class Buffer {
   static final int SLACK = 64;
 
+  private static final long VARINT_DIGITS = 0x7F7F7F7F7F7F7F7FL;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -75,15 +76,16 @@ final class Buffer {
     setLong(bytes, at, value);
   }
 
+  /** It has no branch on the length of any but the longest, which could not be predicted. */
   void varint(long value) {
-    int at = claim(10);
-    byte[] out = bytes;
     long rest = value;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      out[at++] = (byte) (rest | 0x80);
+    if (rest >>> 56 != 0) {
+      fixed(Long.expand(rest, VARINT_DIGITS) | ~VARINT_DIGITS, Long.BYTES);
+      rest >>>= 56;
     }
-    out[at] = (byte) rest;
-    size = at + 1;
+    int continued = (Long.SIZE - 1 - Long.numberOfLeadingZeros(rest | 1)) / 7;
+    long marks = ~VARINT_DIGITS & ((1L << (8 * continued)) - 1);
+    fixed(Long.expand(rest, VARINT_DIGITS) | marks, continued + 1);
   }
 
   void append(byte[] source, int offset, int length) {
@@ -131,15 +133,15 @@ final class Buffer {
 
     long varint() {
       long word = longAt(bytes, position);
-      long lastBytes = ~word & 0x8080808080808080L;
+      long lastBytes = ~word & ~VARINT_DIGITS;
       if (lastBytes == 0) {
         position += Long.BYTES;
         long ninth = bytes[position++];
         long top = ninth < 0 ? (long) bytes[position++] << 63 : 0;
-        return Long.compress(word, 0x7F7F7F7F7F7F7F7FL) | (ninth & 0x7F) << 56 | top;
+        return Long.compress(word, VARINT_DIGITS) | (ninth & 0x7F) << 56 | top;
       }
       position += (Long.numberOfTrailingZeros(lastBytes) + 1) >>> 3;
-      return Long.compress(word & (lastBytes ^ (lastBytes - 1)), 0x7F7F7F7F7F7F7F7FL);
+      return Long.compress(word & (lastBytes ^ (lastBytes - 1)), VARINT_DIGITS);
     }
 
     int count() {

@@ -2,6 +2,7 @@ package dev.furrow.store;
 
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,6 +18,9 @@ import java.util.Map;
  */
 final class CompactionPolicy {
   private static final int TIER_SEGMENTS = 4;
+
+  /** No request reads the decision log, and a search skips the segments outside its times. */
+  private static final int DECISION_SEGMENTS = 16;
 
   /** Nothing reads a load while it is staged, so it can wait for wider, and so fewer, merges. */
   private static final int STAGING_SEGMENTS = 32;
@@ -51,7 +55,9 @@ final class CompactionPolicy {
         (loadId, segments) -> {
           LoadState load = loads.find(loadId);
           if (load == null) {
-            merges.add(thorough ? all(segments) : tier(segments, TIER_SEGMENTS));
+            boolean decisions = segments.getFirst().tableId() == TableSchema.DECISIONS_ID;
+            int least = decisions ? DECISION_SEGMENTS : TIER_SEGMENTS;
+            merges.add(thorough ? all(segments) : tier(segments, least));
           } else if (load.sealedAt() == Times.NEVER || unsettled.contains(loadId)) {
             merges.add(thorough ? all(segments) : tier(segments, STAGING_SEGMENTS));
           } else if (segments.size() > 1) {

@@ -76,17 +76,18 @@ final class Compactor {
             .thenComposeAsync(_ -> mergeAll());
   }
 
+  /** A load in one segment and memory is read quickly enough, and not worth an early flush. */
   private static boolean awaitsFlush(Table table, LoadIndex index) {
-    Set<Long> sealedInMemory = new HashSet<>();
+    Map<Long, Integer> segmentsOfSealed = new HashMap<>();
     for (Part part : table.parts()) {
       LoadState load = index.find(part.loadIds()[0]);
-      if (part instanceof MemTable && load != null && load.sealedAt() != Times.NEVER) {
-        sealedInMemory.add(load.id());
-      } else if (sealedInMemory.contains(part.loadIds()[0])) {
-        return true;
+      if (part instanceof SegmentFile) {
+        segmentsOfSealed.computeIfPresent(part.loadIds()[0], (_, count) -> count + 1);
+      } else if (load != null && load.sealedAt() != Times.NEVER) {
+        segmentsOfSealed.put(load.id(), 0);
       }
     }
-    return false;
+    return segmentsOfSealed.values().stream().anyMatch(count -> count > 1);
   }
 
   private void start(Table table, boolean thorough) {

@@ -5,7 +5,6 @@ import static dev.furrow.store.ExtentShape.rowsBefore;
 import static dev.furrow.store.ExtentShape.used;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.LoadState;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Collection;
@@ -14,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unflushed rows of one table and one load. One thread appends while any number read.
  *
- * <p>An entity's newest rows, its tail, lie in arrival order in a chain of extents that double in
- * size, so a read touches a few runs of memory and not one place per row. A full tail is sorted and
- * packed into a {@link SealedBlock}. An extent is three words of header, the key, and the rows.
+ * <p>Rows stay where they arrived. The addresses of an entity's newest, its tail, are listed in a
+ * short chain of extents, so a read can fetch them all at once. A full tail is sorted and packed
+ * into a {@link SealedBlock}. An extent is three words of header, the key, and the addresses.
  */
 final class MemTable implements Part {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -29,33 +28,38 @@ final class MemTable implements Part {
 
   private static final int HASH = 2;
   private static final int KEY = 3;
-  private static final int LINE_WORDS = 8;
+  private static final int FIRST_LINE_END = 7;
 
   private static final long HIGH_HALF = 0xFFFFFFFF00000000L;
 
   private final long[] loadIds;
   private final int width;
-  private final int stride;
+  private final boolean readOften;
   private final Dictionaries dictionaries;
   private final Slabs slabs = new Slabs();
-  private final SealedBlocks sealed = new SealedBlocks();
+  private final Arrivals arrivals;
+  private final SealedBlocks sealed;
 
   /** Open addressing. A slot is the high half of a hash, and the address of the newest extent. */
   private volatile long[] slots = new long[16];
 
   private volatile long minTime = Long.MAX_VALUE;
   private volatile long maxTime = Long.MIN_VALUE;
-  private volatile boolean hasTexts;
   private int entities;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long prefetched;
 
-  MemTable(long loadId, int width, Dictionaries dictionaries) {
+  /**
+   * @param readOften whether requests read its rows as they arrive, so that tails should be short
+   */
+  MemTable(long loadId, int width, Dictionaries dictionaries, boolean readOften) {
     this.loadIds = new long[] {loadId};
     this.width = width;
-    this.stride = Rows.strideOf(width);
+    this.readOften = readOften;
     this.dictionaries = dictionaries;
+    this.arrivals = new Arrivals(slabs, width, dictionaries);
+    this.sealed = new SealedBlocks(loadId, readOften);
   }
 
   /** Widens the time bounds. Call it for every row appended, before the row becomes readable. */
@@ -64,16 +68,8 @@ final class MemTable implements Part {
     maxTime = Math.max(maxTime, latest);
   }
 
-  /** Stores a text, and returns the reference to put in a row. */
-  long addText(byte[] bytes, int offset, int length) {
-    if (!hasTexts) {
-      hasTexts = true;
-    }
-    int address = slabs.allocate(1 + Slabs.wordsFor(length));
-    long[] slab = slabs.slab(address);
-    slab[Slabs.offset(address)] = length;
-    Slabs.write(slab, Slabs.offset(address) + 1, bytes, offset, length);
-    return ~(long) address;
+  Arrivals arrivals() {
+    return arrivals;
   }
 
   /**
@@ -96,41 +92,45 @@ final class MemTable implements Part {
       hashes[i] = (int) entry;
     }
     for (int i = 0; i < count; i++) {
-      touched += Slabs.peek(all, (int) hashes[i], SHAPE) + Slabs.peek(all, (int) hashes[i], KEY);
+      touched +=
+          Slabs.peek(all, (int) hashes[i], SHAPE)
+              + Slabs.peek(all, (int) hashes[i], FIRST_LINE_END);
     }
     for (int i = 0; i < count; i++) {
       long shape = Slabs.peek(all, (int) hashes[i], SHAPE);
-      int next = firstRow(0, shape) + used(shape) * stride;
-      touched += Slabs.peek(all, (int) hashes[i], next + stride - 1);
+      touched += Slabs.peek(all, (int) hashes[i], firstPair(0, shape) + used(shape) / 2);
     }
     prefetched = touched;
   }
 
-  /** Likewise for reading the tails that start at these extents, whose addresses it overwrites. */
-  long prefetchTails(int[] extents, int count) {
+  /**
+   * Likewise for reading the tails that start at these extents, whose addresses it overwrites.
+   *
+   * @param rows room for the addresses of their rows
+   */
+  long prefetchTails(int[] extents, int count, int[] rows) {
     long[][] all = slabs.all();
     long touched = 0;
+    int listed = 0;
     for (int left = count; left > 0; ) {
       for (int i = 0; i < left; i++) {
-        long[] slab = all[Slabs.index(extents[i])];
-        int end = Math.min(Slabs.offset(extents[i]) + KEY + 2 * stride, slab.length - 1);
-        for (int at = Slabs.offset(extents[i]); at < end; at += LINE_WORDS) {
-          touched += slab[at];
-        }
-        touched += slab[end];
+        touched += Slabs.peek(all, extents[i], SHAPE) + Slabs.peek(all, extents[i], FIRST_LINE_END);
       }
       int linked = 0;
       for (int i = 0; i < left; i++) {
+        long shape = shapeOf(extents[i]);
+        listRows(extents[i], shape, rows, listed);
+        listed += used(shape);
         extents[linked] = (int) Slabs.peek(all, extents[i], LINKS);
         linked += extents[linked] != 0 ? 1 : 0;
       }
       left = linked;
     }
-    return touched;
+    return touched + arrivals.touch(rows, listed);
   }
 
-  /** Appends the row that starts at {@code cells[start]}, laid out as in {@link Rows}. */
-  void append(long hash, byte[] key, int keyOffset, int keyLength, long[] cells, int start) {
+  /** Gives an entity a row that is among the {@link #arrivals}. */
+  void add(long hash, byte[] key, int keyOffset, int keyLength, int row, long textBytes) {
     long[] table = slots;
     int slot = probe(table, hash, key, keyOffset, keyLength);
     int head = slot < 0 ? 0 : (int) table[slot];
@@ -143,23 +143,14 @@ final class MemTable implements Part {
     long[] slab = slabs.slab(extent);
     int at = Slabs.offset(extent);
     long shape = slab[at + SHAPE];
-    System.arraycopy(cells, start, slab, firstRow(at, shape) + used(shape) * stride, stride);
-    WORDS.setRelease(slab, at + SHAPE, ExtentShape.withRow(shape, textBytes(cells, start)));
+    slab[firstPair(at, shape) + used(shape) / 2] |= (long) row << (Integer.SIZE * used(shape));
+    WORDS.setRelease(slab, at + SHAPE, ExtentShape.withRow(shape, textBytes));
     if (extent != head) {
       WORDS.setRelease(table, slot < 0 ? ~slot : slot, (hash & HIGH_HALF) | extent);
     }
     if (head == 0 && 2 * ++entities > table.length) {
       slots = doubled(table);
     }
-  }
-
-  private long textBytes(long[] cells, int start) {
-    long bytes = 0;
-    for (int column = Columns.FIRST_FIELD; hasTexts && column < width; column++) {
-      long cell = cells[start + column];
-      bytes += cell < 0 && dictionaries.isString(column) ? word((int) ~cell, 0) : 0;
-    }
-    return bytes;
   }
 
   /** The entity's slot, or the complement of the empty one where it belongs. */
@@ -200,49 +191,46 @@ final class MemTable implements Part {
 
   /** Allocates the extent that follows a full one, or an entity's first. */
   private int extend(int full, int keyLength) {
-    long shape = full == 0 ? ExtentShape.first(keyLength) : ExtentShape.after(word(full, SHAPE));
+    long shape =
+        full == 0
+            ? ExtentShape.first(keyLength, readOften)
+            : ExtentShape.after(word(full, SHAPE), readOften);
     long links = full == 0 ? 0 : (word(full, LINKS) & HIGH_HALF) | full;
     if (full != 0 && rowsBefore(shape) == 0) {
-      Rows tail = sealed.scratch();
-      gatherTail(full, tail);
-      links = (long) sealed.add(tail, loadId(), (int) (links >>> 32)) << 32;
+      int previous = (int) (links >>> 32);
+      Rows rows = sealed.begin(previous, width, dictionaries);
+      gatherTail(full, rows, false);
+      links = (long) sealed.add(previous) << 32;
     }
-    int extent = slabs.allocate(firstRow(0, shape) + ExtentShape.capacity(shape) * stride);
+    int extent = slabs.allocate(firstPair(0, shape) + ExtentShape.capacity(shape) / 2);
     long[] slab = slabs.slab(extent);
     slab[Slabs.offset(extent) + SHAPE] = shape;
     slab[Slabs.offset(extent) + LINKS] = links;
     return extent;
   }
 
-  private void gatherTail(int head, Rows rows) {
-    long shape = (long) WORDS.getAcquire(slabs.slab(head), Slabs.offset(head) + SHAPE);
-    rows.reset(width, dictionaries);
-    rows.claim(rowsBefore(shape) + used(shape), 0);
-    for (int extent = head; ; shape = word(extent, SHAPE)) {
-      int first = firstRow(Slabs.offset(extent), shape);
-      int target = rowsBefore(shape) * stride;
-      System.arraycopy(slabs.slab(extent), first, rows.cells(), target, used(shape) * stride);
-      extent = (int) word(extent, LINKS);
-      if (extent == 0) {
-        break;
-      }
+  /** Appends a tail to some older rows, and sorts them all. */
+  private void gatherTail(int head, Rows rows, boolean isCached) {
+    long shape = shapeOf(head);
+    int count = rowsBefore(shape) + used(shape);
+    int[] addresses = rows.scratch(count);
+    for (int extent = head; extent != 0; extent = (int) word(extent, LINKS)) {
+      long listed = extent == head ? shape : word(extent, SHAPE);
+      listRows(extent, listed, addresses, rowsBefore(listed));
     }
-    if (hasTexts) {
-      gatherTexts(rows);
+    // The sum is used so that the loads are kept, but seldom stored, since readers share the field.
+    if (!isCached && count > 1 && arrivals.touch(addresses, count) == Long.MIN_VALUE) {
+      prefetched = 0;
     }
+    arrivals.unpack(addresses, count, rows);
     rows.sort();
   }
 
-  private void gatherTexts(Rows rows) {
-    for (int row = 0; row < rows.size(); row++) {
-      for (int column = Columns.ID; column < width; column++) {
-        if (rows.isText(column, row)) {
-          int address = (int) ~rows.cell(column, row);
-          int length = (int) word(address, 0);
-          rows.setCell(column, row, Columns.beginText(length, rows.texts()));
-          Slabs.read(slabs.slab(address), Slabs.offset(address) + 1, length, rows.texts());
-        }
-      }
+  private void listRows(int extent, long shape, int[] addresses, int start) {
+    long[] slab = slabs.slab(extent);
+    int first = firstPair(Slabs.offset(extent), shape);
+    for (int i = 0; i < used(shape); i++) {
+      addresses[start + i] = (int) (slab[first + (i >>> 1)] >>> (Integer.SIZE * i));
     }
   }
 
@@ -251,13 +239,17 @@ final class MemTable implements Part {
     long[] table = slots;
     int slot = probe(table, entity.hash(), entity.bytes(), 0, entity.bytes().length);
     if (slot >= 0) {
-      addBlocks((int) (long) WORDS.getAcquire(table, slot), blocks);
+      addBlocks((int) (long) WORDS.getAcquire(table, slot), blocks, false);
     }
   }
 
-  void addBlocks(int head, BlockSet blocks) {
+  /**
+   * @param isCached whether {@link #prefetchTails} has just touched it
+   */
+  void addBlocks(int head, BlockSet blocks, boolean isCached) {
     Rows tail = blocks.borrowRows();
-    gatherTail(head, tail);
+    tail.reset(width, dictionaries);
+    gatherTail(head, tail, isCached);
     BlockView view = blocks.draft();
     view.describe(tail, 0, tail.size(), loadId());
     view.flags |= BlockHeader.CONTINUES;
@@ -267,7 +259,7 @@ final class MemTable implements Part {
     for (; block != null; block = block.previous) {
       view = blocks.draft();
       view.copyFrom(block);
-      view.ofArray(this, block.body, 0, block.body.length - Buffer.SLACK);
+      view.ofArray(this, block.body, 0, block.length());
       blocks.offer();
     }
   }
@@ -314,12 +306,12 @@ final class MemTable implements Part {
 
   /** For the writer only. */
   long bytes() {
-    return slabs.bytes() + (long) Long.BYTES * slots.length + sealed.bytes();
+    return slabs.bytes() + (long) Long.BYTES * slots.length + arrivals.bytes() + sealed.bytes();
   }
 
   /** Whether one entity streams so fast that its reads would gain from a flush. */
   boolean hasHotEntity() {
-    return loadId() == LoadState.STREAMED && sealed.longestChain() >= 256;
+    return readOften && sealed.longestChain() >= 256;
   }
 
   long loadId() {
@@ -350,7 +342,12 @@ final class MemTable implements Part {
     return slabs.slab(address)[Slabs.offset(address) + index];
   }
 
-  private static int firstRow(int at, long shape) {
+  private long shapeOf(int extent) {
+    return (long) WORDS.getAcquire(slabs.slab(extent), Slabs.offset(extent) + SHAPE);
+  }
+
+  /** Where an extent's addresses start. They are two to a word. */
+  private static int firstPair(int at, long shape) {
     return at + KEY + Slabs.wordsFor(keyLength(shape));
   }
 }

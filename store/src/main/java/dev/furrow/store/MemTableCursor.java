@@ -9,7 +9,8 @@ final class MemTableCursor implements Part.Cursor {
   private final long[] entries;
   private final int count;
   private final Buffer key = new Buffer();
-  private final int[] upcoming = new int[32];
+  private final int[] upcoming = new int[16];
+  private final int[] upcomingRows = new int[upcoming.length * ExtentShape.MAX_TAIL_ROWS];
   private int index = -1;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
@@ -56,7 +57,7 @@ final class MemTableCursor implements Part.Cursor {
       for (int i = 0; i < ahead; i++) {
         upcoming[i] = (int) entries[index + i];
       }
-      prefetched = table.prefetchTails(upcoming, ahead);
+      prefetched = table.prefetchTails(upcoming, ahead, upcomingRows);
     }
     table.readKey((int) entries[index], key);
     return true;
@@ -74,6 +75,6 @@ final class MemTableCursor implements Part.Cursor {
 
   @Override
   public void addBlocks(BlockSet blocks) {
-    table.addBlocks((int) entries[index], blocks);
+    table.addBlocks((int) entries[index], blocks, true);
   }
 }

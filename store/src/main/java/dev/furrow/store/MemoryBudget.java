@@ -29,9 +29,9 @@ final class MemoryBudget {
     notifyAll();
   }
 
-  /** A third of the budget is slack, for what arrives while flushes run. */
+  /** A quarter of the budget is slack, for what arrives while flushes run. */
   boolean wantsFlush() {
-    return filling.get() > limit / 3 * 2;
+    return filling.get() > limit / 4 * 3;
   }
 
   /** False while nothing is being flushed, since waiting would then free nothing. */

@@ -113,6 +113,19 @@ final class PackedColumns extends Columns {
     }
   }
 
+  /** Copies a whole column to every {@code stride}th place. */
+  void spread(int column, long[] target, int offset, int stride) {
+    byte[] body = bytes;
+    int bits = bitWidths[column];
+    long base = bases[column];
+    long mask = Buffer.lowBits(bits);
+    int start = cellsAt[column];
+    for (int at = offset, end = offset + size * stride, bit = 0; at < end; at += stride) {
+      target[at] = base + ((Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+      bit += bits;
+    }
+  }
+
   @Override
   boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {
     int bits = bitWidths[column];
@@ -136,6 +149,11 @@ final class PackedColumns extends Columns {
   @Override
   boolean hasAbsent(int column) {
     return presenceAt[column] != EVERY_ROW;
+  }
+
+  /** Whether some of a column's cells are present, and some not. */
+  boolean hasBitmap(int column) {
+    return presenceAt[column] >= 0;
   }
 
   @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable buffer of unpacked rows, for sorting and merging. A row is its cells followed by a bit
- * for each that is present, exactly as in a {@link MemTable}.
+ * for each that is present.
  */
 final class Rows extends Columns {
   private final Buffer texts = new Buffer();
@@ -18,6 +18,7 @@ final class Rows extends Columns {
   private long[] cells = new long[128];
   private long[] spareCells = {};
   private int[] sources = new int[16];
+  private int[] scratch = {};
   private int[] order = {};
   private int[] spareOrder = {};
   private int width;
@@ -57,27 +58,76 @@ final class Rows extends Columns {
    */
   void append(BlockSet blocks, BlockView block) {
     lenders = block.isHeavy() ? blocks : lenders;
-    append(block.columns(), 0, block.rows, block.index, block.isHeavy());
+    append(block.columns(), block.index, block.isHeavy());
+  }
+
+  void append(PackedColumns block) {
+    append(block, 0, false);
   }
 
   void append(Rows other, int row) {
     lenders = other.lenders != null ? other.lenders : lenders;
-    append(other, row, row + 1, other.source(row), false);
+    int first = claim(1, other.source(row));
+    copyRows(other, row, first);
+    adoptTexts(other, first, false);
   }
 
-  private void append(Columns block, int from, int to, int source, boolean borrow) {
-    int first = claim(to - from, source);
-    if (block instanceof Rows rows && rows.width == width) {
-      System.arraycopy(rows.cells, from * stride, cells, first * stride, (to - from) * stride);
-    } else if (to - from == 1) {
-      Arrays.fill(cells, first * stride, size * stride, 0);
-      appendRow(block, from, first * stride);
-    } else {
-      Arrays.fill(cells, first * stride, size * stride, 0);
-      for (int column = 0; column < block.width(); column++) {
-        appendColumn(block, column, from, to, first * stride);
+  private void append(Columns block, int source, boolean borrow) {
+    int first = claim(block.size(), source);
+    switch (block) {
+      case Rows rows -> copyRows(rows, 0, first);
+      case PackedColumns packed -> unpack(packed, first);
+    }
+    adoptTexts(block, first, borrow);
+  }
+
+  private void copyRows(Rows other, int from, int first) {
+    if (other.width == width) {
+      System.arraycopy(other.cells, from * stride, cells, first * stride, (size - first) * stride);
+      return;
+    }
+    Arrays.fill(cells, first * stride, size * stride, 0);
+    for (int row = first, at = from * other.stride; row < size; row++, at += other.stride) {
+      System.arraycopy(other.cells, at, cells, row * stride, other.width);
+      System.arraycopy(
+          other.cells, at + other.width, cells, row * stride + width, other.stride - other.width);
+    }
+  }
+
+  private void unpack(PackedColumns block, int first) {
+    int start = first * stride;
+    int end = size * stride;
+    if (block.width() < width) {
+      Arrays.fill(cells, start, end, 0);
+    }
+    for (int word = 0; Long.SIZE * word < block.width(); word++) {
+      long everywhere = 0;
+      long somewhere = 0;
+      for (int column = Long.SIZE * word, last = Math.min(block.width(), column + Long.SIZE);
+          column < last;
+          column++) {
+        block.spread(column, cells, start + column, stride);
+        everywhere |= block.hasAbsent(column) ? 0 : 1L << column;
+        somewhere |= block.hasBitmap(column) ? 1L << column : 0;
+      }
+      for (int at = start + width + word; at < end; at += stride) {
+        cells[at] = everywhere;
+      }
+      for (; somewhere != 0; somewhere &= somewhere - 1) {
+        markPresent(block, Long.SIZE * word + Long.numberOfTrailingZeros(somewhere), first);
       }
     }
+  }
+
+  private void markPresent(PackedColumns block, int column, int first) {
+    for (int row = first; row < size; row++) {
+      long present = block.isPresent(column, row - first) ? 1 : 0;
+      cells[row * stride + width + (column >>> 6)] |= present << column;
+    }
+  }
+
+  /** Makes the newest rows refer to texts of their own, or to borrowed ones. */
+  private void adoptTexts(Columns block, int first, boolean borrow) {
     for (int column = ID; block.hasTexts() && column < block.width(); column++) {
       if (column == ID || dictionaries.isString(column)) {
         for (int row = first; row < size; row++) {
@@ -85,27 +135,11 @@ final class Rows extends Columns {
           if (isText(column, row) && !isBorrowed(text)) {
             boolean leave = borrow && column != ID; // sorting compares ids
             setCell(
-                column, row, leave ? text - ((source + 1L) << 32) : block.copyText(text, texts));
+                column,
+                row,
+                leave ? text - ((sources[row] + 1L) << 32) : block.copyText(text, texts));
           }
         }
-      }
-    }
-  }
-
-  private void appendRow(Columns block, int row, int at) {
-    for (int column = 0; column < block.width(); column++) {
-      cells[at + column] = block.cell(column, row);
-      cells[at + width + (column >>> 6)] |= block.isPresent(column, row) ? 1L << column : 0;
-    }
-  }
-
-  private void appendColumn(Columns block, int column, int from, int to, int start) {
-    boolean complete = !block.hasAbsent(column);
-    int presenceWord = width + (column >>> 6);
-    for (int row = from, at = start; row < to; row++, at += stride) {
-      if (complete || block.isPresent(column, row)) {
-        cells[at + column] = block.cell(column, row);
-        cells[at + presenceWord] |= 1L << column;
       }
     }
   }
@@ -113,7 +147,9 @@ final class Rows extends Columns {
   /** Sorts by identity, then from the oldest version to the newest. */
   void sort() {
     int sorted = 1;
-    while (sorted < size && compareVersions(sorted - 1, sorted) <= 0) {
+    while (sorted < size
+        && (cell(TIME, sorted - 1) < cell(TIME, sorted)
+            || compareVersions(sorted - 1, sorted) <= 0)) {
       sorted++;
     }
     if (sorted >= size) {
@@ -155,7 +191,7 @@ final class Rows extends Columns {
   }
 
   boolean sameIdentity(int row, int other) {
-    return compareIdentities(row, this, other) == 0;
+    return cell(TIME, row) == cell(TIME, other) && compareIds(row, this, other) == 0;
   }
 
   boolean sameCell(int column, int row, int other) {
@@ -186,6 +222,14 @@ final class Rows extends Columns {
 
   void setCell(int column, int row, long value) {
     cells[row * stride + column] = value;
+  }
+
+  /** Room for the caller to list some rows before it appends them. */
+  int[] scratch(int length) {
+    if (scratch.length < length) {
+      scratch = new int[2 * length];
+    }
+    return scratch;
   }
 
   long[] cells() {

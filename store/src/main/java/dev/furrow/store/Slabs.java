@@ -64,7 +64,7 @@ final class Slabs {
     if (words < MAX_WORDS / 8 || SMALL_HEAP) {
       return (int) Math.min(words, MAX_WORDS / 16);
     }
-    return (words < 2 * MAX_WORDS ? MAX_WORDS / 2 : MAX_WORDS) - HEADER_WORDS;
+    return (words < 16 * MAX_WORDS ? MAX_WORDS / 2 : MAX_WORDS) - HEADER_WORDS;
   }
 
   long bytes() {

@@ -3,7 +3,6 @@ package dev.furrow.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,20 +21,47 @@ final class StringDictionary implements Dictionary {
 
   // The writer's own index, which finds bytes without making a string. A slot is its code plus one.
   private final List<byte[]> encoded = new ArrayList<>();
-  private short[] slots = new short[16];
+  private short[] slots = new short[256];
   private long[] sketches = {};
 
   /** The value's code, which is new if need be, or {@link #NO_CODE} if it may not have one. */
   int encode(byte[] bytes, int offset, int length) {
-    if (length > MAX_VALUE_BYTES) {
-      return NO_CODE;
-    }
+    int likely = likelyCode(bytes, offset, length);
+    return likely != NO_CODE || length > MAX_VALUE_BYTES
+        ? likely
+        : findOrAdd(bytes, offset, length);
+  }
+
+  private int findOrAdd(byte[] bytes, int offset, int length) {
     int code = slots[slotOf(bytes, offset, length)] - 1;
     if (code != NO_CODE || encoded.size() == MAX_SIZE) {
       return code;
     }
     add(Arrays.copyOfRange(bytes, offset, offset + length));
     return encoded.size() - 1;
+  }
+
+  /** The code of a short value that is in its first slot, as most are, or {@link #NO_CODE}. */
+  private int likelyCode(byte[] bytes, int offset, int length) {
+    if (length > 2 * Long.BYTES || offset + 2 * Long.BYTES > bytes.length) {
+      return NO_CODE;
+    }
+    int beyond = length - Long.BYTES;
+    int excess = beyond & ~(beyond >> 31);
+    long mask = Buffer.lowBits(8 * (length - excess));
+    long head = Buffer.longAt(bytes, offset) & mask;
+    long tail = Buffer.longAt(bytes, offset + excess) & mask;
+    int code = slots[sketchHash(head, tail) & (slots.length - 1)] - 1;
+    return code != NO_CODE && difference(code, head, tail, length) == 0 ? code : NO_CODE;
+  }
+
+  private static int sketchHash(long head, long tail) {
+    return (int) (((head + Long.rotateLeft(tail, 29)) * 0x9E3779B97F4A7C15L) >>> 50);
+  }
+
+  private long difference(int code, long head, long tail, int length) {
+    long[] known = sketches;
+    return (known[3 * code] ^ head) | (known[3 * code + 1] ^ tail) | (known[3 * code + 2] ^ length);
   }
 
   /** Catches up with a saved copy. Of any two copies, one is a prefix of the other. */
@@ -54,14 +80,12 @@ final class StringDictionary implements Dictionary {
     long head = Slabs.word(bytes, offset, length);
     long tail = tail(bytes, offset, length);
     boolean isLong = length > 2 * Long.BYTES;
-    long hash = isLong ? EntityKey.hash(bytes, offset, length) : HashCommon.mix(head + 31 * tail);
+    long hash = isLong ? EntityKey.hash(bytes, offset, length) : sketchHash(head, tail);
     int mask = slots.length - 1;
     for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
       int code = slots[slot] - 1;
       if (code == NO_CODE
-          || (sketches[3 * code] == head
-              && sketches[3 * code + 1] == tail
-              && sketches[3 * code + 2] == length
+          || (difference(code, head, tail, length) == 0
               && (!isLong
                   || Arrays.equals(
                       encoded.get(code), 0, length, bytes, offset, offset + length)))) {
@@ -82,7 +106,7 @@ final class StringDictionary implements Dictionary {
     sketches[3 * code + 1] = tail(value, 0, value.length);
     sketches[3 * code + 2] = value.length;
     int firstToIndex = code;
-    if (4 * encoded.size() > slots.length) {
+    if (16 * encoded.size() > slots.length) {
       slots = new short[2 * slots.length];
       firstToIndex = 0;
     }

@@ -45,11 +45,16 @@ class HashCollisionTest {
   }
 
   private MemTable everyNth(int step) {
-    MemTable memory = new MemTable(0, Columns.FIRST_FIELD + 1, table.dictionaries());
+    MemTable memory = new MemTable(0, Columns.FIRST_FIELD + 1, table.dictionaries(), true);
+    RowRun run = new RowRun();
     memory.cover(step, step);
     for (int number = 29 / step * step; number >= 0; number -= step) {
       byte[] key = "k%02d".formatted(number).getBytes(UTF_8);
-      memory.append(HASH, key, 0, key.length, new long[] {step, 1, 0, 0, 0, number, 0b101111}, 0);
+      run.reset(memory.width(), 1, memory.width());
+      run.set(Columns.TIME, 0, step);
+      run.set(Columns.ACCEPTED, 0, 1);
+      run.set(Columns.FIRST_FIELD, 0, number);
+      memory.add(HASH, key, 0, key.length, memory.arrivals().append(run), 0);
     }
     return memory;
   }

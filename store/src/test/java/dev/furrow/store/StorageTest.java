@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -173,6 +174,41 @@ class StorageTest {
               .count();
       assertThat(wrong).isZero();
     }
+  }
+
+  /** Each row needs more bits than the one before, until the memory table is out of layouts. */
+  @Test
+  void valuesThatKeepOutgrowingTheirBitsSurvive() {
+    int fields = 12;
+    List<FieldType> types = Collections.nCopies(fields, FieldType.LONG);
+    List<List<Object>> written = new ArrayList<>();
+    try (Harness harness = new Harness(folder)) {
+      for (int i = 0; i < Long.SIZE * fields; i++) {
+        Object[] values = Collections.nCopies(fields, 0L).toArray();
+        values[i % fields] = (i % 2 == 0 ? 1L : -1L) << (i / fields);
+        written.add(List.of(values));
+        harness.write(TABLE, 0, types, List.of(Written.row(1, i, 1L, values)));
+      }
+      for (Runnable step : List.<Runnable>of(() -> {}, harness::flush)) {
+        step.run();
+        List<Object> found = new ArrayList<>();
+        harness.store.scan(TABLE, TimeRange.ALL, harness.sight(), row -> found.add(row.values()));
+        assertThat(found).isEqualTo(written);
+      }
+    }
+  }
+
+  @Test
+  void varintsOfEveryLengthReadBack() {
+    long[] values =
+        LongStream.range(0, Long.SIZE)
+            .flatMap(bit -> LongStream.of(1L << bit, (1L << bit) - 1, -1L << bit))
+            .toArray();
+    Buffer buffer = new Buffer();
+    LongStream.of(values).forEach(buffer::varint);
+    Buffer.Cursor cursor = new Buffer.Cursor().at(buffer.bytes(), 0);
+    assertThat(LongStream.of(values).map(_ -> cursor.varint()).toArray()).isEqualTo(values);
+    assertThat(cursor.position()).isEqualTo(buffer.size());
   }
 
   @Test

@@ -159,6 +159,17 @@ public final class RowBatch {
     return columns[field].values[row];
   }
 
+  /** Copies each {@link #value} of the rows {@code [from, to)}. */
+  public void copyValues(int field, int from, int to, long[] target, int offset) {
+    System.arraycopy(columns[field].values, from, target, offset, to - from);
+  }
+
+  /** The first row from this one on in which a field is null, or else {@link #size}. */
+  public int nextNull(int field, int from) {
+    int row = columns[field].nulls.nextSetBit(from);
+    return row < 0 ? size : row;
+  }
+
   /** A string field. */
   public Texts texts(int field) {
     return columns[field].texts;
