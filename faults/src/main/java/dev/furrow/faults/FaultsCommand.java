@@ -76,8 +76,13 @@ public final class FaultsCommand {
         description = "Send about 1/N of the calls, for a small machine. Default: 1.")
     int ease = 1;
 
+    @Option(
+        names = "--narrow",
+        description = "Leave out the wide workload: lagging feeds, imports, other protocols.")
+    boolean narrow;
+
     Intensity intensity() {
-      return new Intensity(Math.max(1, ease), ballast);
+      return new Intensity(Math.max(1, ease), ballast, !narrow);
     }
 
     Path newHistory() throws IOException {
@@ -158,10 +163,13 @@ public final class FaultsCommand {
       throws IOException {
     Duration length = Durations.parse(duration);
     ClientConfig config = ClientConfig.fromEnvironment(System.getenv());
+    Intensity intensity = recording.intensity();
     String run = "faults" + Long.toString(Times.wallClock(), Character.MAX_RADIX);
-    try (var recorder = new Recorder(recording.newHistory(), run, recording.seed, brokers != null);
-        var workload = new Workload(run, config, brokers, recording.seed, recorder)) {
-      workload.start(recording.intensity());
+    try (var recorder =
+            new Recorder(
+                recording.newHistory(), run, recording.seed, brokers != null, intensity.wide());
+        var workload = new Workload(run, config, brokers, recording.seed, intensity, recorder)) {
+      workload.start();
       if (storm) {
         workload.startRollbackStorm();
       }

@@ -2,7 +2,10 @@ package dev.furrow.faults;
 
 import dev.furrow.client.ClientConfig;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.core.FurrowException;
+import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Recorder;
+import dev.furrow.faults.nemesis.Backups;
 import dev.furrow.faults.nemesis.FaultKind;
 import dev.furrow.faults.nemesis.Nemesis;
 import dev.furrow.faults.nemesis.SmallDisk;
@@ -80,13 +83,31 @@ record LocalRun(
   private void strike(LocalCluster cluster, KafkaBroker broker, Path history, Consumer<String> log)
       throws IOException {
     ClientConfig config = ClientConfig.of(String.join(",", cluster.urls()), cluster.token());
-    try (Recorder recorder = new Recorder(history, RUN, seed, true);
+    try (Recorder recorder = new Recorder(history, RUN, seed, true, intensity.wide());
         FurrowClient operator = new FurrowClient(config);
-        Workload workload = new Workload(RUN, config, broker.address(), seed, recorder)) {
-      workload.start(intensity);
-      new Nemesis(cluster, broker, operator, recorder, workload.cues(), seed, log)
+        Workload workload =
+            new Workload(RUN, config, broker.address(), seed, intensity, recorder)) {
+      workload.start();
+      Backups backups = new Backups(cluster, dir.resolve("backups"));
+      new Nemesis(cluster, broker, operator, backups, recorder, workload.cues(), seed, log)
           .run(kinds, faults);
       workload.finish();
+      backups.newest().ifPresent(backup -> restore(backup, workload, recorder));
+    }
+  }
+
+  private void restore(Backups.Backup backup, Workload workload, Recorder recorder) {
+    var options = LocalCluster.Options.defaults().jvmOptions(nodeJvm()).restore(backup.dir());
+    try {
+      LocalCluster restored = LocalCluster.start(dir.resolve("restored"), options);
+      try {
+        recorder.note(new Fact.Call("restore"));
+        workload.compareRestored(restored.urls(), backup.instant());
+      } finally {
+        restored.nodes().forEach(node -> restored.kill(node.name()));
+      }
+    } catch (FurrowException e) {
+      recorder.note(new Fact.Incident(backup + " could not be restored: " + e.getMessage()));
     }
   }
 }

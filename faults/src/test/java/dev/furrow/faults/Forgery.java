@@ -57,7 +57,7 @@ enum Forgery {
     return new History(sound.all().stream().map(change).toList());
   }
 
-  private static UnaryOperator<Op<?>> edit(Class<? extends Fact> kind, Consumer<ObjectNode> edit) {
+  static UnaryOperator<Op<?>> edit(Class<? extends Fact> kind, Consumer<ObjectNode> edit) {
     return op -> {
       if (!kind.isInstance(op.fact()) || !op.succeeded()) {
         return op;

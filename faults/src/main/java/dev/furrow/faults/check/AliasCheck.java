@@ -1,13 +1,16 @@
 package dev.furrow.faults.check;
 
+import static dev.furrow.faults.check.Promise.JUSTIFIED_REFUSALS;
 import static dev.furrow.faults.check.Promise.P5_LINEARIZABLE_ALIAS;
 import static dev.furrow.faults.check.Promise.P6_GATED_PROMOTION;
 import static dev.furrow.faults.check.Promise.P7_PROMPT_ROLLBACK;
 
+import dev.furrow.core.ErrorCode;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,15 +18,24 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Checks that moves and reads of the alias are linearizable, and that every move was allowed.
  * Acceptance times name the order of the moves, so no search is needed: that order must fit.
  */
 final class AliasCheck {
+  private static final Fact STOP = new Fact.Call("stop");
+  private static final Fact RESUME = new Fact.Call("resume");
+
   private final History history;
   private final Findings findings;
   private final List<Op<Fact.Move>> moves;
+  private final List<Op<Fact.GateResult>> results;
+  private final List<Op<Fact.Call>> stopsAndResumes;
+
+  /** Before each move, and after the last. */
+  private final List<Holders> states = new ArrayList<>(List.of(Holders.NONE));
 
   AliasCheck(History history, Findings findings) {
     this.history = history;
@@ -32,20 +44,28 @@ final class AliasCheck {
         history.succeeded(Fact.Move.class).stream()
             .sorted(Comparator.comparingLong(op -> op.fact().instant()))
             .toList();
+    results = history.succeeded(Fact.GateResult.class);
+    stopsAndResumes =
+        history.succeeded(Fact.Call.class).stream()
+            .filter(op -> op.fact().equals(STOP) || op.fact().equals(RESUME))
+            .toList();
   }
 
   void run() {
     movesFormOneChain();
     promotionsPassedTheGate();
     readsFitBetweenMoves();
+    history.all(Fact.Move.class).stream()
+        .filter(op -> op.error() == ErrorCode.REFUSED && history.began().wide())
+        .forEach(this::refusalIsJustified);
     history.facts(Fact.StoredMoves.class).forEach(this::recordHasExactlyTheMoves);
   }
 
   private void movesFormOneChain() {
-    int holder = 0;
-    Set<Integer> rollbackTargets = new HashSet<>();
     for (Op<Fact.Move> op : moves) {
       Fact.Move move = op.fact();
+      Holders before = states.getLast();
+      int holder = before.holder();
       if (move.instant() <= history.knownBefore(op.start())) {
         findings.add(P5_LINEARIZABLE_ALIAS, op, "took effect before it was sent");
       }
@@ -54,21 +74,59 @@ final class AliasCheck {
           || (move.asked() != 0 && move.asked() != move.version())) {
         findings.add(P5_LINEARIZABLE_ALIAS, op, move + " succeeded while the holder was " + holder);
       }
-      if (move.rollback()) {
-        if (!rollbackTargets.contains(move.version())) {
-          findings.add(
-              P7_PROMPT_ROLLBACK, op, "went to a version that was never held or rolled back from");
-        }
-        rollbackTargets.remove(holder);
+      if (move.rollback() && !before.targets(move).contains(move.version())) {
+        findings.add(P7_PROMPT_ROLLBACK, op, "went to " + move.version() + " from " + before);
       }
-      holder = move.version();
-      rollbackTargets.add(holder);
+      states.add(before.after(move));
     }
+  }
+
+  /** At some moment of the call, a rule must have stood in its way. */
+  private void refusalIsJustified(Op<Fact.Move> op) {
+    Fact.Move move = op.fact();
+    for (int i = 0; i < states.size(); i++) {
+      boolean meanwhile =
+          (i == 0 || moves.get(i - 1).start() <= op.end())
+              && (i == moves.size() || op.start() <= moves.get(i).end());
+      Holders state = states.get(i);
+      if (meanwhile
+          && ((move.expect() != 0 && move.expect() != state.holder())
+              || (move.rollback() && state.targets(move).contains(0)))) {
+        return;
+      }
+    }
+    if (move.rollback() || !(mayLackApproval(op) || mayPinAStoppedView(op))) {
+      findings.add(JUSTIFIED_REFUSALS, op, move + " was refused: " + op.message());
+    }
+  }
+
+  private boolean mayLackApproval(Op<Fact.Move> op) {
+    return op.fact().asked() == Model.WAVERING
+        ? mayHold(op, results, result -> !result.passed(), true)
+        : op.fact().asked() > Model.LAST_APPROVED;
+  }
+
+  private boolean mayPinAStoppedView(Op<Fact.Move> op) {
+    return mayHold(op, stopsAndResumes, STOP::equals, false);
+  }
+
+  /** Whether a state, which one client changes with one call after another, can overlap a call. */
+  private static <F extends Fact> boolean mayHold(
+      Op<?> call, List<Op<F>> changes, Predicate<F> bringsItAbout, boolean atFirst) {
+    boolean holds = atFirst;
+    for (Op<F> change : changes) {
+      if (change.end() < call.start()) {
+        holds = bringsItAbout.test(change.fact());
+      } else if (change.overlaps(call)) {
+        holds |= bringsItAbout.test(change.fact());
+      }
+    }
+    return holds;
   }
 
   private void promotionsPassedTheGate() {
     NavigableMap<Long, Boolean> wavering = new TreeMap<>();
-    history.facts(Fact.GateResult.class).forEach(r -> wavering.put(r.instant(), r.passed()));
+    results.forEach(op -> wavering.put(op.fact().instant(), op.fact().passed()));
     for (Op<Fact.Move> op : moves) {
       Fact.Move move = op.fact();
       Map.Entry<Long, Boolean> result = wavering.floorEntry(move.instant());

@@ -2,8 +2,10 @@ package dev.furrow.faults.check;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.faults.history.Fact;
+import dev.furrow.faults.history.Feed;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Op;
+import dev.furrow.faults.history.Table;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -58,18 +60,31 @@ public final class Checker {
     new AliasCheck(history, findings).run();
     ScoreCheck scores = new ScoreCheck(history, findings);
     scores.run();
-    ValueCheck values = new ValueCheck(history, findings);
+    Oracle oracle = new Oracle(history);
+    ValueCheck values = new ValueCheck(history, findings, oracle);
+    WriteCheck writes = new WriteCheck(history, findings);
+    writes.acknowledgedRowsAreReadable();
     if (history.facts(Fact.Audited.class).isEmpty()) {
       findings.add(Promise.RECOVERY, "the rows could not be read back, so no value was checked");
     } else {
-      new WriteCheck(history, findings).run();
+      writes.run(oracle);
       values.run();
+      for (Feed feed : Feed.values()) {
+        new LagCheck(history, findings, feed).run(oracle);
+      }
       scores.durableDecisionsAreLogged();
     }
     Map<String, Long> answered = tally(calls(history).filter(Op::succeeded).map(Checker::kind));
     List<String> essential = new ArrayList<>(ESSENTIAL);
     if (history.began().kafka()) {
       essential.add("produce");
+    }
+    if (history.began().wide()) {
+      essential.addAll(
+          List.of("import", "simulation", "inference", "feed score", "degraded score"));
+    }
+    if (history.began().wide() && history.began().kafka()) {
+      essential.addAll(List.of("transaction", "feastfeatures"));
     }
     essential.removeAll(answered.keySet());
     essential.forEach(kind -> findings.add(Promise.AVAILABILITY, "no " + kind + " ever succeeded"));
@@ -93,7 +108,12 @@ public final class Checker {
         .filter(
             op ->
                 switch (op.fact()) {
-                  case Fact.Began _, Fact.Ready _, Fact.Audited _, Fact.Fault _, Fact.Incident _ ->
+                  case Fact.Began _,
+                      Fact.Ready _,
+                      Fact.Audited _,
+                      Fact.Fault _,
+                      Fact.Incident _,
+                      Fact.Unreadable _ ->
                       false;
                   default -> true;
                 });
@@ -103,8 +123,11 @@ public final class Checker {
     return switch (op.fact()) {
       case Fact.Call call -> call.what();
       case Fact.Move move -> move.rollback() ? "rollback" : "promotion";
-      case Fact.Batch batch ->
-          batch.instant() == 0 ? "unpublished" : batch.patch() ? "patch" : "load";
+      case Fact.Batch batch when batch.instant() == 0 -> "unpublished";
+      case Fact.Batch batch when batch.table() == Table.ARCHIVE -> "import";
+      case Fact.Batch batch -> batch.patch() ? "patch" : "load";
+      case Fact.FeedScore score -> score.degraded() ? "degraded score" : "feed score";
+      case Fact.Score score when score.inferred() -> "inference";
       case Fact.Score s ->
           s.askedInstant() != 0 ? "replay" : s.durable() ? "durable score" : "score";
       default -> op.fact().getClass().getSimpleName().toLowerCase(Locale.ROOT);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -28,6 +29,10 @@ final class Oracle {
   record Answer(String status, @Nullable Long value) {
     static Answer of(@Nullable Long value) {
       return new Answer(value == null ? "missing" : "present", value);
+    }
+
+    static Answer ofDouble(@Nullable Double value) {
+      return of(value == null ? null : Double.doubleToLongBits(value));
     }
   }
 
@@ -141,7 +146,7 @@ final class Oracle {
   }
 
   Answer read(Feature feature, int entity, long time, long instant) {
-    boolean windowed = feature.span != 0 && feature.kind != Feature.Kind.STORED;
+    long first = windowStart(feature, time);
     LongStream.Builder amounts = LongStream.builder();
     Long last = null;
     long lastTime = 0;
@@ -149,7 +154,7 @@ final class Oracle {
       if (course.time() > time) {
         break;
       }
-      Long amount = windowed && course.time() <= time - feature.span ? null : course.at(instant);
+      Long amount = course.time() < first ? null : course.at(instant);
       if (amount != null) {
         amounts.add(amount);
         last = amount;
@@ -158,13 +163,35 @@ final class Oracle {
     }
     return switch (feature.kind) {
       case COUNT -> Answer.of(amounts.build().count());
-      case SUM -> Answer.of(amounts.build().sum());
+      case SUM, HOPPING_SUM_OF_PRICES -> Answer.of(amounts.build().sum());
       case MAX -> Answer.of(last == null ? null : amounts.build().max().orElseThrow());
       case LAST -> Answer.of(last);
       case STORED ->
           last != null && feature.span != 0 && time - lastTime > feature.span
               ? new Answer("expired", null)
               : Answer.of(last);
+      case SUM_OF_RATIOS -> Answer.ofDouble(Exact.sumOfRatios(amounts.build().toArray()));
+      case VARIANCE_OF_PRICES -> Answer.ofDouble(Exact.varianceOfPrices(amounts.build().toArray()));
+      case DERIVED -> {
+        double ratio = Double.longBitsToDouble(number(Feature.RATIO, entity, time, instant));
+        double price = Row.price(number(Feature.PRICE, entity, time, instant)).doubleValue();
+        yield Answer.ofDouble(ratio / (price + 0.5));
+      }
+    };
+  }
+
+  /** The value of a count or a sum, which is never null. */
+  long number(Feature feature, int entity, long time, long instant) {
+    return Objects.requireNonNull(read(feature, entity, time, instant).value());
+  }
+
+  /** The earliest event time that counts. */
+  private static long windowStart(Feature feature, long time) {
+    return switch (feature.kind) {
+      case STORED -> Long.MIN_VALUE;
+      case HOPPING_SUM_OF_PRICES -> Math.floorDiv(time - feature.span, Feature.HOP) * Feature.HOP;
+      case DERIVED -> Long.MAX_VALUE;
+      default -> feature.span == 0 ? Long.MIN_VALUE : time - feature.span + 1;
     };
   }
 

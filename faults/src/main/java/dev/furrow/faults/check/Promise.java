@@ -12,6 +12,10 @@ public enum Promise {
   P8_TRAINING_EQUALS_SERVING,
   P9_STREAM_EQUALS_BATCH,
   DURABLE_DECISIONS,
+  /** A committed record is stored or quarantined once, and an aborted one never. */
+  KAFKA_TRANSACTIONS,
+  /** A promotion or rollback is refused only for a reason that the docs give. */
+  JUSTIFIED_REFUSALS,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

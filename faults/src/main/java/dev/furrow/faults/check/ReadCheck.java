@@ -20,6 +20,7 @@ final class ReadCheck {
   static void run(History history, Findings findings) {
     List<Op<Fact.Read>> reads = history.succeeded(Fact.Read.class);
     Map<Question, Op<Fact.Read>> firstAnswers = new HashMap<>();
+    int lasting = Feature.lasting(history.began().wide()).size();
     Map<Integer, Long> publishedBy = new HashMap<>();
     for (Op<Fact.Read> op : reads) {
       Fact.Read read = op.fact();
@@ -29,7 +30,7 @@ final class ReadCheck {
         findings.add(P2_STABLE_READS, op, "answers for other times than it was asked for");
       }
       long features = read.values().stream().map(Fact.Value::feature).distinct().count();
-      if (features != Feature.values().length - (read.backfill() == 0 ? 1 : 0)) {
+      if (features != lasting + (read.backfill() == 0 ? 0 : 1)) {
         findings.add(P2_STABLE_READS, op, "lacks a feature");
       }
       var question = new Question(read.entity(), read.time(), read.instant(), read.backfill());
@@ -37,22 +38,17 @@ final class ReadCheck {
       if (!first.fact().values().equals(read.values())) {
         findings.add(P2_STABLE_READS, op, "differs from the same " + first.label());
       }
-      if (read.values().stream().noneMatch(ReadCheck::awaitsBackfill)) {
+      if (read.hasBackfill()) {
         publishedBy.merge(read.backfill(), read.instant(), Math::min);
       }
     }
     for (Op<Fact.Read> op : reads) {
       Fact.Read read = op.fact();
       long published = publishedBy.getOrDefault(read.backfill(), Long.MAX_VALUE);
-      if (read.instant() >= published
-          && read.values().stream().anyMatch(ReadCheck::awaitsBackfill)) {
+      if (read.instant() >= published && !read.hasBackfill()) {
         findings.add(
             P3_ATOMIC_BATCHES, op, "lacks a backfill that another read saw at " + published);
       }
     }
-  }
-
-  static boolean awaitsBackfill(Fact.Value value) {
-    return value.feature() == Feature.BACKFILLED && "not_available".equals(value.status());
   }
 }

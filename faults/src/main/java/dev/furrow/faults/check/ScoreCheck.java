@@ -13,9 +13,10 @@ import dev.furrow.faults.history.Op;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a score's model, manifest, arithmetic and age. {@link ValueCheck} checks its features. */
 final class ScoreCheck {
@@ -53,17 +54,22 @@ final class ScoreCheck {
           op,
           "used version %d, but %d held the alias at its as_of".formatted(score.version(), holder));
     }
+    if (score.inferred()) {
+      return;
+    }
     List<Feature> manifest = score.model().manifest(score.version());
-    if (score.values().size() != manifest.size()
-        || !score.values().stream().map(Fact.Value::feature).toList().containsAll(manifest)) {
+    var given = score.values().stream().map(Fact.Value::feature).toList();
+    if (given.size() != manifest.size() || !given.containsAll(manifest)) {
       findings.add(P4_FRESH_UNMIXED_SCORES, op, "has other features than its manifest");
       return;
     }
-    double right = Model.bias(score.version());
-    for (Fact.Value value : score.values()) {
-      long weight = Model.weight(score.version(), manifest.indexOf(value.feature()));
-      right += (double) (weight * Objects.requireNonNullElse(value.value(), 0L));
-    }
+    addsUp(op, feature -> score.values().get(given.indexOf(feature)).value(), findings);
+  }
+
+  static void addsUp(
+      Op<Fact.Score> op, Function<Feature, @Nullable Long> values, Findings findings) {
+    Fact.Score score = op.fact();
+    double right = score.model().score(score.version(), values);
     if (right != score.score()) {
       findings.add(P4_FRESH_UNMIXED_SCORES, op, "scored " + score.score() + ", not " + right);
     }

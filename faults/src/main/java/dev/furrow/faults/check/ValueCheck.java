@@ -25,10 +25,10 @@ final class ValueCheck {
   long valuesChecked;
   long reportsChecked;
 
-  ValueCheck(History history, Findings findings) {
+  ValueCheck(History history, Findings findings, Oracle oracle) {
     this.history = history;
     this.findings = findings;
-    this.oracle = new Oracle(history);
+    this.oracle = oracle;
   }
 
   void run() {
@@ -40,10 +40,22 @@ final class ValueCheck {
       Fact.Score score = op.fact();
       long instant = score.instant();
       compare(P4_FRESH_UNMIXED_SCORES, op, score.entity(), instant, instant, score.values());
+      if (score.inferred()) {
+        ScoreCheck.addsUp(
+            op, f -> oracle.read(f, score.entity(), instant, instant).value(), findings);
+      }
     }
     for (Op<Fact.Training> op : history.succeeded(Fact.Training.class)) {
       for (Fact.TrainingRow row : op.fact().rows()) {
         compare(P8_TRAINING_EQUALS_SERVING, op, row.entity(), row.time(), row.time(), row.values());
+      }
+    }
+    for (Op<Fact.Simulation> op : history.succeeded(Fact.Simulation.class)) {
+      for (Fact.TrainingRow row : op.fact().rows()) {
+        // The snapshot's imports count, each row of them from when it would have been available.
+        long available = row.time() - Table.IMPORT_DELAY;
+        long snapshot = op.fact().snapshot();
+        compare(P8_TRAINING_EQUALS_SERVING, op, row.entity(), available, snapshot, row.values());
       }
     }
     history.succeeded(Fact.Batch.class).forEach(this::reportIsRight);
@@ -56,7 +68,7 @@ final class ValueCheck {
       Feature feature = value.feature();
       if (feature == null) {
         findings.add(promise, op, "has a feature that nobody asked for");
-      } else if (!ReadCheck.awaitsBackfill(value)) {
+      } else if (!value.awaitsBackfill()) {
         valuesChecked++;
         Oracle.Answer right = oracle.read(feature, entity, time, instant);
         boolean statusDiffers = value.status() != null && !value.status().equals(right.status());

@@ -16,8 +16,10 @@ public sealed interface Fact {
    * Opens a history.
    *
    * @param wallClock the recorder's wall clock when its monotonic clock read 0
+   * @param wide whether the run has the wide workload too
    */
-  record Began(int format, String run, long seed, long wallClock, boolean kafka) implements Fact {}
+  record Began(int format, String run, long seed, long wallClock, boolean kafka, boolean wide)
+      implements Fact {}
 
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}
@@ -34,6 +36,34 @@ public sealed interface Fact {
 
   /** A record sent to Kafka. Without an error, the broker acknowledged it. */
   record Produce(Row row) implements Fact {}
+
+  /**
+   * Records sent to a partition of {@link Feed#LEDGER}, whose event times never fall. With an
+   * error, one that was not to be aborted may have been committed or not.
+   *
+   * @param bad the values of records that are not rows
+   */
+  record Transaction(int partition, List<Row> rows, List<String> bad, boolean aborted)
+      implements Fact {}
+
+  record Heartbeat(int producer, long time) implements Fact {}
+
+  /** An override of a feed's strict model. */
+  record Tolerance(Feed feed, long instant, long until) implements Fact {}
+
+  /** A fresh score of a model whose one feature is the count of a feed's events. */
+  record FeedScore(
+      Feed feed,
+      boolean tolerant,
+      int entity,
+      long instant,
+      long count,
+      boolean degraded,
+      long lagMs)
+      implements Fact {}
+
+  /** The features of {@link Model#STREAMED} through Feast's protocol, which names no instant. */
+  record FeastFeatures(int entity, long count, long total) implements Fact {}
 
   /** A load's comparison with what it replaced. */
   record Counts(long added, long changed, long removed, long unchanged) {}
@@ -67,7 +97,11 @@ public sealed interface Fact {
       @Nullable Long value,
       @Nullable String status,
       long eventTime,
-      long acceptedAt) {}
+      long acceptedAt) {
+    public boolean awaitsBackfill() {
+      return feature == Feature.BACKFILLED && "not_available".equals(status);
+    }
+  }
 
   /**
    * A read. What was not asked for is 0.
@@ -82,8 +116,17 @@ public sealed interface Fact {
       long time,
       long instant,
       List<Value> values)
-      implements Fact {}
+      implements Fact {
+    public boolean hasBackfill() {
+      return backfill != 0 && values.stream().noneMatch(Value::awaitsBackfill);
+    }
+  }
 
+  /**
+   * A score.
+   *
+   * @param inferred whether it came by the Open Inference Protocol, so without values and lag
+   */
   record Score(
       Model model,
       int entity,
@@ -95,12 +138,16 @@ public sealed interface Fact {
       List<Value> values,
       boolean degraded,
       double lagMs,
-      String decision)
+      String decision,
+      boolean inferred)
       implements Fact {}
 
-  record TrainingRow(int entity, long time, List<Value> values) {}
+  record TrainingRow(int entity, long time, List<Value> values, boolean stale) {}
 
   record Training(List<TrainingRow> rows) implements Fact {}
+
+  /** Training rows of {@link Feature#ARCHIVE}, at times from before it was imported. */
+  record Simulation(long snapshot, List<TrainingRow> rows) implements Fact {}
 
   record GateResult(int version, boolean passed, long instant) implements Fact {}
 
@@ -117,6 +164,11 @@ public sealed interface Fact {
 
   /** An entity's streamed rows as {@code history} shows them in the end, in its order. */
   record StoredRows(Table table, int entity, List<StreamedVersion> versions) implements Fact {}
+
+  /** Rows that no node gave back in the end, though it was asked for minutes. */
+  record Unreadable(Table table, int entity) implements Fact {}
+
+  record StoredRejects(List<String> values) implements Fact {}
 
   record StoredBatch(long id, long publishedAt, long revertedAt) implements Fact {}
 

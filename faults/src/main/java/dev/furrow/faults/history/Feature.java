@@ -2,6 +2,9 @@ package dev.furrow.faults.history;
 
 import static dev.furrow.core.Times.SECOND;
 
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** The features that the workload defines, and the oracle evaluates on its own. */
@@ -17,14 +20,28 @@ public enum Feature {
   TOPIC_COUNT(Table.TOPIC, "topic_tally@v1", Kind.COUNT, 0),
   TOPIC_TOTAL(Table.TOPIC, "topic_tally@v1", Kind.SUM, 0),
   PROFILE(Table.PROFILE, "profile@v1", Kind.STORED, 4 * SECOND),
-  BUREAU(Table.BUREAU, "bureau@v1", Kind.STORED, 0);
+  BUREAU(Table.BUREAU, "bureau@v1", Kind.STORED, 0),
+  /** This one and those below are only in a wide run. */
+  PRICE(Table.EVENTS, "numbers@v1", Kind.HOPPING_SUM_OF_PRICES, 10 * SECOND),
+  RATIO(Table.EVENTS, "numbers@v1", Kind.SUM_OF_RATIOS, 15 * SECOND),
+  SPREAD(Table.EVENTS, "numbers@v1", Kind.VARIANCE_OF_PRICES, 10 * SECOND),
+  /** {@code RATIO / (PRICE + 0.5)}. */
+  BURDEN(Table.EVENTS, "burden@v1", Kind.DERIVED, 0),
+  LEDGER_COUNT(Table.LEDGER, "ledger_tally@v1", Kind.COUNT, 0),
+  ARCHIVE(Table.ARCHIVE, "archive@v1", Kind.STORED, 0);
+
+  public static final long HOP = 5 * SECOND;
 
   public enum Kind {
     COUNT,
     SUM,
     MAX,
     LAST,
-    STORED
+    STORED,
+    HOPPING_SUM_OF_PRICES,
+    SUM_OF_RATIOS,
+    VARIANCE_OF_PRICES,
+    DERIVED
   }
 
   public final Table table;
@@ -39,6 +56,23 @@ public enum Feature {
     this.view = view;
     this.kind = kind;
     this.span = span;
+  }
+
+  /** All that every read names, which leaves out {@link #BACKFILLED}. */
+  public static List<Feature> lasting(boolean wide) {
+    return Arrays.stream(values())
+        .filter(feature -> feature != BACKFILLED && (wide || feature.compareTo(PRICE) < 0))
+        .toList();
+  }
+
+  /** A value as a history has it: a decimal in hundredths, and a double as its bits. */
+  public long encode(BigDecimal value) {
+    return switch (kind) {
+      case COUNT, SUM, MAX, LAST, STORED -> value.longValueExact();
+      case HOPPING_SUM_OF_PRICES -> value.movePointRight(2).longValueExact();
+      case SUM_OF_RATIOS, VARIANCE_OF_PRICES, DERIVED ->
+          Double.doubleToLongBits(value.doubleValue());
+    };
   }
 
   public String column() {

@@ -2,6 +2,8 @@ package dev.furrow.faults.history;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The workload's linear models. No two versions give the same score. */
 public enum Model {
@@ -36,6 +38,17 @@ public enum Model {
     return version % 2 == 1
         ? List.of(Feature.COUNT, Feature.TOTAL, Feature.RECENT, Feature.PROFILE)
         : List.of(Feature.PEAK, Feature.NEWEST, Feature.MINUTE, Feature.BUREAU);
+  }
+
+  /** What a version makes of its features, where a null counts as 0. */
+  public double score(int version, Function<Feature, @Nullable Long> values) {
+    List<Feature> manifest = manifest(version);
+    double score = bias(version);
+    for (int i = 0; i < manifest.size(); i++) {
+      Long value = values.apply(manifest.get(i));
+      score += (double) (value == null ? 0 : weight(version, i) * value);
+    }
+    return score;
   }
 
   /** Small enough that a score is exact in a double, in whatever order it is summed. */

@@ -14,10 +14,11 @@ public final class Recorder implements AutoCloseable {
   private final long zeroNanos = System.nanoTime();
   private final Writer out;
 
-  public Recorder(Path file, String run, long seed, boolean kafka) throws IOException {
+  public Recorder(Path file, String run, long seed, boolean kafka, boolean wide)
+      throws IOException {
     long wallClock = Times.wallClock();
     out = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
-    note(new Fact.Began(History.FORMAT, run, seed, wallClock, kafka));
+    note(new Fact.Began(History.FORMAT, run, seed, wallClock, kafka, wide));
   }
 
   public long now() {

@@ -1,5 +1,6 @@
 package dev.furrow.faults.history;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,22 @@ import org.jspecify.annotations.Nullable;
  * @param amount null for a retraction
  */
 public record Row(int entity, long time, long id, @Nullable Long amount) {
+  public static final int RATIO_FRACTION_BITS = 40;
+
+  /** In a wide run, an event also has its amount as a decimal. */
+  public static BigDecimal price(long amount) {
+    return BigDecimal.valueOf(amount, 2);
+  }
+
+  /** And as a double, of such signs and sizes that a plain sum would depend on the order. */
+  public static double ratio(long amount) {
+    return Math.scalb((double) (amount % 3 == 0 ? -amount : amount), ratioExponent(amount));
+  }
+
+  private static int ratioExponent(long amount) {
+    return (int) (amount % (2 * RATIO_FRACTION_BITS)) - RATIO_FRACTION_BITS;
+  }
+
   /** What tells a correction from another row. */
   public record Identity(int entity, long time, long id) {}
 

@@ -23,6 +23,10 @@ public enum FaultKind {
   KILL_DURING_MOVE,
   /** A node stays away until its copies are being rebuilt elsewhere. Needs four nodes. */
   LONG_OUTAGE,
+  /** A new node joins, any node is killed while shards move to it, and the new one is removed. */
+  JOIN_AND_LEAVE,
+  /** A node is killed or frozen under a backup. The run ends by restoring its last backup. */
+  BACKUP,
   /** Needs the right to mount a small file system. */
   FULL_DISK
 }

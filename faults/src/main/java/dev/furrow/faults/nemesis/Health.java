@@ -41,6 +41,18 @@ record Health(LocalCluster cluster, FurrowClient client) {
     }
   }
 
+  /** Whether the node is known to have copies, or else known to have none. */
+  boolean isKnownToHoldCopies(String name, boolean any) {
+    try {
+      return nodes()
+          .valueStream()
+          .filter(node -> node.required("name").asString().equals(name))
+          .anyMatch(node -> node.path("copies").isEmpty() != any);
+    } catch (FurrowException e) {
+      return false;
+    }
+  }
+
   /** The registry's leader. */
   Optional<String> leader() {
     try {

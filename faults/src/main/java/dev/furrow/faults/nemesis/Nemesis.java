@@ -23,7 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Strikes a local cluster with one fault after another, and waits each time until it is whole. The
@@ -50,6 +52,7 @@ public final class Nemesis {
   private final LocalCluster cluster;
   private final KafkaBroker broker;
   private final Health health;
+  private final Backups backups;
   private final Recorder recorder;
   private final Cues cues;
   private final Consumer<String> log;
@@ -59,10 +62,13 @@ public final class Nemesis {
   /** Damage can lie unnoticed, so it is kept to one node, and with that to a minority. */
   private final String rotting;
 
+  private int guests;
+
   public Nemesis(
       LocalCluster cluster,
       KafkaBroker broker,
       FurrowClient client,
+      Backups backups,
       Recorder recorder,
       Cues cues,
       long seed,
@@ -70,6 +76,7 @@ public final class Nemesis {
     this.cluster = cluster;
     this.broker = broker;
     this.health = new Health(cluster, client);
+    this.backups = backups;
     this.recorder = recorder;
     this.cues = cues;
     this.log = log;
@@ -204,6 +211,24 @@ public final class Nemesis {
         sleepMillis(3000, 8000);
         broker.process().resume();
       }
+      case JOIN_AND_LEAVE -> {
+        return ", as " + joinAndLeave(victim) + " came and went";
+      }
+      case BACKUP -> {
+        boolean kill = random.nextBoolean();
+        Runnable fault =
+            () -> {
+              sleepMillis(500, 3000);
+              if (kill) {
+                outage(victim, 0, 2000);
+              } else {
+                freeze(List.of(victim), () -> sleepMillis(500, 4000));
+              }
+            };
+        boolean finished =
+            backups.take(fault, this::incident) || backups.take(() -> {}, this::incident);
+        return (kill ? ", killed" : ", frozen") + (finished ? "" : "; the backup failed twice");
+      }
       case FULL_DISK -> {
         for (int i = random.nextInt(10, 40); i > 0; i--) {
           Disks.fill(data(victim));
@@ -213,6 +238,35 @@ public final class Nemesis {
       }
     }
     return "";
+  }
+
+  private String joinAndLeave(String victim) {
+    String guest = "guest" + ++guests;
+    cluster.add(guest);
+    await("copies on " + guest, () -> health.isKnownToHoldCopies(guest, true));
+    sleepMillis(0, 1000);
+    outage(random.nextBoolean() ? guest : victim, 0, 3000);
+    recover().ifPresent(this::incident);
+    drain(guest, false);
+    await("the draining of " + guest, () -> health.isKnownToHoldCopies(guest, false));
+    await("the removal of " + guest, () -> remove(guest));
+    cluster.forget(guest);
+    return guest;
+  }
+
+  private boolean remove(String name) {
+    try {
+      health.client().post("/v1/nodes/" + name + "/remove", Map.of());
+      return true;
+    } catch (FurrowException stillInUse) {
+      return false;
+    }
+  }
+
+  private void await(String what, BooleanSupplier condition) {
+    if (!Waiting.until(condition, RECOVERY_LIMIT)) {
+      incident("waited in vain for " + what);
+    }
   }
 
   private void outage(String name, long leastMillis, long mostMillis) {
@@ -238,22 +292,19 @@ public final class Nemesis {
   /** A node that stops by itself is an incident. It is started once more, as a supervisor would. */
   private Optional<String> recover() {
     List<String> revived = new ArrayList<>();
-    Waiting.until(
+    BooleanSupplier isWhole =
         () -> {
           for (String name : names) {
-            if (!cluster.process(name).isAlive()) {
-              if (revived.contains(name)) {
-                return true;
-              }
+            if (!cluster.process(name).isAlive() && !revived.contains(name)) {
               incident(name + " stopped by itself; see " + cluster.node(name).log());
               revived.add(name);
               cluster.launch(name);
             }
           }
-          return health.problem().isEmpty();
-        },
-        RECOVERY_LIMIT);
-    return Waiting.until(() -> health.problem().isEmpty(), Duration.ofSeconds(5))
+          // Twice, since a cluster that has just become whole may start to rebalance.
+          return IntStream.range(0, 2).allMatch(_ -> health.problem().isEmpty());
+        };
+    return Waiting.until(isWhole, RECOVERY_LIMIT)
         ? Optional.empty()
         : Optional.of("the cluster did not recover: " + health.problem().orElse("it wavers"));
   }

@@ -2,6 +2,7 @@ package dev.furrow.faults.workload;
 
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Model;
@@ -37,10 +38,10 @@ final class Audit {
   }
 
   void run(Lookups lookups, List<Long> loads) {
-    for (Table table : List.of(Table.EVENTS, Table.TOPIC, Table.PROFILE)) {
-      for (int entity = 0; entity < Session.ENTITIES; entity++) {
-        fetchRows(table, entity);
-      }
+    List.of(Table.EVENTS, Table.TOPIC, Table.PROFILE).forEach(this::fetchRows);
+    if (session.wide) {
+      fetchRows(Table.LEDGER);
+      fetchRejects();
     }
     for (long id : loads) {
       fetch(
@@ -61,7 +62,33 @@ final class Audit {
               .toList());
     }
     session.recorder.note(new Fact.Audited());
-    session.nodes.forEach(node -> askAgain(node, lookups));
+    session.nodes.forEach(node -> askAgain(node, session.newest(), lookups));
+  }
+
+  private void fetchRows(Table table) {
+    for (int entity = 0; entity < Session.ENTITIES; entity++) {
+      try {
+        fetchRows(table, entity);
+      } catch (FurrowException e) {
+        session.recorder.note(new Fact.Unreadable(table, entity));
+        throw e;
+      }
+    }
+  }
+
+  private void fetchRejects() {
+    fetch(
+        Request.get("/v1/rejects?limit=10000&target=" + Table.LEDGER.nameIn(session.run)),
+        page -> {
+          if (page.required("more").asBoolean()) {
+            throw new IllegalStateException("the run was too long to read back the bad records");
+          }
+          return new Fact.StoredRejects(
+              page.required("rejects")
+                  .valueStream()
+                  .map(reject -> reject.required("value").asString())
+                  .toList());
+        });
   }
 
   private void fetchRows(Table table, int entity) {
@@ -114,12 +141,12 @@ final class Audit {
     Function<Response, Fact> answered = answer -> reading.apply(answer.json());
     var op = session.insist(request, random, answered, new Fact.Call("audit"));
     if (!op.succeeded()) {
-      throw new IllegalStateException("could not read " + request.path() + ": " + op.message());
+      throw FurrowException.unavailable("could not read " + request.path() + ": " + op.message());
     }
   }
 
-  private void askAgain(URI node, Lookups lookups) {
-    long end = session.newest();
+  /** Reads every entity as of {@code end}, and repeats reads of instants up to that. */
+  void askAgain(URI node, long end, Lookups lookups) {
     for (int next = 0; next < Session.ENTITIES; next++) {
       int entity = next;
       if (!Waiting.until(
@@ -131,7 +158,7 @@ final class Audit {
     }
     for (int i = 0; i < REPEATS_PER_NODE; i++) {
       Fact.Read earlier = lookups.anyRead(random);
-      if (earlier != null) {
+      if (earlier != null && earlier.instant() <= end) {
         lookups.repeat(earlier, request -> request.onlyTo(node));
       }
     }

@@ -3,6 +3,7 @@ package dev.furrow.faults.workload;
 import static dev.furrow.core.Times.MINUTE;
 import static dev.furrow.core.Times.SECOND;
 
+import dev.furrow.core.Durations;
 import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Row;
@@ -10,6 +11,7 @@ import dev.furrow.faults.history.Table;
 import dev.furrow.faults.workload.Cues.Cue;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Loads and patches over all entities. Some are abandoned, left open or reverted. */
 final class Batches {
-  /** The batch view has a row for each entity in each of this many minutes from the origin. */
+  /** A batch view has a row for each entity in each of this many minutes from the origin. */
   static final int BUREAU_MINUTES = 4;
 
   private static final int CHUNKS = 3;
@@ -49,30 +51,43 @@ final class Batches {
     return List.copyOf(begun);
   }
 
-  /** Covers the whole batch view, so that reverting a later load leaves no gap. */
+  /** Covers the batch views whole, so that reverting a later load leaves no gap. */
   void first(RandomGenerator random) {
-    run(bureauLoad(0, BUREAU_MINUTES, random), Fate.PUBLISH, random);
+    run(minutesLoad(Table.BUREAU, 0, BUREAU_MINUTES, random), Fate.PUBLISH, random);
+    if (session.wide) {
+      run(minutesLoad(Table.ARCHIVE, 0, BUREAU_MINUTES, random), Fate.PUBLISH, random);
+    }
+  }
+
+  void nextImport(RandomGenerator random) {
+    int minute = random.nextInt(BUREAU_MINUTES);
+    int end = random.nextInt(minute, BUREAU_MINUTES) + 1;
+    run(minutesLoad(Table.ARCHIVE, minute, end, random), fate(random), random);
   }
 
   void next(RandomGenerator random) {
     int minute = random.nextInt(BUREAU_MINUTES);
     Plan plan =
         switch (random.nextInt(4)) {
-          case 0, 1 -> bureauLoad(minute, random.nextInt(minute, BUREAU_MINUTES) + 1, random);
+          case 0, 1 ->
+              minutesLoad(Table.BUREAU, minute, random.nextInt(minute, BUREAU_MINUTES) + 1, random);
           case 2 -> reload(Table.EVENTS, random);
           default -> reload(Table.PROFILE, random);
         };
-    Fate fate =
-        switch (random.nextInt(20)) {
-          case 0 -> Fate.LEAVE_OPEN;
-          case 1 -> Fate.ABANDON;
-          case 2, 3, 4 -> Fate.REVERT;
-          default -> Fate.PUBLISH;
-        };
+    Fate fate = fate(random);
     run(random.nextInt(3) == 0 ? asPatch(plan, random) : plan, fate, random);
   }
 
-  private Plan bureauLoad(int fromMinute, int toMinute, RandomGenerator random) {
+  private static Fate fate(RandomGenerator random) {
+    return switch (random.nextInt(20)) {
+      case 0 -> Fate.LEAVE_OPEN;
+      case 1 -> Fate.ABANDON;
+      case 2, 3, 4 -> Fate.REVERT;
+      default -> Fate.PUBLISH;
+    };
+  }
+
+  private Plan minutesLoad(Table table, int fromMinute, int toMinute, RandomGenerator random) {
     List<Row> rows = new ArrayList<>();
     for (int entity = 0; entity < Session.ENTITIES; entity++) {
       for (int minute = fromMinute; minute < toMinute; minute++) {
@@ -81,8 +96,7 @@ final class Batches {
         }
       }
     }
-    return new Plan(
-        Table.BUREAU, false, origin + fromMinute * MINUTE, origin + toMinute * MINUTE, rows);
+    return new Plan(table, false, origin + fromMinute * MINUTE, origin + toMinute * MINUTE, rows);
   }
 
   /** Loads what was streamed in a recent second: mostly the same, some changed, lost or new. */
@@ -125,7 +139,7 @@ final class Batches {
     begun.add(id);
     String path = "/v1/loads/" + id;
     JsonNode report = load;
-    if (!stage(path, plan.rows(), random) || fate == Fate.ABANDON) {
+    if (!stage(path, plan, random) || fate == Fate.ABANDON) {
       session.insist("abandon", Session.post(path + "/abandon", Map.of()), random);
     } else if (fate != Fate.LEAVE_OPEN) {
       session.cues.give(Cue.PUBLISH);
@@ -156,20 +170,27 @@ final class Batches {
   }
 
   private Map<String, ?> opening(Plan plan) {
-    String target = plan.table().targetIn(session.run);
-    return plan.patch()
-        ? Map.of("target", target, "kind", "patch")
-        : Map.of(
-            "target", target, "from", Times.format(plan.from()), "to", Times.format(plan.to()));
+    Map<String, Object> body = new HashMap<>(Map.of("target", plan.table().targetIn(session.run)));
+    if (plan.patch()) {
+      body.put("kind", "patch");
+    } else {
+      body.putAll(Map.of("from", Times.format(plan.from()), "to", Times.format(plan.to())));
+    }
+    if (plan.table() == Table.ARCHIVE) {
+      body.put("kind", "import");
+      body.put("available_after", Durations.formatMicros(Table.IMPORT_DELAY));
+    }
+    return body;
   }
 
-  private boolean stage(String path, List<Row> rows, RandomGenerator random) {
+  private boolean stage(String path, Plan plan, RandomGenerator random) {
+    List<Row> rows = plan.rows();
     for (int chunk = 0; chunk < CHUNKS; chunk++) {
       List<Row> part =
           rows.subList(rows.size() * chunk / CHUNKS, rows.size() * (chunk + 1) / CHUNKS);
       session.cues.give(Cue.STAGE);
       if (session
-          .insist("stage", Session.post(path + "/rows", Session.json(part)), random)
+          .insist("stage", Session.post(path + "/rows", session.json(plan.table(), part)), random)
           .isMissingNode()) {
         return false;
       }

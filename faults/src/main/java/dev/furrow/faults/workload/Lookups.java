@@ -12,7 +12,6 @@ import dev.furrow.faults.history.Feature;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +23,11 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads and scores, fresh and replayed. */
 final class Lookups {
-  static final List<Feature> FEATURES =
-      Arrays.stream(Feature.values()).filter(feature -> feature != Feature.BACKFILLED).toList();
-
   private final Session session;
   private final Chores chores;
-  private final List<Model> models;
-  private final long origin;
-  private final long readyAt;
+  final List<Model> models;
+  final long origin;
+  final long readyAt;
   private final Map<String, Feature> featuresByRef = new HashMap<>();
   private final List<Fact.Read> reads = new ArrayList<>();
   private final List<Fact.Score> scores = new ArrayList<>();
@@ -42,7 +38,8 @@ final class Lookups {
     this.models = setUp.models();
     this.origin = setUp.origin;
     this.readyAt = session.newest();
-    FEATURES.forEach(feature -> featuresByRef.put(feature.refIn(session.run), feature));
+    Feature.lasting(session.wide)
+        .forEach(feature -> featuresByRef.put(feature.refIn(session.run), feature));
   }
 
   void read(RandomGenerator random) {
@@ -105,9 +102,11 @@ final class Lookups {
   private Fact.Value value(JsonNode value, int backfill) {
     String ref = value.required("feature").asString();
     boolean backfilled = ref.equals(Feature.backfilledRefIn(session.run, backfill));
+    Feature feature = backfilled ? Feature.BACKFILLED : featuresByRef.get(ref);
+    JsonNode number = value.path("value");
     return new Fact.Value(
-        backfilled ? Feature.BACKFILLED : featuresByRef.get(ref),
-        number(value.path("value")),
+        feature,
+        feature == null || !number.isNumber() ? null : feature.encode(number.decimalValue()),
         value.required("status").asString(),
         Session.time(value, "event_time"),
         Session.time(value, "accepted_at"));
@@ -167,7 +166,8 @@ final class Lookups {
                   answer.required("features").propertyStream().map(this::value).toList(),
                   answer.path("degraded").asBoolean(false),
                   answer.required("lag_ms").asDouble(),
-                  answer.path("decision_id").asString(""));
+                  answer.path("decision_id").asString(""),
+                  false);
             },
             new Fact.Call(instant != 0 ? "replay" : durable ? "durable score" : "score"));
     if (op.fact() instanceof Fact.Score score) {

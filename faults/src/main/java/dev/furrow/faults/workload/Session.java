@@ -12,6 +12,7 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Op;
 import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.history.Row;
+import dev.furrow.faults.history.Table;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Session implements AutoCloseable {
           ErrorCode.INTERNAL);
 
   final String run;
+  final boolean wide;
   final FurrowClient client;
   final Recorder recorder;
   final List<URI> nodes;
@@ -49,8 +51,9 @@ final class Session implements AutoCloseable {
   private final AtomicLong newest = new AtomicLong();
   private final List<Long> instants = new ArrayList<>();
 
-  Session(String run, ClientConfig config, Recorder recorder) {
+  Session(String run, boolean wide, ClientConfig config, Recorder recorder) {
     this.run = run;
+    this.wide = wide;
     this.client = new FurrowClient(config);
     this.recorder = recorder;
     this.nodes = config.urls();
@@ -67,6 +70,10 @@ final class Session implements AutoCloseable {
         instants.add(instant);
       }
     }
+  }
+
+  void sawPresent(RandomGenerator random) {
+    saw(time(insist("status", Request.get("/v1/status"), random), "time"));
   }
 
   /** A committed instant, or the microsecond before one, that is not before {@code floor}. */
@@ -170,8 +177,16 @@ final class Session implements AutoCloseable {
     return json;
   }
 
-  static List<Map<String, Object>> json(List<Row> rows) {
-    return rows.stream().map(Session::json).toList();
+  List<Map<String, Object>> json(Table table, List<Row> rows) {
+    List<Map<String, Object>> body = new ArrayList<>();
+    for (Row row : rows) {
+      body.add(json(row));
+      if (wide && table == Table.EVENTS && row.amount() != null) {
+        body.getLast().put("price", Row.price(row.amount()));
+        body.getLast().put("ratio", Row.ratio(row.amount()));
+      }
+    }
+    return body;
   }
 
   static long amount(RandomGenerator random) {

@@ -14,7 +14,7 @@ import dev.furrow.faults.history.Table;
 import dev.furrow.local.Waiting;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +28,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetUp {
   private static final Duration LIMIT = Duration.ofMinutes(2);
+
+  private static final String WIDE =
+      """
+      sources:
+        - {name: RUN_beating, SOURCE, WHOLE, watermark: {producers: [p0, p1, p2]}}
+        - {name: RUN_ledger, SOURCE, WHOLE, watermark: event_time LEDGER}
+      views:
+        - {name: RUN_archive, STORED}
+        - {name: RUN_beating_tally, version: 1, team: faults, source: RUN_beating, features: {beating_count: {agg: count}}}
+        - name: RUN_burden
+          version: 1
+          team: faults
+          uses: {ratio: "RUN_numbers@v1:ratio", price: "RUN_numbers@v1:price"}
+          features: {burden: {expr: "ratio / (price + 0.5)"}}
+      gates:
+        - {model: RUN_beating_strict, team: faults, checks: {recorded: [review]}}
+        - {model: RUN_beating_tolerant, team: faults, checks: {recorded: [review]}}
+        - {model: RUN_ledger_strict, team: faults, checks: {recorded: [review]}}
+        - {model: RUN_ledger_tolerant, team: faults, checks: {recorded: [review]}}
+      """;
 
   private final Session session;
   private final String run;
@@ -48,15 +68,11 @@ final class SetUp {
   }
 
   void define() {
-    String kafka =
-        brokers == null
-            ? ""
-            : ", kafka: {brokers: '%s', topic: %s}".formatted(brokers, Table.TOPIC.nameIn(run));
     String text =
         """
         sources:
-          - {name: RUN_events, SOURCE, WHOLE, watermark: caught_up}
-          - {name: RUN_topic, SOURCE, WHOLE, watermark: caught_up KAFKA}
+          - {name: RUN_events, COLUMNS, id: id, fields: {amount: longNUMBERS}, WHOLE, watermark: caught_up}
+          - {name: RUN_topic, SOURCE, WHOLE, watermark: caught_up TOPIC}
           - {name: RUN_young, SOURCE, watermark: caught_up}
           - {name: RUN_silent, SOURCE, WHOLE, watermark: {producers: [nobody]}}
           - {name: RUN_ballast, COLUMNS, id: id, fields: {text: string}, watermark: caught_up}
@@ -69,23 +85,38 @@ final class SetUp {
         gates:
           - {model: RUN_moving, team: faults, checks: {recorded: [review]}}
           - {model: RUN_streamed, team: faults, checks: {recorded: [review]}}
-        """
-            .replace("SOURCE", "COLUMNS, id: id, fields: {amount: long}")
-            .replace("STORED", "COLUMNS, version: 1, features: {amount: long}")
-            .replace("COLUMNS", "team: faults, entity: entity, time: event_time")
-            .replace("WHOLE", "origin: ORIGIN, complete_from: ORIGIN")
-            .replace("ORIGIN", "'" + Times.format(origin) + "'")
-            .replace("TTL", Durations.formatMicros(Feature.PROFILE.span))
-            .replace("RUN", run)
-            .replace("VIEWS", aggregatedViews())
-            .replace(" KAFKA", kafka);
-    session.saw(Session.time(session.client.apply(Map.of("faults.yaml", text)), "accepted_at"));
+        """;
+    Map<String, String> files = new HashMap<>(Map.of("faults.yaml", expand(text)));
+    if (session.wide) {
+      files.put("wide.yaml", expand(WIDE));
+    }
+    session.saw(Session.time(session.client.apply(files), "accepted_at"));
     await("the backfills", () -> session.client.get("/v1/backfills").path("pending").isEmpty());
   }
 
+  private String expand(String text) {
+    return text.replace("NUMBERS", session.wide ? ", price: decimal(2), ratio: double" : "")
+        .replace("SOURCE", "COLUMNS, id: id, fields: {amount: long}")
+        .replace("STORED", "COLUMNS, version: 1, features: {amount: long}")
+        .replace("COLUMNS", "team: faults, entity: entity, time: event_time")
+        .replace("WHOLE", "origin: ORIGIN, complete_from: ORIGIN")
+        .replace("ORIGIN", "'" + Times.format(origin) + "'")
+        .replace("TTL", Durations.formatMicros(Feature.PROFILE.span))
+        .replace("RUN", run)
+        .replace("VIEWS", aggregatedViews())
+        .replace(" TOPIC", kafka(Table.TOPIC))
+        .replace(" LEDGER", kafka(Table.LEDGER));
+  }
+
+  private String kafka(Table table) {
+    return brokers == null
+        ? ""
+        : ", kafka: {brokers: '%s', topic: %s}".formatted(brokers, table.nameIn(run));
+  }
+
   private String aggregatedViews() {
-    return Arrays.stream(Feature.values())
-        .filter(feature -> feature.table.isSource() && feature != Feature.BACKFILLED)
+    return Feature.lasting(session.wide).stream()
+        .filter(feature -> feature.table.isSource() && feature.kind != Feature.Kind.DERIVED)
         .collect(Collectors.groupingBy(feature -> feature.view))
         .entrySet()
         .stream()
@@ -104,10 +135,18 @@ final class SetUp {
   }
 
   private static String aggregate(Feature feature) {
-    return "%s: {agg: %s, of: amount%s}"
+    String aggregate =
+        switch (feature.kind) {
+          case HOPPING_SUM_OF_PRICES ->
+              "sum, of: price, hop: " + Durations.formatMicros(Feature.HOP);
+          case SUM_OF_RATIOS -> "sum, of: ratio";
+          case VARIANCE_OF_PRICES -> "variance, of: price";
+          default -> feature.kind.name().toLowerCase(Locale.ROOT) + ", of: amount";
+        };
+    return "%s: {agg: %s%s}"
         .formatted(
             feature.column(),
-            feature.kind.name().toLowerCase(Locale.ROOT),
+            aggregate,
             feature.span == 0 ? "" : ", window: " + Durations.formatMicros(feature.span));
   }
 
@@ -117,13 +156,14 @@ final class SetUp {
     }
     if (brokers != null) {
       register(Model.STREAMED, 1);
-      await("the Kafka stream", this::promoteStreamed);
+      await("the Kafka stream", () -> promote(session, Model.STREAMED.nameIn(run)));
     }
   }
 
-  private boolean promoteStreamed() {
+  /** Whether the first version could be promoted. */
+  static boolean promote(Session session, String model) {
     try {
-      session.client.promote(Model.STREAMED.nameIn(run), Promotion.of(1));
+      session.client.promote(model, Promotion.of(1));
       return true;
     } catch (FurrowException stillLagging) {
       return false;

@@ -74,7 +74,7 @@ final class Streams {
 
   private Request request(Table table, List<Row> rows) {
     String path = table.isSource() ? "/v1/sources/%s/events" : "/v1/views/%s/rows";
-    return Session.post(path.replace("%s", table.targetIn(session.run)), Session.json(rows));
+    return Session.post(path.replace("%s", table.targetIn(session.run)), session.json(table, rows));
   }
 
   private void send(Request request, Table table, List<Row> rows, boolean probe) {

@@ -32,11 +32,18 @@ final class Topic implements AutoCloseable {
   Topic(Session session, String brokers) {
     this.session = session;
     name = Table.TOPIC.nameIn(session.run);
-    Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
-    try (Admin admin = Admin.create(settings)) {
-      Futures.await(admin.createTopics(List.of(new NewTopic(name, PARTITIONS, (short) 1))).all());
+    create(brokers, name, PARTITIONS);
+    producer = producer(Map.of("bootstrap.servers", brokers));
+  }
+
+  static void create(String brokers, String name, int partitions) {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
+      Futures.await(admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all());
     }
-    producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
+    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   /** For one thread only. */

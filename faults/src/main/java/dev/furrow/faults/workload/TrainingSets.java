@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -39,12 +41,55 @@ final class TrainingSets {
       labels.add(new Label(score.entity(), score.instant()));
       labels.add(new Label(score.entity(), score.instant() - random.nextLong(Times.SECOND)));
     }
+    Map<String, Feature> features = new LinkedHashMap<>();
+    Feature.lasting(session.wide).forEach(f -> features.put(f.refIn(session.run), f));
+    Fact.Read read = session.wide ? lookups.anyRead(random) : null;
+    if (read != null && read.hasBackfill()) {
+      // Simulated for the labels from before its backfill.
+      features.put(Feature.backfilledRefIn(session.run, read.backfill()), Feature.BACKFILLED);
+    }
+    order(features, labels, session.newest(), Fact.Training::new, random);
+  }
+
+  /** Builds from imports alone, at a snapshot that later imports may have left far behind. */
+  void simulate(RandomGenerator random) {
+    List<Label> labels = new ArrayList<>();
+    for (int entity = 0; entity < Session.ENTITIES; entity += random.nextInt(1, 4)) {
+      // Round times hit the very instant at which a row becomes available.
+      long offset = random.nextInt(6 * Batches.BUREAU_MINUTES) * 10L * Times.SECOND;
+      labels.add(new Label(entity, lookups.origin + Math.max(0, offset - random.nextInt(2))));
+    }
+    long snapshot = session.someInstant(random, lookups.readyAt);
+    Map<String, Feature> features = Map.of(Feature.ARCHIVE.refIn(session.run), Feature.ARCHIVE);
+    order(features, labels, snapshot, rows -> new Fact.Simulation(snapshot, rows), random);
+  }
+
+  /** Builds the rows of scores that may have lagged, to see which are flagged as stale. */
+  void flag(List<Fact.FeedScore> scores, RandomGenerator random) {
+    Feature count = Feature.LEDGER_COUNT;
+    List<Label> labels = scores.stream().map(s -> new Label(s.entity(), s.instant())).toList();
+    if (!labels.isEmpty()) {
+      order(
+          Map.of(count.refIn(session.run), count),
+          labels,
+          session.newest(),
+          Fact.Training::new,
+          random);
+    }
+  }
+
+  private void order(
+      Map<String, Feature> features,
+      List<Label> labels,
+      long snapshot,
+      Function<List<Fact.TrainingRow>, Fact> fact,
+      RandomGenerator random) {
     Map<String, ?> order =
         Map.of(
             "features",
-            Lookups.FEATURES.stream().map(feature -> feature.refIn(session.run)).toList(),
+            features.keySet(),
             "snapshot",
-            Times.format(session.newest()),
+            Times.format(snapshot),
             "labels",
             labels.stream()
                 .map(
@@ -53,11 +98,12 @@ final class TrainingSets {
                 .toList());
     session.call(
         session.eitherWay(Session.post("/v1/training-sets/rows", order), random),
-        answer -> new Fact.Training(rows(answer.body(), labels)),
+        answer -> fact.apply(rows(answer.body(), features, labels)),
         new Fact.Call("training"));
   }
 
-  private List<Fact.TrainingRow> rows(byte[] arrow, List<Label> labels) {
+  private List<Fact.TrainingRow> rows(
+      byte[] arrow, Map<String, Feature> features, List<Label> labels) {
     List<Fact.TrainingRow> rows = new ArrayList<>();
     try (var memory = new RootAllocator();
         var reader = new ArrowStreamReader(new ByteArrayInputStream(arrow), memory)) {
@@ -65,7 +111,9 @@ final class TrainingSets {
         VectorSchemaRoot batch = reader.getVectorSchemaRoot();
         for (int row = 0; row < batch.getRowCount(); row++) {
           Label label = labels.get(rows.size());
-          rows.add(new Fact.TrainingRow(label.entity(), label.time(), values(batch, row)));
+          List<Fact.Value> values = values(batch, row, features);
+          boolean stale = Boolean.TRUE.equals(batch.getVector("_stale").getObject(row));
+          rows.add(new Fact.TrainingRow(label.entity(), label.time(), values, stale));
         }
       }
     } catch (IOException e) {
@@ -78,13 +126,15 @@ final class TrainingSets {
     return rows;
   }
 
-  private List<Fact.Value> values(VectorSchemaRoot batch, int row) {
+  private static List<Fact.Value> values(
+      VectorSchemaRoot batch, int row, Map<String, Feature> features) {
     List<Fact.Value> values = new ArrayList<>();
-    for (Feature feature : Lookups.FEATURES) {
-      Object cell = batch.getVector(feature.refIn(session.run)).getObject(row);
-      Long value = cell == null ? null : new BigDecimal(cell.toString()).longValueExact();
-      values.add(new Fact.Value(feature, value, null, 0, 0));
-    }
+    features.forEach(
+        (ref, feature) -> {
+          Object cell = batch.getVector(ref).getObject(row);
+          Long value = cell == null ? null : feature.encode(new BigDecimal(cell.toString()));
+          values.add(new Fact.Value(feature, value, null, 0, 0));
+        });
     return values;
   }
 }

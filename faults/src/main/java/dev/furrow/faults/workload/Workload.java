@@ -1,10 +1,10 @@
 package dev.furrow.faults.workload;
 
 import dev.furrow.client.ClientConfig;
-import dev.furrow.client.Request;
 import dev.furrow.core.Futures;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Recorder;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +24,9 @@ public final class Workload implements AutoCloseable {
   private final Session session;
   private final SplittableRandom random;
   private final @Nullable Topic topic;
+  private final @Nullable Ledger ledger;
+  private final @Nullable Feeds feeds;
+  private final Intensity intensity;
   private final Streams streams;
   private final Batches batches;
   private final Aliases aliases;
@@ -34,10 +37,17 @@ public final class Workload implements AutoCloseable {
 
   /** Sets up the run's own definitions and models, which needs a sound cluster. */
   public Workload(
-      String run, ClientConfig config, @Nullable String brokers, long seed, Recorder recorder) {
-    session = new Session(run, config, recorder);
+      String run,
+      ClientConfig config,
+      @Nullable String brokers,
+      long seed,
+      Intensity intensity,
+      Recorder recorder) {
+    this.intensity = intensity;
+    session = new Session(run, intensity.wide(), config, recorder);
     random = new SplittableRandom(seed);
     topic = brokers == null ? null : new Topic(session, brokers);
+    ledger = brokers == null || !session.wide ? null : new Ledger(session, brokers);
     SetUp setUp = new SetUp(session, brokers);
     streams = new Streams(session);
     batches = new Batches(session, streams, setUp.origin);
@@ -47,6 +57,7 @@ public final class Workload implements AutoCloseable {
     batches.first(random);
     setUp.registerModels();
     SetUp.await("the first promotion", () -> aliases.promoteFirst(random));
+    feeds = session.wide ? new Feeds(session, ledger, random) : null;
     setUp.awaitScoresFromEveryNode();
     // Training labels reach back a second from a score.
     Pace.sleep(Duration.ofSeconds(1));
@@ -58,7 +69,7 @@ public final class Workload implements AutoCloseable {
   }
 
   /** Starts the clients. Each waits for its answer, then pauses for about the given time. */
-  public void start(Intensity intensity) {
+  public void start() {
     int ease = intensity.ease();
     session.recorder.note(new Fact.Ready(session.newest()));
     spawn(1, 150 * ease, streams::probe);
@@ -78,6 +89,26 @@ public final class Workload implements AutoCloseable {
     int ballastRows = intensity.ballast() / BALLAST_WRITES_PER_SECOND;
     if (ballastRows > 0) {
       spawn(1, 1000 / BALLAST_WRITES_PER_SECOND, own -> streams.ballast(ballastRows, own));
+    }
+    if (feeds != null) {
+      startWide(feeds, ease);
+    }
+  }
+
+  private void startWide(Feeds feeds, int ease) {
+    spawn(2, 150, feeds::beat);
+    spawn(1, 80, feeds::transact);
+    spawn(1, 1500, feeds::override);
+    spawn(3, 80, feeds::score);
+    spawn(1, 1500, batches::nextImport);
+    TrainingSets training = new TrainingSets(session, lookups);
+    spawn(1, 500, training::simulate);
+    spawn(1, 2000, own -> training.flag(feeds.takeLedgerScores(), own));
+    Protocols protocols = new Protocols(session, lookups.models);
+    spawn(2, 100 * ease, protocols::infer);
+    if (ledger != null) {
+      spawn(1, 300, ledger::bypassKafka);
+      spawn(2, 100 * ease, protocols::askFeast);
     }
   }
 
@@ -104,15 +135,29 @@ public final class Workload implements AutoCloseable {
     stopping = true;
     Futures.awaitAll(workers);
     Pace.sleep(SETTLING);
+    guarded(this::awaitKafka);
     guarded(this::audit);
   }
 
-  private void audit() {
+  private void awaitKafka() {
     if (topic != null) {
       SetUp.await("the Kafka stream to catch up", lookups::topicIsCurrent);
     }
-    session.saw(Session.time(session.insist("status", Request.get("/v1/status"), random), "time"));
+    if (ledger != null) {
+      session.sawPresent(random);
+      ledger.drain(random);
+    }
+  }
+
+  private void audit() {
+    session.sawPresent(random);
     new Audit(session, random).run(lookups, batches.begun());
+  }
+
+  /** Puts questions that the cluster has answered to one restored from its backup. */
+  public void compareRestored(List<String> urls, long backupInstant) {
+    Audit audit = new Audit(session, random);
+    urls.forEach(url -> guarded(() -> audit.askAgain(URI.create(url), backupInstant, lookups)));
   }
 
   private void guarded(Runnable step) {
@@ -128,6 +173,9 @@ public final class Workload implements AutoCloseable {
     stopping = true;
     if (topic != null) {
       topic.close();
+    }
+    if (ledger != null) {
+      ledger.close();
     }
     session.close();
   }

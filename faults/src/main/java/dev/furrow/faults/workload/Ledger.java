@@ -1,0 +1,129 @@
+package dev.furrow.faults.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.furrow.client.Request;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Json;
+import dev.furrow.core.Times;
+import dev.furrow.faults.history.Fact;
+import dev.furrow.faults.history.Feed;
+import dev.furrow.faults.history.Op;
+import dev.furrow.faults.history.Row;
+import dev.furrow.faults.history.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Produces events and bad records in Kafka transactions. For one thread at a time. */
+final class Ledger implements AutoCloseable {
+  private static final Fact DECOY = new Fact.Call("decoy");
+
+  private final Session session;
+  private final String name;
+  private final Map<String, Object> settings;
+  private @Nullable KafkaProducer<byte[], byte[]> producer;
+  private long lastId;
+
+  Ledger(Session session, String brokers) {
+    this.session = session;
+    name = Table.LEDGER.nameIn(session.run);
+    settings = Map.of("bootstrap.servers", brokers, "transactional.id", name);
+    Topic.create(brokers, name, Feed.LANES);
+  }
+
+  /** Returns whether the broker confirmed the outcome. */
+  boolean transact(int partition, boolean abort, RandomGenerator random) {
+    long time = session.newest();
+    List<Row> rows = new ArrayList<>();
+    for (int i = random.nextInt(1, 4); i > 0; i--) {
+      rows.add(new Row(random.nextInt(Session.ENTITIES), time, ++lastId, Session.amount(random)));
+    }
+    List<String> bad = random.nextInt(10) == 0 ? List.of("not a row " + lastId) : List.of();
+    List<byte[]> values = new ArrayList<>();
+    bad.forEach(text -> values.add(text.getBytes(UTF_8)));
+    rows.forEach(row -> values.add(Json.bytes(Session.json(row))));
+    return send(partition, values, abort, new Fact.Transaction(partition, rows, bad, abort));
+  }
+
+  /** Further ahead than any wrong clock, so it may move no watermark. */
+  void sendFromTheFuture(int partition, RandomGenerator random) {
+    byte[] value = Json.bytes(decoy(session.newest() + 45 * Times.MINUTE, random));
+    send(partition, List.of(value), false, DECOY);
+  }
+
+  /** A row over HTTP may not move a topic's watermark. For any thread. */
+  void bypassKafka(RandomGenerator random) {
+    Request write =
+        Session.post("/v1/sources/" + name + "/events", List.of(decoy(session.newest(), random)));
+    session.call(write, _ -> DECOY, DECOY);
+  }
+
+  /** An event of an entity that nobody reads. */
+  private static Map<String, Object> decoy(long time, RandomGenerator random) {
+    return Session.json(new Row(random.nextInt(Session.ENTITIES, 9999), time, 1, 1L));
+  }
+
+  private boolean send(int partition, List<byte[]> values, boolean abort, Fact fact) {
+    long timestamp = session.newest() / Times.MILLISECOND;
+    long start = session.recorder.now();
+    try {
+      KafkaProducer<byte[], byte[]> open = begin();
+      // A record moves a watermark only as far as its timestamp, so that is the cluster's too.
+      for (byte[] value : values) {
+        Futures.await(open.send(new ProducerRecord<>(name, partition, timestamp, null, value)));
+      }
+      if (abort) {
+        open.abortTransaction();
+      } else {
+        open.commitTransaction();
+      }
+      session.recorder.add(start, fact);
+      return true;
+    } catch (KafkaException | FurrowException e) {
+      close();
+      long end = session.recorder.now();
+      session.recorder.add(
+          new Op<>(start, end, null, ErrorCode.OUTCOME_UNKNOWN, e.toString(), fact));
+      return false;
+    }
+  }
+
+  private KafkaProducer<byte[], byte[]> begin() {
+    if (producer == null) {
+      producer = Topic.producer(settings);
+      producer.initTransactions();
+    }
+    producer.beginTransaction();
+    return producer;
+  }
+
+  /** Ends every partition with a last event, and waits until all shards have got that far. */
+  void drain(RandomGenerator random) {
+    long end = session.newest();
+    for (int next = 0; next < Feed.LANES; next++) {
+      int partition = next;
+      SetUp.await("a last transaction", () -> transact(partition, false, random));
+    }
+    Request table = Request.get("/v1/tables/" + name);
+    SetUp.await(
+        "the ledger's watermark",
+        () -> Session.time(session.insist("table", table, random), "watermark") >= end);
+  }
+
+  @Override
+  public void close() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+  }
+}

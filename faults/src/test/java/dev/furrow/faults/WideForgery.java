@@ -1,0 +1,146 @@
+package dev.furrow.faults;
+
+import static dev.furrow.faults.Forgery.edit;
+
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Times;
+import dev.furrow.faults.history.Fact;
+import dev.furrow.faults.history.Feature;
+import dev.furrow.faults.history.Feed;
+import dev.furrow.faults.history.History;
+import dev.furrow.faults.history.Op;
+import dev.furrow.faults.history.Table;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Ways to spoil a sound history of the wide workload, and what the checker must then say. */
+enum WideForgery {
+  UNMARKED_LAG("P4.*not marked as degraded", feedScore(f -> f.put("degraded", false))),
+  INTOLERABLE_LAG("P4.*accepts a lag", WideForgery::tolerateNothing),
+  UNFLAGGED_TRAINING("P8.*flagged unlike", flagEveryRow(false)),
+  OVERFLAGGED_TRAINING("P8.*flagged unlike", flagEveryRow(true)),
+  HIDDEN_SILENT_PRODUCER("P4.*BEATING.*watermark is at least", understate(Feed.BEATING)),
+  HIDDEN_SILENT_PARTITION("P4.*LEDGER.*watermark is at least", understate(Feed.LEDGER)),
+  WRONG_COUNT("P4.*the count was", feedScore(f -> f.put("count", -1))),
+  WATERMARK_AHEAD_OF_ROWS("P4.*lacks an event from before", WideForgery::backdateLedger),
+  OLD_DEGRADED_SCORES("P4.*FeedScore.*a newer instant", later(Fact.FeedScore.class)),
+  ABORTED_RECORDS_KEPT(
+      "KAFKA_TRANSACTIONS.*kept \\[1]", edit(Fact.Transaction.class, f -> f.put("aborted", true))),
+  COMMITTED_RECORDS_LOST(
+      "KAFKA_TRANSACTIONS.*kept \\[0]", edit(Fact.Transaction.class, f -> f.put("aborted", false))),
+  BAD_RECORDS_LOST(
+      "KAFKA_TRANSACTIONS.*kept \\[0, 1]",
+      edit(Fact.StoredRejects.class, f -> f.putArray("values"))),
+  HOPPING_DECIMAL_OFF_BY_A_CENT("P2.*PRICE", flipLastBit(Feature.PRICE)),
+  SUM_OFF_BY_A_BIT("P2.*RATIO", flipLastBit(Feature.RATIO)),
+  VARIANCE_OFF_BY_A_BIT("P2.*SPREAD", flipLastBit(Feature.SPREAD)),
+  DERIVED_OFF_BY_A_BIT("P2.*BURDEN", flipLastBit(Feature.BURDEN)),
+  SNAPSHOT_IGNORED(
+      "P8.*Simulation", edit(Fact.Simulation.class, f -> f.put("snapshot", Long.MAX_VALUE - 1))),
+  IMPORTS_KNOWN_TOO_EARLY(
+      "P8.*Simulation",
+      edit(Fact.Simulation.class, f -> f.get("rows").forEach(row -> add(row, "time", -1)))),
+  INFERRED_FOR_ANOTHER_ENTITY(
+      "P4.*scored",
+      when(
+          op -> op.fact() instanceof Fact.Score score && score.inferred(),
+          edit(Fact.Score.class, f -> f.put("entity", 0)))),
+  MIXED_FEAST_FEATURES(
+      "P4.*fits no instant", edit(Fact.FeastFeatures.class, f -> add(f, "total", 1))),
+  STALE_FEAST_FEATURES("P4.*FeastFeatures", later(Fact.FeastFeatures.class)),
+  ROLLBACKS_TO_THE_FIRST(
+      "P7.*went to 1",
+      when(
+          op -> op.fact() instanceof Fact.Move move && move.rollback(),
+          edit(Fact.Move.class, f -> f.put("version", 1)))),
+  PROMOTIONS_REFUSED("JUSTIFIED_REFUSALS.*rollback=false", refuse(false)),
+  ROLLBACKS_REFUSED("JUSTIFIED_REFUSALS.*rollback=true", refuse(true)),
+  UNREADABLE_ROWS("P1.*can no longer be read", WideForgery::cutAuditShort);
+
+  /** A pattern for the start of one of the verdict's examples. */
+  final String complaint;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final UnaryOperator<Op<?>> change;
+
+  WideForgery(String complaint, UnaryOperator<Op<?>> change) {
+    this.complaint = complaint;
+    this.change = change;
+  }
+
+  History of(History sound) {
+    return new History(sound.all().stream().map(change).toList());
+  }
+
+  private static UnaryOperator<Op<?>> when(Predicate<Op<?>> chosen, UnaryOperator<Op<?>> change) {
+    return op -> chosen.test(op) ? change.apply(op) : op;
+  }
+
+  private static void add(JsonNode fact, String field, long amount) {
+    ((ObjectNode) fact).put(field, fact.get(field).asLong() + amount);
+  }
+
+  private static UnaryOperator<Op<?>> feedScore(Consumer<ObjectNode> edit) {
+    return edit(Fact.FeedScore.class, edit);
+  }
+
+  private static Op<?> tolerateNothing(Op<?> op) {
+    Op<?> expired = edit(Fact.Tolerance.class, f -> f.put("until", 1)).apply(op);
+    return feedScore(f -> f.put("tolerant", false)).apply(expired);
+  }
+
+  private static UnaryOperator<Op<?>> flagEveryRow(boolean stale) {
+    return edit(
+        Fact.Training.class,
+        f -> f.get("rows").forEach(row -> ((ObjectNode) row).put("stale", stale)));
+  }
+
+  private static UnaryOperator<Op<?>> understate(Feed feed) {
+    return when(
+        op -> op.fact() instanceof Fact.FeedScore score && score.feed() == feed && score.degraded(),
+        feedScore(f -> f.put("lag_ms", 4000).put("degraded", false)));
+  }
+
+  private static UnaryOperator<Op<?>> flipLastBit(Feature feature) {
+    return edit(
+        Fact.Read.class,
+        read ->
+            read.get("values")
+                .valueStream()
+                .filter(value -> value.get("feature").asString().equalsIgnoreCase(feature.name()))
+                .filter(value -> value.has("value"))
+                .forEach(value -> add(value, "value", 1)));
+  }
+
+  private static Op<?> backdateLedger(Op<?> op) {
+    Consumer<ObjectNode> edit =
+        f -> f.get("versions").forEach(version -> add(version.get("row"), "time", -Times.MINUTE));
+    boolean ledger = op.fact() instanceof Fact.StoredRows rows && rows.table() == Table.LEDGER;
+    return ledger ? edit(Fact.StoredRows.class, edit).apply(op) : op;
+  }
+
+  private static UnaryOperator<Op<?>> later(Class<? extends Fact> kind) {
+    return when(
+        op -> kind.isInstance(op.fact()),
+        op ->
+            new Op<>(
+                op.start() + Times.MINUTE, op.end() + Times.MINUTE, null, null, null, op.fact()));
+  }
+
+  /** Makes refused calls of one kind ask for what no rule forbids once two versions have held. */
+  private static UnaryOperator<Op<?>> refuse(boolean rollback) {
+    Fact allowed = new Fact.Move(rollback, rollback ? 0 : 1, 0, 0, 0, 0);
+    return when(
+        op -> op.fact() instanceof Fact.Move && op.error() == ErrorCode.REFUSED,
+        op -> new Op<>(op.start(), op.end(), null, ErrorCode.REFUSED, "no", allowed));
+  }
+
+  private static Op<?> cutAuditShort(Op<?> op) {
+    return op.fact() instanceof Fact.Audited
+        ? new Op<>(op.start(), op.end(), null, null, null, new Fact.Unreadable(Table.EVENTS, 0))
+        : op;
+  }
+}
