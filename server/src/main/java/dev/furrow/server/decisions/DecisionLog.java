@@ -1,18 +1,20 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.server.node.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -27,9 +29,16 @@ public final class DecisionLog implements AutoCloseable {
   private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(3);
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** So many that two busy threads seldom share one. */
+  private static final int INTAKES = 64;
+
   private final NodeContext node;
-  private final Map<Integer, Outbox> outboxes = new ConcurrentHashMap<>();
   private final AtomicLong unstoredBytes = new AtomicLong();
+  private final Intake[] intakes = new Intake[INTAKES];
+
+  /** By shard, and for the writer only. */
+  private final Map<Integer, Outbox> outboxes = new HashMap<>();
+
   private final long unstoredLimit = Runtime.getRuntime().maxMemory() / 32;
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
@@ -39,6 +48,7 @@ public final class DecisionLog implements AutoCloseable {
 
   public DecisionLog(NodeContext node) {
     this.node = node;
+    Arrays.setAll(intakes, _ -> new Intake(unstoredBytes));
     flushOnTheBeat();
     Gauge.builder("furrow.decisions.unstored", unstoredBytes::get)
         .baseUnit("bytes")
@@ -58,17 +68,18 @@ public final class DecisionLog implements AutoCloseable {
       throw new FurrowException(
           ErrorCode.OVERLOADED, "the decision log is too far behind, or closing; try another node");
     }
-    return outboxes
-        .computeIfAbsent(decision.entity().shard(node.shardCount()), Outbox::new)
-        .add(decision);
+    Intake intake = intakes[(int) (Thread.currentThread().threadId() % INTAKES)];
+    return intake.add(decision, decision.entity().shard(node.shardCount()));
   }
 
   /** Sends what has gathered for a decision's shard without waiting for the interval. */
   public void hurry(Decision decision) {
-    Outbox outbox = outboxes.get(decision.entity().shard(node.shardCount()));
-    if (outbox != null) {
-      writer.execute(outbox::flush);
-    }
+    int shard = decision.entity().shard(node.shardCount());
+    writer.execute(
+        () -> {
+          collect();
+          outbox(shard).flush();
+        });
   }
 
   /** All nodes write at the same moments, so that their batches share a sync and a cut. */
@@ -85,7 +96,28 @@ public final class DecisionLog implements AutoCloseable {
   }
 
   private void flush() {
+    collect();
     outboxes.values().forEach(Outbox::flush);
+  }
+
+  private void collect() {
+    for (Intake intake : intakes) {
+      intake.takeAll().forEach(this::sortOut);
+    }
+  }
+
+  private void sortOut(Intake.Bundle bundle) {
+    RowBatch rows = bundle.rows();
+    int shards = node.shardCount();
+    for (int row = 0; row < rows.size(); row++) {
+      outbox(EntityKey.shardOf(rows.entityHash(row), shards)).add(rows, row);
+    }
+    bundle.stored().forEach((shard, stored) -> outbox(shard).endBundle(stored));
+    unstoredBytes.addAndGet(-bundle.bytes());
+  }
+
+  private Outbox outbox(int shard) {
+    return outboxes.computeIfAbsent(shard, Outbox::new);
   }
 
   private void store(int shard, ShardWrite write, CompletableFuture<Void> stored) {
@@ -105,7 +137,7 @@ public final class DecisionLog implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    flush();
+    CompletableFuture.runAsync(this::flush, writer).join();
     long deadline = System.nanoTime() + SHUTDOWN_WAIT.toNanos();
     while (unstoredBytes.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
@@ -113,38 +145,46 @@ public final class DecisionLog implements AutoCloseable {
     writer.shutdownNow();
   }
 
+  /** One shard's next write. */
   private final class Outbox {
     private final int shard;
-    private final Row row = new Row(Decision.TABLE.fields().size());
     private RowBatch.@Nullable Builder rows;
     private CompletableFuture<Void> stored = new CompletableFuture<>();
+    private long countedBytes;
+    private int lastSize;
 
     Outbox(int shard) {
       this.shard = shard;
     }
 
-    synchronized CompletableFuture<Void> add(Decision decision) {
+    void add(RowBatch from, int row) {
       if (rows == null) {
-        rows = RowBatch.builder(Decision.TABLE);
+        rows = new RowBatch.Builder(from.types(), lastSize + lastSize / 4);
       }
-      CompletableFuture<Void> batch = stored;
-      if (rows.add(decision.writeTo(row)).bytes() > BATCH_BYTES) {
-        flush();
-      }
-      return batch;
+      rows.add(from, row);
     }
 
-    synchronized void flush() {
+    /** A bundle's rows go in one write, so that one future can stand for them. */
+    void endBundle(CompletableFuture<Void> bundleStored) {
+      long bytes = Objects.requireNonNull(rows).bytes();
+      unstoredBytes.addAndGet(bytes - countedBytes);
+      countedBytes = bytes;
+      stored.thenRun(() -> bundleStored.complete(null));
+      if (bytes > BATCH_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
       if (rows == null) {
         return;
       }
-      long bytes = rows.bytes();
-      unstoredBytes.addAndGet(bytes);
+      long bytes = countedBytes;
       stored.thenRun(() -> unstoredBytes.addAndGet(-bytes));
-      ShardWrite write = ShardWrite.streamed(Decision.TABLE.id(), rows.build(), List.of());
-      CompletableFuture<Void> batch = stored;
-      writer.execute(() -> store(shard, write, batch));
+      store(shard, ShardWrite.streamed(Decision.TABLE.id(), rows.build(), List.of()), stored);
+      lastSize = rows.size();
       rows = null;
+      countedBytes = 0;
       stored = new CompletableFuture<>();
     }
   }

@@ -1,0 +1,65 @@
+package dev.furrow.server.decisions;
+
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a thread puts its decisions, of whatever shard. Threads that share a batch spend most of
+ * their time passing its cache lines back and forth.
+ */
+final class Intake {
+  /** Rows count as unstored once they fill a bundle, or are taken. */
+  private static final int BUNDLE_BYTES = 128 << 10;
+
+  /**
+   * @param bytes what was added to the count of unstored bytes
+   * @param stored by shard, to complete once its rows of these are stored
+   */
+  record Bundle(RowBatch rows, long bytes, Map<Integer, CompletableFuture<Void>> stored) {}
+
+  private final AtomicLong unstoredBytes;
+  private final Row row = new Row(Decision.TABLE.fields().size());
+  private List<Bundle> bundles = new ArrayList<>();
+  private RowBatch.@Nullable Builder rows;
+  private Map<Integer, CompletableFuture<Void>> stored = new HashMap<>();
+  private int lastSize;
+
+  Intake(AtomicLong unstoredBytes) {
+    this.unstoredBytes = unstoredBytes;
+  }
+
+  synchronized CompletableFuture<Void> add(Decision decision, int shard) {
+    if (rows == null) {
+      rows = new RowBatch.Builder(Decision.TABLE.types(), lastSize + lastSize / 4);
+    }
+    CompletableFuture<Void> done = stored.computeIfAbsent(shard, _ -> new CompletableFuture<>());
+    if (rows.add(decision.writeTo(row)).bytes() > BUNDLE_BYTES) {
+      bundle();
+    }
+    return done;
+  }
+
+  synchronized List<Bundle> takeAll() {
+    bundle();
+    List<Bundle> taken = bundles;
+    bundles = new ArrayList<>();
+    return taken;
+  }
+
+  private void bundle() {
+    if (rows != null) {
+      unstoredBytes.addAndGet(rows.bytes());
+      lastSize = rows.size();
+      bundles.add(new Bundle(rows.build(), rows.bytes(), stored));
+      rows = null;
+      stored = new HashMap<>();
+    }
+  }
+}
