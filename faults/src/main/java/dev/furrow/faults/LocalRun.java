@@ -3,6 +3,7 @@ package dev.furrow.faults;
 import dev.furrow.client.ClientConfig;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.nemesis.Backups;
@@ -97,7 +98,11 @@ record LocalRun(
   }
 
   private void restore(Backups.Backup backup, Workload workload, Recorder recorder) {
-    var options = LocalCluster.Options.defaults().jvmOptions(nodeJvm()).restore(backup.dir());
+    // Wrong clocks may have dated the backup ahead, and the new cluster would wait for that time.
+    long ahead = Math.max(0, Math.ceilDiv(backup.instant() - Times.wallClock(), Times.SECOND));
+    List<String> jvm = new ArrayList<>(nodeJvm());
+    jvm.add("-Dfurrow.clockSkewSeconds=" + ahead);
+    var options = LocalCluster.Options.defaults().jvmOptions(jvm).restore(backup.dir());
     try {
       LocalCluster restored = LocalCluster.start(dir.resolve("restored"), options);
       try {
