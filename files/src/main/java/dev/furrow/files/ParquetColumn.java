@@ -2,8 +2,11 @@ package dev.furrow.files;
 
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.function.BiConsumer;
 import org.duckdb.DuckDBReadableVector;
 
 /**
@@ -12,6 +15,8 @@ import org.duckdb.DuckDBReadableVector;
  * @param expression what to select, so that few kinds of vector need reading
  */
 record ParquetColumn(String expression, Cell cell, Transfer transfer) {
+  private static final long INFINITE = Long.MAX_VALUE;
+
   /** Hands one value, which is not null, to a cell. */
   interface Transfer {
     void move(DuckDBReadableVector from, long row, Cell to);
@@ -26,7 +31,6 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
     if (type.startsWith("DECIMAL")) {
       return new ParquetColumn(name, cell, (from, row, to) -> to.number(from.getBigDecimal(row)));
     }
-    String micros = "epoch_us(" + name + ")";
     return switch (type) {
       case "TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER" ->
           new ParquetColumn(
@@ -36,15 +40,14 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
               name + "::DOUBLE", cell, (from, row, to) -> to.number(from.getDouble(row)));
       case "BOOLEAN" ->
           new ParquetColumn(name, cell, (from, row, to) -> to.bool(from.getBoolean(row)));
-      case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS" ->
-          new ParquetColumn(
-              micros, cell, (from, row, to) -> to.instant(Times.instant(from.getLong(row))));
+      case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS" -> ofTimes(column, cell, Cell::instant);
       case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" ->
-          new ParquetColumn(
-              micros, cell, (from, row, to) -> to.localTime(local(from.getLong(row))));
+          ofTimes(
+              column,
+              cell,
+              (to, time) -> to.localTime(LocalDateTime.ofInstant(time, ZoneOffset.UTC)));
       case "DATE" ->
-          new ParquetColumn(
-              micros, cell, (from, row, to) -> to.date(local(from.getLong(row)).toLocalDate()));
+          ofTimes(column, cell, (to, time) -> to.date(LocalDate.ofInstant(time, ZoneOffset.UTC)));
       default ->
           new ParquetColumn(
               type.equals("BLOB") ? "decode(" + name + ")" : name + "::VARCHAR",
@@ -53,7 +56,22 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
     };
   }
 
-  private static LocalDateTime local(long micros) {
-    return LocalDateTime.ofInstant(Times.instant(micros), ZoneOffset.UTC);
+  /** Left to itself, DuckDB would round nanoseconds, and give null for an infinite time. */
+  private static ParquetColumn ofTimes(
+      Duck.Column column, Cell cell, BiConsumer<Cell, Instant> put) {
+    boolean nanos = column.type().endsWith("_NS");
+    String expression =
+        "CASE WHEN %1$s IS NOT NULL THEN coalesce(epoch_%3$s(%1$s), %2$d) END"
+            .formatted(Duck.identifier(column.name()), INFINITE, nanos ? "ns" : "us");
+    return new ParquetColumn(
+        expression,
+        cell,
+        (from, row, to) -> {
+          long time = from.getLong(row);
+          if (time == INFINITE) {
+            throw to.refusal("is an infinite time; write a null or a date in its place");
+          }
+          put.accept(to, Times.instant(nanos ? Math.floorDiv(time, 1000) : time));
+        });
   }
 }

@@ -6,7 +6,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The bytes of a text file, unpacked if need be, and how far they have been read. */
 record TextInput(FileChannel channel, InputStream bytes) {
@@ -16,13 +16,19 @@ record TextInput(FileChannel channel, InputStream bytes) {
     FileChannel channel = FileChannel.open(file.path());
     try {
       InputStream bytes = new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES);
-      return new TextInput(
-          channel,
-          Format.isCompressed(file.path()) ? new GZIPInputStream(bytes, BUFFER_BYTES) : bytes);
+      return new TextInput(channel, Format.isCompressed(file.path()) ? unpack(bytes) : bytes);
     } catch (IOException e) {
       channel.close();
       throw e;
     }
+  }
+
+  /** A file may be many gzip streams. The JDK's reader takes damage between two for the end. */
+  private static InputStream unpack(InputStream packed) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(packed)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   /** In bytes of the file as it is stored. */

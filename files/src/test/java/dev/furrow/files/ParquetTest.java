@@ -50,12 +50,22 @@ class ParquetTest {
       value = {
         "event_time::TIMESTAMP AS event_time | row 1: field 'event_time'",
         "amount::DOUBLE + 0.001 AS amount    | row 1: field 'amount'",
+        "DATE 'infinity' AS event_time       | is an infinite time",
         "[amount] AS amount                  | holds lists"
       })
   void valuesThatDoNotFitAreRefused(String replacement, String message) throws IOException {
     Path file =
         Samples.parquet(dir.resolve("a.parquet"), "SELECT * REPLACE (" + replacement + ") " + ROWS);
     assertThatThrownBy(() -> Samples.read(file)).hasMessageContaining(message);
+  }
+
+  /** As from a stream, or an event that came both ways would count twice. */
+  @Test
+  void digitsPastTheMicrosecondAreDropped() throws IOException {
+    String time = "make_timestamp_ns(epoch_ns(event_time) + 999)::TIMESTAMPTZ_NS AS event_time";
+    Path file =
+        Samples.parquet(dir.resolve("a.parquet"), "SELECT * REPLACE (" + time + ") " + ROWS);
+    assertThat(Samples.read(file)).isEqualTo(Samples.ROWS);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -122,6 +123,24 @@ class TextFilesTest {
     byte[] whole = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(whole, whole.length - 12));
     assertThatThrownBy(() -> Samples.read(file)).hasMessageContaining("cut short");
+  }
+
+  @Test
+  void damageBetweenTwoPackedStreamsIsNotTakenForTheEnd() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    int lastStart = 0;
+    for (String line : CSV.lines().toList()) {
+      lastStart = packed.size();
+      try (OutputStream out = new GZIPOutputStream(packed)) {
+        out.write((line + "\n").getBytes(UTF_8));
+      }
+    }
+    byte[] bytes = packed.toByteArray();
+    Path file = Files.write(dir.resolve("rows.csv.gz"), bytes);
+    assertThat(Samples.read(file)).isEqualTo(Samples.ROWS);
+    bytes[lastStart]++;
+    Files.write(file, bytes);
+    assertThatThrownBy(() -> Samples.read(file)).hasMessageContaining("damaged");
   }
 
   private Path write(String name, String text) throws IOException {
