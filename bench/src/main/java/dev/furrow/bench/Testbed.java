@@ -106,10 +106,7 @@ final class Testbed implements AutoCloseable {
     if (options.nodeMemoryGib <= 0) {
       return options.nodeCores > 0 ? List.of("-XX:ActiveProcessorCount=" + cores) : List.of();
     }
-    // The collector is left open, so that FURROW_NODE_JAVA_OPTS can still choose another.
-    return NodeJvm.options((long) (options.nodeMemoryGib * 1024), cores, List.of()).stream()
-        .filter(option -> !option.contains("GC"))
-        .toList();
+    return NodeJvm.asIfAlone((long) (options.nodeMemoryGib * 1024), cores);
   }
 
   private void startBroker(Path dir) {

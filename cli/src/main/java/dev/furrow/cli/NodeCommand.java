@@ -61,7 +61,7 @@ final class NodeCommand extends Subcommand implements Runnable {
     }
     List<String> arguments = new ArrayList<>(List.of("node"));
     arguments.addAll(givenOptions());
-    Exec.replaceThisProcess(NodeJvm.command(1, List.of(), arguments));
+    Exec.replaceThisProcess(NodeJvm.command(arguments));
   }
 
   @Command(name = "drain", description = "Move every shard off a node, which keeps running.")

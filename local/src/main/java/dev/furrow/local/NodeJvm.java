@@ -17,30 +17,58 @@ public final class NodeJvm {
   private static final long MIN_HEAP_MIB = 96;
   private static final long MAX_HEAP_MIB = 8192;
   private static final long SMALL_HEAP_MIB = 256;
-  private static final long ROOMY_HEAP_MIB = 2048;
+  private static final long ROOMY_MIB = 4096;
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
   private static final Pattern HEAP_OPTION = Pattern.compile("-Xmx(\\d{1,9})([mMgG])");
 
   private NodeJvm() {}
+
+  /** The command that runs a node which has this machine, or container, to itself. */
+  public static List<String> command(List<String> arguments) {
+    return command(1, keepingItsHeap(memoryMib(1)), arguments);
+  }
 
   /**
    * The command that runs a node as one of {@code nodesOnMachine} that share this machine equally.
    * The given options override the defaults, and those in {@code FURROW_NODE_JAVA_OPTS} both.
    */
-  public static List<String> command(
-      int nodesOnMachine, List<String> jvmOptions, List<String> arguments) {
-    long memoryMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    int cores = Runtime.getRuntime().availableProcessors();
+  static List<String> command(int nodesOnMachine, List<String> jvmOptions, List<String> arguments) {
+    int cores = Runtime.getRuntime().availableProcessors() / nodesOnMachine;
     List<String> options = new ArrayList<>(jvmOptions);
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return Program.NODE.command(
-        options(
-            statedMemoryMib().orElse(memoryMib / nodesOnMachine), cores / nodesOnMachine, options),
-        MAIN_CLASS,
-        arguments);
+        options(memoryMib(nodesOnMachine), cores, options), MAIN_CLASS, arguments);
+  }
+
+  /** The options that {@link #command(List)} would choose on a machine of this size. */
+  public static List<String> asIfAlone(long memoryMib, int cores) {
+    // The collector is left open, so that FURROW_NODE_JAVA_OPTS can still choose another.
+    return options(memoryMib, cores, keepingItsHeap(memoryMib)).stream()
+        .filter(option -> !COLLECTOR_OPTION.matcher(option).matches())
+        .toList();
+  }
+
+  /**
+   * Huge pages spare the processor most walks of the page table. Finding one can stall a thread, so
+   * the whole heap is taken at the start and never given back.
+   */
+  private static List<String> keepingItsHeap(long memoryMib) {
+    return memoryMib < ROOMY_MIB || !System.getProperty("os.name").equals("Linux")
+        ? List.of()
+        : List.of(
+            "-XX:InitialRAMPercentage=100",
+            "-XX:MaxHeapFreeRatio=100",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseTransparentHugePages");
+  }
+
+  private static long memoryMib(int nodesOnMachine) {
+    long bytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return statedMemoryMib().orElse((bytes >> 20) / nodesOnMachine);
   }
 
   private static Optional<Long> statedMemoryMib() {
@@ -58,7 +86,7 @@ public final class NodeJvm {
   }
 
   /** The options for a node that has this much of a machine. */
-  public static List<String> options(long memoryMib, int cores, List<String> overrides) {
+  static List<String> options(long memoryMib, int cores, List<String> overrides) {
     // A quarter for the heap and as much for direct buffers; the rest caches segments.
     long heapMib = Math.clamp(memoryMib / 4, MIN_HEAP_MIB, MAX_HEAP_MIB);
     boolean smallest = heapMib == MIN_HEAP_MIB;
@@ -71,7 +99,7 @@ public final class NodeJvm {
     options.add("-XX:+PerfDisableSharedMem");
     // Netty would take a stack trace of one buffer in 128.
     options.add("-Dio.netty.leakDetection.level=disabled");
-    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    if (overrides.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
       options.addAll(collector(heapMibAfter(overrides, heapMib)));
     }
     if (smallest) {
@@ -103,13 +131,10 @@ public final class NodeJvm {
     return heapMib;
   }
 
-  /** ZGC has no pauses to speak of, but needs spare heap to collect while the node runs. */
+  /** G1's pauses are a few milliseconds. The collectors without pauses cost a sixth more CPU. */
   private static List<String> collector(long heapMib) {
-    if (heapMib <= SMALL_HEAP_MIB) {
-      return List.of("-XX:+UseSerialGC");
-    }
-    return heapMib < ROOMY_HEAP_MIB
-        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
-        : List.of("-XX:+UseZGC");
+    return heapMib <= SMALL_HEAP_MIB
+        ? List.of("-XX:+UseSerialGC")
+        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5");
   }
 }

@@ -16,8 +16,7 @@ class NodeCollectorTest {
   void theCollectorSuitsTheHeapThatTheNodeReallyGets() {
     assertThat(collectors(512)).containsExactly("-XX:+UseSerialGC");
     assertThat(collectors(4096)).containsExactly("-XX:+UseG1GC");
-    assertThat(collectors(8192)).containsExactly("-XX:+UseZGC");
-    assertThat(collectors(8192, "-Xmx1g")).containsExactly("-XX:+UseG1GC");
+    assertThat(collectors(8192, "-Xmx256m")).containsExactly("-XX:+UseSerialGC");
     assertThat(collectors(8192, "-XX:+UseParallelGC")).containsExactly("-XX:+UseParallelGC");
   }
 }
