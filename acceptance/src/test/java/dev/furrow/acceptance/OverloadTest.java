@@ -2,6 +2,7 @@ package dev.furrow.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.client.ReadRequest;
 import dev.furrow.core.EntityKey;
@@ -15,8 +16,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,6 +72,47 @@ class OverloadTest {
             .isEqualTo(statuses.get(entity) == 200 ? ROWS : 0);
       }
     }
+  }
+
+  @Test
+  void aLastingFloodOfReadsIsRefusedInPartAndForgottenOnceItEnds() throws Exception {
+    String body = "{\"features\": [\"visits@v1:n\"], \"entity\": \"flooded\"}";
+    String head =
+        "POST /v1/read HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n"
+            .formatted(CLUSTER.nodes().token(), body.length());
+    byte[] requests = (head + "\r\n" + body).repeat(1_000).getBytes(UTF_8);
+    CompletableFuture<Void> refused = new CompletableFuture<>();
+    List<Socket> sockets = new ArrayList<>();
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int i = 0; i < 256; i++) {
+          Socket socket = new Socket(node().getHost(), node().getPort());
+          sockets.add(socket);
+          var _ = clients.submit(() -> sendForever(socket, requests));
+          var _ = clients.submit(() -> watchFor("more requests than it can", socket, refused));
+        }
+        refused.get(1, TimeUnit.MINUTES);
+      } finally {
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+    }
+
+    await().until(() -> statusOf(head, body), status -> status.contains("200"));
+  }
+
+  private static Void sendForever(Socket socket, byte[] requests) throws IOException {
+    while (true) {
+      socket.getOutputStream().write(requests);
+    }
+  }
+
+  private static boolean watchFor(String text, Socket socket, CompletableFuture<Void> seen)
+      throws IOException {
+    BufferedReader answers =
+        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    return answers.lines().anyMatch(line -> line.contains(text)) && seen.complete(null);
   }
 
   @Test

@@ -52,6 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Routes routes;
   private final Authenticator authenticator;
   private final Admission admission;
+  private final Backlog backlog;
   private final HttpServer.Observer observer;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange reading;
@@ -60,10 +61,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       Routes routes,
       Authenticator authenticator,
       Admission admission,
+      Backlog backlog,
       HttpServer.Observer observer) {
     this.routes = routes;
     this.authenticator = authenticator;
     this.admission = admission;
+    this.backlog = backlog;
     this.observer = observer;
   }
 
@@ -144,6 +147,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void dispatch(ChannelHandlerContext context, Exchange exchange) {
     if (exchange.match == null || exchange.actor == null) {
       throw new IllegalStateException("the request was not admitted");
+    }
+    if (route(exchange).runsOnLoop) {
+      backlog.admit(exchange.startedAt);
     }
     HttpRequest head = exchange.head;
     byte[] body =

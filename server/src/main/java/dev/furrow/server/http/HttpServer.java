@@ -5,6 +5,7 @@ import dev.furrow.net.Authority;
 import dev.furrow.net.EventLoops;
 import dev.furrow.net.LocalNode;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -13,6 +14,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -30,6 +33,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoops loops;
   private final Admission admission = new Admission(Runtime.getRuntime().maxMemory() / 16);
+  private final Map<EventLoop, Backlog> backlogs = new ConcurrentHashMap<>();
   private final Channel listener;
 
   /**
@@ -56,8 +60,17 @@ public final class HttpServer implements AutoCloseable {
                       new IdleStateHandler(0, 0, IDLE_SECONDS),
                       new HttpRequestDecoder(
                           new HttpDecoderConfig().setMaxChunkSize(READ_CHUNK_BYTES)),
-                      new Connection(routes, new Authenticator(catalog), admission, observer));
+                      new Connection(
+                          routes,
+                          new Authenticator(catalog),
+                          admission,
+                          backlogOf(channel.eventLoop()),
+                          observer));
             });
+  }
+
+  private Backlog backlogOf(EventLoop loop) {
+    return backlogs.computeIfAbsent(loop, _ -> new Backlog(loop, System::nanoTime));
   }
 
   /** Stops accepting connections, and gives the requests under way a moment to finish. */

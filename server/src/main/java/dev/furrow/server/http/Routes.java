@@ -35,6 +35,7 @@ public final class Routes {
     private final String[] segments;
     final Access access;
     final AsyncHandler handler;
+    boolean runsOnLoop;
     int bodyLimit = DEFAULT_BODY_LIMIT;
 
     private Route(HttpMethod method, String pattern, Access access, AsyncHandler handler) {
@@ -98,7 +99,9 @@ public final class Routes {
   }
 
   public Route postAsync(String pattern, Access access, AsyncHandler handler) {
-    return add(HttpMethod.POST, pattern, access, handler);
+    Route route = add(HttpMethod.POST, pattern, access, handler);
+    route.runsOnLoop = true;
+    return route;
   }
 
   public List<Route> all() {
