@@ -13,6 +13,10 @@
   </properties>
   <dependencies>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-cbor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-core</artifactId>
     </dependency>

@@ -10,6 +10,10 @@
   <description>A node: wiring, HTTP API, ingest, scoring and jobs.</description>
   <dependencies>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-cbor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-features</artifactId>
     </dependency>

@@ -24,7 +24,7 @@ paths:
                 durable: {type: boolean, description: Waits for the decision log.}
       responses:
         '200':
-          description: The score, from one instant.
+          description: 'The score, from one instant. With `Accept: application/cbor`, the same object in CBOR.'
           content:
             application/json:
               schema:

@@ -105,6 +105,51 @@ class ServingTest {
   }
 
   @Test
+  void cborAndJsonGiveTheSameScoreWithEveryTypeOfFeature() {
+    String view =
+        """
+        views:
+          - {name: kinds, version: 1, team: cards, entity: borrower, time: at, feed: stream,
+             watermark: caught_up, complete_from: 2020-01-01T00:00:00Z,
+             features: {a: long, b: double, c: decimal(9), d: decimal(0), e: string, f: boolean, g: timestamp, h: long}}
+        """;
+    CLUSTER.cli().json("apply", CLUSTER.cli().write("kinds.yaml", view));
+    String row =
+        """
+        {"borrower": 8, "at": "%s", "a": -9007199254740993, "b": 1.5e-30, "c": 0.000000010, "d": 7,
+         "e": "\\"Žofie\\" 😀", "f": true, "g": "2026-01-02T03:04:05.000006Z"}""";
+    client.write(
+        "kinds@v1", Body.jsonLines(row.formatted(YESTERDAY).replace("\n", "").getBytes(UTF_8)));
+    String manifest =
+        "abcdefgh"
+            .chars()
+            .mapToObj("{name: %1$c, ref: 'kinds@v1:%1$c'}"::formatted)
+            .toList()
+            .toString();
+    new Owner(client).promote("kinds", "features: " + manifest + "\nmodel: {kind: external}");
+    ScoreRequest request = ScoreRequest.of("kinds", EntityKey.of(8));
+    Score first = client.score(request);
+
+    for (String url : CLUSTER.nodes().urls()) {
+      Request replay = Request.score(request.replaying(first.asOf())).onlyTo(URI.create(url));
+      Response json = client.send(replay);
+      Response cbor = client.send(replay.acceptingCbor());
+      assertThat(json.text())
+          .contains(
+              "\"score\":null",
+              "\"a\":-9007199254740993,\"b\":1.5E-30,\"c\":0.000000010,\"d\":7,",
+              "\"h\":null");
+      assertThat(cbor.header("content-type")).isEqualTo("application/cbor");
+      assertThat(cbor.as(Score.class))
+          .usingRecursiveComparison()
+          .ignoringFields("decisionId", "features")
+          .isEqualTo(json.as(Score.class));
+      assertThat(cbor.as(Score.class).features()).isEqualTo(json.as(Score.class).features());
+    }
+    assertThat(first.features().get("e").asString()).isEqualTo("\"Žofie\" 😀");
+  }
+
+  @Test
   void aSilentStreamRefusesStrictModelsAndDegradesTolerantOnes() {
     for (String model : List.of("strict", "tolerant")) {
       String tolerance = model.equals("strict") ? "" : "tolerate_lag: 1h";

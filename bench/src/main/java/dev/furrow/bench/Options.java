@@ -69,6 +69,11 @@ final class Options {
       description = "A request that takes longer is a miss. Default: 1s.")
   Duration timeout = Duration.ofSeconds(1);
 
+  @Option(
+      names = "--json-answers",
+      description = "Ask for scores in JSON, as other clients do, in place of CBOR.")
+  boolean jsonAnswers;
+
   @Option(names = "--check-every", description = "Check one answer in so many. Default: 500.")
   int checkEvery = 500;
 

@@ -107,8 +107,9 @@ final class Traffic {
   private void send(int borrower, Model model, long due, boolean keep) {
     ScoreRequest request = ScoreRequest.of(model.name(), data.key(borrower));
     unanswered.incrementAndGet();
+    Request call = Request.score(model.isExternal() ? request.withFeatures() : request);
     client
-        .sendAsync(Request.score(model.isExternal() ? request.withFeatures() : request))
+        .sendAsync(options.jsonAnswers ? call : call.acceptingCbor())
         .thenAccept(
             response -> {
               long now = Clock.now();

@@ -77,6 +77,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         .add(HttpHeaderNames.AUTHORIZATION, authorization)
         .add(HttpHeaderNames.CONTENT_TYPE, request.body().contentType())
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    if (request.accept() != null) {
+      http.headers().add(HttpHeaderNames.ACCEPT, request.accept());
+    }
     if (request.idempotencyKey() != null) {
       http.headers().add(IDEMPOTENCY_KEY, request.idempotencyKey());
     }

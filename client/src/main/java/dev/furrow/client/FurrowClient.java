@@ -40,7 +40,7 @@ public final class FurrowClient implements AutoCloseable {
   }
 
   public CompletableFuture<Score> scoreAsync(ScoreRequest request) {
-    return call(Request.score(request), Score.class);
+    return call(Request.score(request).acceptingCbor(), Score.class);
   }
 
   public Reading read(ReadRequest request) {

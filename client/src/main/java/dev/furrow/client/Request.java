@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One HTTP call, for {@link FurrowClient#send}.
  *
  * @param path starts with a slash and may have a query; see {@link #escape}
+ * @param accept the media type to ask for, if not JSON
  * @param idempotencyKey sent with every attempt, so that a retried change happens once
  * @param entity makes this a lookup, which goes to the entity's shard and is hedged
  * @param node the only node to ask, once, whatever it answers
@@ -22,6 +23,7 @@ public record Request(
     String method,
     String path,
     Body body,
+    @Nullable String accept,
     @Nullable String idempotencyKey,
     @Nullable EntityKey entity,
     @Nullable URI node,
@@ -30,17 +32,17 @@ public record Request(
   private static final String SCORE = "/score";
 
   public static Request get(String path) {
-    return new Request("GET", path, Body.EMPTY, null, null, null, null);
+    return new Request("GET", path, Body.EMPTY, null, null, null, null, null);
   }
 
   /** A call that may change something. It gets a random idempotency key. */
   public static Request post(String path, Body body) {
-    return new Request("POST", path, body, UUID.randomUUID().toString(), null, null, null);
+    return new Request("POST", path, body, null, UUID.randomUUID().toString(), null, null, null);
   }
 
   /** A quick call about one entity, which is harmless when made twice. */
   public static Request lookup(String path, EntityKey entity, Body body) {
-    return new Request("POST", path, body, null, entity, null, null);
+    return new Request("POST", path, body, null, null, entity, null, null);
   }
 
   /** For a caller that wants a score's bytes as they came. */
@@ -48,17 +50,29 @@ public record Request(
     return lookup(modelPath(request.model()) + SCORE, request.entity(), Body.json(request));
   }
 
+  /** {@link Response#as} reads such an answer too. */
+  public Request acceptingCbor() {
+    return new Request(method, path, body, Response.CBOR, idempotencyKey, entity, node, timeout);
+  }
+
   public Request withIdempotencyKey(String key) {
-    return new Request(method, path, body, key, entity, node, timeout);
+    return new Request(method, path, body, accept, key, entity, node, timeout);
   }
 
   public Request withTimeout(Duration limit) {
-    return new Request(method, path, body, idempotencyKey, entity, node, limit);
+    return new Request(method, path, body, accept, idempotencyKey, entity, node, limit);
   }
 
   public Request onlyTo(URI url) {
     return new Request(
-        method, path, body, idempotencyKey, entity, ClientConfig.parseUrl(url.toString()), timeout);
+        method,
+        path,
+        body,
+        accept,
+        idempotencyKey,
+        entity,
+        ClientConfig.parseUrl(url.toString()),
+        timeout);
   }
 
   /** Makes a name safe as one segment of a path or one value of a query. */

@@ -11,9 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.dataformat.cbor.CBORFactory;
 
 /**
  * A node's answer, of any status.
@@ -21,6 +24,10 @@ import tools.jackson.databind.ObjectReader;
  * @param node who answered
  */
 public record Response(URI node, int status, List<Map.Entry<String, String>> headers, byte[] body) {
+  static final String CBOR = "application/cbor";
+
+  private static final CBORFactory CBOR_PARSERS = new CBORFactory();
+
   /** Newer servers may add fields; decimals keep their scale. */
   private static final ClassValue<ObjectReader> READERS =
       new ClassValue<>() {
@@ -62,7 +69,13 @@ public record Response(URI node, int status, List<Map.Entry<String, String>> hea
   }
 
   public <T> T as(Class<T> type) {
-    return READERS.get(type).readValue(body);
+    ObjectReader reader = READERS.get(type);
+    if (!CBOR.equals(header("content-type"))) {
+      return reader.readValue(body);
+    }
+    try (JsonParser parser = CBOR_PARSERS.createParser(ObjectReadContext.empty(), body)) {
+      return reader.readValue(parser);
+    }
   }
 
   FurrowException error() {

@@ -11,7 +11,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * The values of a plan's features for one entity, in the plan's order. They belong to an {@link
@@ -103,20 +103,19 @@ public final class Values {
   }
 
   /** Writes what {@link #boxed} gives, without boxing the common types. */
-  public void appendJson(int index, StringBuilder json) {
-    if (isPresent(index) && hasBits(index) && types[index].kind() == FieldType.Kind.LONG) {
-      json.append(bits[index]);
-    } else if (isPresent(index) && types[index].kind() == FieldType.Kind.DOUBLE) {
-      json.append(Double.longBitsToDouble(bits[index]));
+  public void write(int index, JsonGenerator out) {
+    FieldType type = types[index];
+    if (!isPresent(index)) {
+      out.writeNull();
+    } else if (type.kind() == FieldType.Kind.DOUBLE) {
+      out.writeNumber(Double.longBitsToDouble(bits[index]));
+    } else if (hasBits(index) && type.numeric() && type.scale() == 0) {
+      out.writeNumber(bits[index]);
     } else {
-      switch (boxed(index)) {
-        case null -> json.append("null");
-        case BigDecimal decimal -> json.append(decimal.toPlainString());
-        case Boolean flag -> json.append(flag);
-        case Object text -> {
-          JsonStringEncoder.getInstance().quoteAsString(text.toString(), json.append('"'));
-          json.append('"');
-        }
+      switch (Objects.requireNonNull(boxed(index))) {
+        case BigDecimal decimal -> out.writeNumber(decimal);
+        case Boolean flag -> out.writeBoolean(flag);
+        case Object text -> out.writeString(text.toString());
       }
     }
   }

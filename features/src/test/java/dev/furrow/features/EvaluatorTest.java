@@ -14,6 +14,7 @@ import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.JsonGenerator;
 
 /** What a read means, case by case. These results are frozen. */
 class EvaluatorTest {
@@ -257,10 +259,14 @@ class EvaluatorTest {
   }
 
   private static String json(Values values) {
-    StringBuilder text = new StringBuilder("[");
-    for (int index = 0; index < values.size(); index++) {
-      values.appendJson(index, text.append(index == 0 ? "" : ","));
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = Json.MAPPER.createGenerator(text)) {
+      out.writeStartArray();
+      for (int index = 0; index < values.size(); index++) {
+        values.write(index, out);
+      }
+      out.writeEndArray();
     }
-    return text.append(']').toString();
+    return text.toString();
   }
 }

@@ -2,20 +2,22 @@ package dev.furrow.server.models;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
-import dev.furrow.core.Json;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Scorer;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.io.SerializedString;
 
 /**
  * A model version, ready to answer.
  *
  * @param scorer null for an external model
- * @param labels the features' names in an answer, each quoted and followed by a colon
+ * @param labels the features' names in an answer, encoded once
  */
-public record LoadedModel(Plan plan, @Nullable Scorer scorer, Feeds feeds, List<String> labels)
+public record LoadedModel(
+    Plan plan, @Nullable Scorer scorer, Feeds feeds, List<SerializableString> labels)
     implements AutoCloseable {
 
   /** Refuses a model that does not fit its manifest. */
@@ -26,7 +28,7 @@ public record LoadedModel(Plan plan, @Nullable Scorer scorer, Feeds feeds, List<
         Scorer.load(spec.model(), plan, artifacts),
         Feeds.of(catalog, spec.refs()),
         spec.features().stream()
-            .map(input -> Json.MAPPER.writeValueAsString(input.label()) + ':')
+            .<SerializableString>map(input -> new SerializedString(input.label()))
             .toList());
   }
 

@@ -28,7 +28,7 @@ record Assessment(
     LoadedModel model) {
   private static final long STRICT_LAG = Times.of(ModelSpec.STRICT_LAG);
 
-  record Answer(Decision decision, byte[] json) {}
+  record Answer(Decision decision, byte[] body) {}
 
   Answer make(Evaluator evaluator) {
     ScoreRequest request = question.request();
@@ -47,11 +47,17 @@ record Assessment(
             ? Decision.Outcome.REPLAYED
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
     Decision decision = question.answered(asOf, outcome, version, score, lag / Times.MILLISECOND);
-    ScoreJson json = new ScoreJson(decision, degraded);
-    if (request.includeFeatures() || model.scorer() == null) {
-      json.addFeatures(model.labels(), values);
-    }
-    return new Answer(decision, json.finish());
+    boolean withFeatures = request.includeFeatures() || model.scorer() == null;
+    return new Answer(
+        decision,
+        question
+            .format()
+            .write(
+                decision,
+                version.version(),
+                degraded,
+                withFeatures ? model.labels() : null,
+                values));
   }
 
   /** The lag in microseconds. A replay is never refused: it only reports its streams' lag then. */

@@ -8,6 +8,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.server.decisions.DecisionLog;
 import dev.furrow.server.http.Access;
+import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Models;
@@ -47,21 +48,23 @@ public final class Scoring {
     this.log = log;
     onAnyCopy = node.calls().async("score", ShardCalls.Pace.INTERACTIVE, this::answerForwarded);
     routes
-        .postAsync(
-            "/v1/models/{name}/score",
-            Access.role(Role.SCORER),
-            request ->
-                score(
-                        request.parameter("name"),
-                        request.actor().name(),
-                        ScoreRequest.read(request.body()))
-                    .thenApply(answer -> Response.of(Response.JSON, answer)))
+        .postAsync("/v1/models/{name}/score", Access.role(Role.SCORER), this::respond)
         .bodyLimit(MAX_BODY_BYTES);
   }
 
   /** Completes with the answer in JSON. Never blocks. */
   public CompletableFuture<byte[]> score(String model, String caller, ScoreRequest request) {
-    Question question = new Question(model, caller, request);
+    return score(new Question(model, caller, request, ScoreFormat.JSON));
+  }
+
+  private CompletableFuture<Response> respond(Request request) {
+    ScoreFormat format = ScoreFormat.accepted(request.header("accept"));
+    ScoreRequest body = ScoreRequest.read(request.body());
+    return score(new Question(request.parameter("name"), request.actor().name(), body, format))
+        .thenApply(answer -> Response.of(format.mediaType, answer));
+  }
+
+  private CompletableFuture<byte[]> score(Question question) {
     return CompletableFuture.completedFuture(question)
         .thenCompose(this::route)
         .whenComplete(
@@ -128,7 +131,7 @@ public final class Scoring {
   private CompletableFuture<byte[]> logged(Assessment assessment, Assessment.Answer answer) {
     CompletableFuture<Void> stored = log.record(answer.decision());
     if (!assessment.question().request().durable()) {
-      return CompletableFuture.completedFuture(answer.json());
+      return CompletableFuture.completedFuture(answer.body());
     }
     log.hurry(answer.decision());
     return stored
@@ -137,7 +140,7 @@ public final class Scoring {
         .thenApply(
             _ -> {
               assessment.requireWithinLag();
-              return answer.json();
+              return answer.body();
             });
   }
 

@@ -87,7 +87,10 @@ public final class WarmUp implements AutoCloseable {
         i++) {
       try {
         rehearsed.incrementAndGet();
-        rehearse(served.get(i % served.size()), subjects.get(i % subjects.size()));
+        rehearse(
+            served.get(i % served.size()),
+            subjects.get(i % subjects.size()),
+            i % 2 == 0 ? ScoreFormat.JSON : ScoreFormat.CBOR);
       } catch (FurrowException _) {
         // A refusal has run the same code.
       }
@@ -95,7 +98,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody wants the answer.
-  private void rehearse(Model model, Subject subject) {
+  private void rehearse(Model model, Subject subject, ScoreFormat format) {
     ModelVersion version = model.version(model.moves().getLast().version());
     LoadedModel loaded = Futures.await(models.get(version));
     ObjectNode body = Json.MAPPER.createObjectNode().put("entity", subject.entity().text());
@@ -103,7 +106,7 @@ public final class WarmUp implements AutoCloseable {
         .plan()
         .inputs()
         .forEach(input -> body.withObjectProperty("inputs").putNull(input.name()));
-    Question question = new Question(model.name(), "", ScoreRequest.read(Json.bytes(body)));
+    Question question = new Question(model.name(), "", ScoreRequest.read(Json.bytes(body)), format);
     long asOf = subject.store().readableAt();
     Assessment assessment =
         new Assessment(
