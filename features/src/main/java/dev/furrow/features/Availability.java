@@ -39,6 +39,20 @@ final class Availability {
               || covers(catalog.history(tableId).simulatedCoverage(time, snapshot, field), time));
     }
 
+    /**
+     * For a need that is met: whether it also is at all later times that the catalog can answer.
+     */
+    @SuppressWarnings("ReferenceEquality") // one object serves all times between two loads
+    boolean staysMet(Catalog catalog, long time, long asOf) {
+      if (tableId == View.NO_TABLE) {
+        return true;
+      }
+      TableHistory history = catalog.history(tableId);
+      Coverage coverage = history.coverage(asOf, field);
+      return coverage == history.coverage(Times.NEVER - 1, field)
+          && coverage.firstUncovered(time) == Times.NEVER;
+    }
+
     private boolean covers(Coverage coverage, long time) {
       return coverage.covers(window == null ? time : window.start(time), time);
     }
@@ -46,6 +60,9 @@ final class Availability {
 
   /** The values that have the same need. */
   record Group(Need need, int[] indexes) {}
+
+  /** Under this catalog, every need is met from these two times on. */
+  private record Settled(Catalog catalog, long time, long asOf) {}
 
   private static final Group[] NO_GROUPS = {};
 
@@ -56,6 +73,8 @@ final class Availability {
 
   /** The needs as if all were published with the last, which leaves only a few different ones. */
   private final Need[] strictest;
+
+  private volatile Settled settled = new Settled(Catalog.EMPTY, Times.NEVER, Times.NEVER);
 
   Availability(Catalog catalog, List<Subject> subjects) {
     Map<Need, List<Integer>> byNeed = new LinkedHashMap<>();
@@ -81,11 +100,21 @@ final class Availability {
   }
 
   /** The groups that serving may have been unable to answer: nearly always none. */
+  @SuppressWarnings("ReferenceEquality")
   Group[] inDoubt(Catalog catalog, long time, long asOf) {
+    Settled known = settled;
+    if (known.catalog() == catalog && time >= known.time() && asOf >= known.asOf()) {
+      return NO_GROUPS;
+    }
+    boolean staysMet = true;
     for (Need need : strictest) {
       if (!need.isMet(catalog, time, asOf)) {
         return groups;
       }
+      staysMet = staysMet && need.staysMet(catalog, time, asOf);
+    }
+    if (staysMet) {
+      settled = new Settled(catalog, time, asOf);
     }
     return NO_GROUPS;
   }

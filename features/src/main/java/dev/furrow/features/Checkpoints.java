@@ -151,24 +151,20 @@ public final class Checkpoints implements SegmentHook {
         });
   }
 
-  /** Views share measures filter by filter, so in that order a model's are on the fewest pages. */
+  /** Views share measures filter by filter, so a filter's belong on one page. */
   private static CheckpointPlan plan(List<AggregatedView> views, TableSchema source) {
-    Map<@Nullable String, List<Aggregate>> byFilter = new LinkedHashMap<>();
+    Map<@Nullable String, List<CheckpointPlan.Need>> byFilter = new LinkedHashMap<>();
     for (AggregatedView view : views) {
       for (Aggregate aggregate : view.features()) {
-        byFilter.computeIfAbsent(aggregate.where(), _ -> new ArrayList<>()).add(aggregate);
-      }
-    }
-    Map<Measure, Long> reaches = new LinkedHashMap<>();
-    for (List<Aggregate> aggregates : byFilter.values()) {
-      for (Aggregate aggregate : aggregates) {
         long reach = Window.of(aggregate, Times.BEGINNING).reach();
         for (Measure measure : Aggregation.of(aggregate, source).measures()) {
-          reaches.merge(measure, reach, Math::max);
+          byFilter
+              .computeIfAbsent(aggregate.where(), _ -> new ArrayList<>())
+              .add(new CheckpointPlan.Need(measure, reach));
         }
       }
     }
-    return new CheckpointPlan(reaches);
+    return new CheckpointPlan(List.copyOf(byFilter.values()));
   }
 
   private final class Sampler {

@@ -30,6 +30,9 @@ public final class Evaluator {
   private final Values values = new Values();
   private byte[] modes = {};
 
+  /** Whether every mode is {@link #AS_SERVED}, as it nearly always is. */
+  private boolean allAsServed = true;
+
   public Evaluator(StoreReader reader) {
     this.reader = reader;
     this.checkpoints = new MappedCheckpoint(reader.isResidentOnly());
@@ -51,7 +54,7 @@ public final class Evaluator {
       }
     }
     Sight sight = Sight.at(asOf, catalog::loadStates);
-    reader.prefetchLatest(store, plan.storedTableIds, entity, sight);
+    prefetch(plan, store, entity, eventTime, sight);
     readTables(plan, store, entity, eventTime, sight, AS_SERVED);
     return derive(plan);
   }
@@ -79,8 +82,12 @@ public final class Evaluator {
             group.need().isMetInSimulation(catalog, time, snapshot) ? SIMULATED : NOT_AT_ALL);
       }
     }
-    readTables(plan, store, entity, time, Sight.at(time, catalog::loadStates), AS_SERVED);
-    readTables(plan, store, entity, time, simulation, SIMULATED);
+    Sight served = Sight.at(time, catalog::loadStates);
+    prefetch(plan, store, entity, time, allAsServed ? served : simulation);
+    readTables(plan, store, entity, time, served, AS_SERVED);
+    if (!allAsServed) {
+      readTables(plan, store, entity, time, simulation, SIMULATED);
+    }
     return derive(plan);
   }
 
@@ -88,13 +95,17 @@ public final class Evaluator {
     if (modes.length < plan.types.length) {
       modes = new byte[plan.types.length];
     }
-    Arrays.fill(modes, 0, plan.types.length, AS_SERVED);
-    values.reset(plan.types, plan.size());
+    if (!allAsServed) {
+      Arrays.fill(modes, AS_SERVED);
+      allAsServed = true;
+    }
+    values.reset(plan);
     inputs.copyTo(values, plan.inputs(), plan.inputIndexes);
     return plan.availability(catalog);
   }
 
   private void assign(Availability.Group group, byte mode) {
+    allAsServed = false;
     for (int index : group.indexes()) {
       modes[index] = mode;
       if (mode == SIMULATED) {
@@ -105,20 +116,30 @@ public final class Evaluator {
     }
   }
 
+  private void prefetch(Plan plan, ShardStore store, EntityKey entity, long time, Sight sight) {
+    long start = time;
+    for (Plan.Scan scan : plan.scans) {
+      start = Math.min(start, scan.fold().start(time));
+    }
+    reader.prefetch(store, plan.storedTableIds, plan.sourceIds, entity, start, time + 1, sight);
+  }
+
   /** Reads the values that have the given mode. */
   private void readTables(
       Plan plan, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
     for (Plan.Lookup lookup : plan.lookups) {
-      if (anyHas(lookup.indexes(), mode)) {
-        lookUp(lookup, store, entity, time, sight, mode);
+      if (allAsServed) {
+        lookUp(lookup, store, entity, time, sight);
+      } else if (anyHas(lookup.indexes(), mode)) {
+        lookUp(lookup.only(index -> modes[index] == mode), store, entity, time, sight);
       }
     }
     for (Plan.Scan scan : plan.scans) {
-      if (anyHas(scan.indexes(), mode)) {
+      if (allAsServed || anyHas(scan.indexes(), mode)) {
         long start = scan.fold().start(time);
         int slices = reader.events(store, scan.tableId(), entity, start, time + 1, sight);
         aggregate(scan, slices, time, mode);
-        if (!scan.times().isEmpty()) {
+        if (plan.hasTimes) {
           findTimes(scan, slices, time, mode);
         }
       }
@@ -135,29 +156,22 @@ public final class Evaluator {
   }
 
   private void lookUp(
-      Plan.Lookup lookup, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
+      Plan.Lookup lookup, ShardStore store, EntityKey entity, long time, Sight sight) {
     Slice found = reader.latest(store, lookup.tableId(), entity, time, sight);
-    int[] indexes = lookup.indexes();
     if (found == null) {
-      for (int index : indexes) {
-        if (modes[index] == mode) {
-          values.setNull(index, Status.MISSING);
-        }
-      }
+      values.setNulls(lookup.indexes(), Status.MISSING);
       return;
     }
     int row = found.from();
     long eventTime = found.block().time(row);
-    long acceptedAt = found.acceptedAt(row);
-    for (int i = 0; i < indexes.length; i++) {
-      if (modes[indexes[i]] != mode) {
-        continue;
-      }
-      values.setTimes(indexes[i], eventTime, acceptedAt);
-      if (time - eventTime > lookup.ttl()) {
-        values.setNull(indexes[i], Status.EXPIRED);
-      } else {
-        values.setFrom(indexes[i], found.block(), lookup.fields()[i], row);
+    if (time - eventTime > lookup.ttl()) {
+      values.setNulls(lookup.indexes(), Status.EXPIRED);
+    } else {
+      values.setFrom(lookup, found.block(), row);
+    }
+    if (values.hasTimes()) {
+      for (int index : lookup.indexes()) {
+        values.setTimes(index, eventTime, found.acceptedAt(row));
       }
     }
   }

@@ -11,6 +11,8 @@ import dev.furrow.core.rows.TimeRules;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,17 +38,15 @@ public record Inputs(RowBatch rows, int row) {
     if (plan.inputs().isEmpty()) {
       return NONE;
     }
-    TableSchema schema =
-        new TableSchema(
-            0,
-            "inputs",
-            ENTITY,
-            null,
-            TIME,
-            plan.inputs(),
-            TimeRules.STRICT,
-            TableSchema.DEFAULT_MAX_FUTURE);
-    RowReader reader = new RowReader(schema);
+    RowReader reader = plan.inputReaders.take();
+    try {
+      return parse(plan, reader, json);
+    } finally {
+      plan.inputReaders.giveBack(reader);
+    }
+  }
+
+  private static Inputs parse(Plan plan, RowReader reader, @Nullable JsonNode json) {
     reader.begin();
     cell(reader, ENTITY).number(0);
     cell(reader, TIME).instant(Instant.EPOCH);
@@ -58,7 +58,8 @@ public record Inputs(RowBatch rows, int row) {
       }
       fill(cell(reader, input.name()), value);
     }
-    return new Inputs(new RowBatch.Builder(schema.types(), 1).add(reader.finish()).build(), 0);
+    return new Inputs(
+        new RowBatch.Builder(reader.schema().types(), 1).add(reader.finish()).build(), 0);
   }
 
   /** Copies the inputs to their places among the values. */
@@ -88,6 +89,36 @@ public record Inputs(RowBatch rows, int row) {
       case NUMBER -> cell.number(value.decimalValue());
       case BOOLEAN -> cell.bool(value.booleanValue());
       default -> throw cell.refusal("an input is one value, not an array or an object");
+    }
+  }
+
+  /** A plan's idle readers. One takes longer to build than to use, and serves one thread. */
+  static final class Readers {
+    private final Queue<RowReader> idle = new ConcurrentLinkedQueue<>();
+    private final List<Field> fields;
+
+    Readers(List<Field> fields) {
+      this.fields = fields;
+    }
+
+    private RowReader take() {
+      RowReader reader = idle.poll();
+      return reader != null
+          ? reader
+          : new RowReader(
+              new TableSchema(
+                  0,
+                  "inputs",
+                  ENTITY,
+                  null,
+                  TIME,
+                  fields,
+                  TimeRules.STRICT,
+                  TableSchema.DEFAULT_MAX_FUTURE));
+    }
+
+    private void giveBack(RowReader reader) {
+      idle.add(reader);
     }
   }
 }

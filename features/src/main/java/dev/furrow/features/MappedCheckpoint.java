@@ -2,26 +2,32 @@ package dev.furrow.features;
 
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.CheckpointLayout;
+import dev.furrow.features.fold.PageBuffer;
 import dev.furrow.store.Block;
 import dev.furrow.store.Segment;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A reusable view of one checkpoint in a sidecar, which reads each page when first asked. */
+/** A reusable view of one checkpoint in a sidecar. */
 final class MappedCheckpoint implements Checkpoint, Checkpoint.Source {
-  private static final byte[] NO_BUFFER = {};
+
+  private static final int MAX_EXPECTED = 32;
+  private static final int MAX_TOUCHED_BYTES = 2048;
 
   private final boolean residentOnly;
   private @Nullable Sidecar file;
   private int ordinal;
   private long entry;
-  private byte[][] buffers = {};
 
-  /** Counts the moves. A page is in its buffer if it was read since the last. */
-  private long move;
+  // For each range of pages that is expected: its file and entry, and its two ends.
+  private final Sidecar[] expectedIn = new Sidecar[MAX_EXPECTED];
+  private final long[] expectedEntries = new long[MAX_EXPECTED];
+  private final int[] expectedPages = new int[2 * MAX_EXPECTED];
+  private final long[] places = new long[2 * MAX_EXPECTED];
+  private int expected;
 
-  private long[] readInMove = {};
+  @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
+  private long touched;
 
   /** If {@code residentOnly}, it throws like a store's reader rather than wait for the disk. */
   MappedCheckpoint(boolean residentOnly) {
@@ -37,12 +43,7 @@ final class MappedCheckpoint implements Checkpoint, Checkpoint.Source {
     file = sidecar;
     ordinal = block.ordinal();
     entry = sidecar.entryOf(ordinal, residentOnly);
-    move++;
-    if (buffers.length < sidecar.layout().pageCount()) {
-      buffers = new byte[sidecar.layout().pageCount()][];
-      Arrays.fill(buffers, NO_BUFFER);
-      readInMove = new long[buffers.length];
-    }
+
     return entry == Sidecar.NONE ? null : this;
   }
 
@@ -57,16 +58,34 @@ final class MappedCheckpoint implements Checkpoint, Checkpoint.Source {
   }
 
   @Override
-  public byte @Nullable [] page(int page) {
-    if (readInMove[page] != move) {
-      byte[] bytes =
-          Objects.requireNonNull(file).read(ordinal, entry, page, buffers[page], residentOnly);
-      if (bytes == null) {
-        return null;
-      }
-      buffers[page] = bytes;
-      readInMove[page] = move;
+  public boolean copyPage(int page, PageBuffer target) {
+    return Objects.requireNonNull(file).copyPage(ordinal, entry, page, target, residentOnly);
+  }
+
+  @Override
+  public void expect(int firstPage, int lastPage) {
+    if (expected < MAX_EXPECTED) {
+      expectedIn[expected] = Objects.requireNonNull(file);
+      expectedEntries[expected] = entry;
+      expectedPages[2 * expected] = firstPage;
+      expectedPages[2 * expected++ + 1] = lastPage + 1;
     }
-    return buffers[page];
+  }
+
+  /** Short loops, so that the processor waits for all their loads at once. */
+  @Override
+  public void prefetch() {
+    int ends = 2 * expected;
+    expected = 0;
+    for (int end = 0; end < ends; end++) {
+      places[end] = expectedIn[end / 2].likelyStart(expectedEntries[end / 2], expectedPages[end]);
+    }
+    long sum = 0;
+    for (int end = 0; end < ends; end += 2) {
+      sum +=
+          expectedIn[end / 2].touch(
+              places[end], Math.min(places[end + 1] - places[end], MAX_TOUCHED_BYTES));
+    }
+    touched = sum;
   }
 }

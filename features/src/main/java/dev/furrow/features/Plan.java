@@ -5,9 +5,12 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Expr;
+import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.FoldPlan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,27 @@ public final class Plan {
   /** The most features in a plan, counting those that they are derived from. */
   public static final int MAX_FEATURES = 10_000;
 
-  /** The features of one stored view: their places among the values, and their fields. */
-  record Lookup(int tableId, long ttl, int[] indexes, int[] fields) {}
+  /**
+   * The features of one stored view: their places among the values, and their fields.
+   *
+   * @param hasTexts whether any is a string
+   */
+  record Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts) {
+    /** The same for only some of the places. */
+    Lookup only(IntPredicate wanted) {
+      if (Arrays.stream(indexes).allMatch(wanted)) {
+        return this;
+      }
+      int[] kept =
+          IntStream.range(0, indexes.length).filter(i -> wanted.test(indexes[i])).toArray();
+      return new Lookup(
+          tableId,
+          ttl,
+          Arrays.stream(kept).map(i -> indexes[i]).toArray(),
+          Arrays.stream(kept).map(i -> fields[i]).toArray(),
+          hasTexts);
+    }
+  }
 
   /** The aggregates over one source. */
   record Scan(
@@ -39,12 +61,19 @@ public final class Plan {
   final Lookup[] lookups;
   final int[] storedTableIds;
   final Scan[] scans;
+  final int[] sourceIds;
 
   /** Each comes after those that it uses. */
   final Derivation[] derivations;
 
   final FieldType[] types;
+
+  /** For each type, its {@link Types#unit}. */
+  final double[] units;
+
+  final boolean hasTimes;
   final int[] inputIndexes;
+  final Inputs.Readers inputReaders;
 
   private final List<FeatureRef> refs;
   private final List<Field> inputs;
@@ -58,8 +87,12 @@ public final class Plan {
     scans = compiled.scans();
     derivations = compiled.derivations();
     types = compiled.types();
+    units = Arrays.stream(types).mapToDouble(Types::unit).toArray();
+    hasTimes = compiled.hasTimes();
+    sourceIds = Arrays.stream(scans).mapToInt(Scan::tableId).toArray();
     inputs = compiled.inputs();
     inputIndexes = compiled.inputIndexes();
+    inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
   }
 
@@ -68,7 +101,7 @@ public final class Plan {
     return new Plan(refs, new PlanCompiler(catalog, refs, PlanCompiler.Detail.VALUES));
   }
 
-  /** A plan that also finds the two times of each aggregate. */
+  /** A plan that also finds the two times of each value. */
   public static Plan compileWithTimes(Catalog catalog, List<FeatureRef> refs) {
     return new Plan(refs, new PlanCompiler(catalog, refs, PlanCompiler.Detail.VALUES_AND_TIMES));
   }

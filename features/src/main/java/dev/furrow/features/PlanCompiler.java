@@ -104,7 +104,7 @@ final class PlanCompiler {
                     new FoldPlan.Builder(),
                     new ArrayList<>()));
     scan.results().add(AggregateResults.Draft.of(index, aggregation, window, scan.fold()));
-    if (detail == Detail.VALUES_AND_TIMES) {
+    if (hasTimes()) {
       int eventTime = scan.timesFold().add(Measure.ofRows(Kind.LAST, aggregation.rows()), window);
       int acceptedAt =
           scan.timesFold().add(Measure.ofRows(Kind.ACCEPTED, aggregation.rows()), window);
@@ -181,8 +181,17 @@ final class PlanCompiler {
                     table.getKey(),
                     table.getValue().ttl(),
                     table.getValue().fields().stream().mapToInt(StoredField::index).toArray(),
-                    table.getValue().fields().stream().mapToInt(StoredField::field).toArray()))
+                    table.getValue().fields().stream().mapToInt(StoredField::field).toArray(),
+                    table.getValue().fields().stream().anyMatch(this::isText)))
         .toArray(Plan.Lookup[]::new);
+  }
+
+  private boolean isText(StoredField field) {
+    return types.get(field.index()).equals(FieldType.STRING);
+  }
+
+  boolean hasTimes() {
+    return detail == Detail.VALUES_AND_TIMES;
   }
 
   Plan.Scan[] scans() {

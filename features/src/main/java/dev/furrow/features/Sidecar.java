@@ -7,6 +7,7 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.features.fold.CheckpointLayout;
 import dev.furrow.features.fold.CheckpointPlan;
+import dev.furrow.features.fold.PageBuffer;
 import dev.furrow.store.Residency;
 import dev.furrow.store.Segment;
 import java.io.IOException;
@@ -43,6 +44,7 @@ final class Sidecar {
   static final int MAX_PAGE_BYTES = 2 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Sidecar.class);
+  private static final int CACHE_LINE = 64;
   private static final int SPAN_BITS = 16;
   private static final long MIXER = 0x9E37_79B9_7F4A_7C15L;
   private static final ValueLayout.OfLong LONG =
@@ -99,12 +101,13 @@ final class Sidecar {
   }
 
   static int checksum(long segmentUid, byte[] header) {
-    return checksum(segmentUid, -1, NONE, 0, header, header.length);
+    return checksum(segmentUid, -1, NONE, 0, header, 0, header.length);
   }
 
-  static int checksum(long segmentUid, int ordinal, long entry, int page, byte[] bytes, int size) {
+  static int checksum(
+      long segmentUid, int ordinal, long entry, int page, byte[] bytes, int at, int size) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, size);
+    crc.update(bytes, at, size);
     long owner = (segmentUid + entry) * MIXER + ((long) ordinal << Integer.SIZE) + page;
     return (int) crc.getValue() ^ Long.hashCode(owner * MIXER);
   }
@@ -144,33 +147,64 @@ final class Sidecar {
     return NONE;
   }
 
-  /**
-   * Copies a page of a block's checkpoint.
-   *
-   * @return the buffer or a larger one, or null if there is no such page or it is damaged
-   */
-  byte @Nullable [] read(int ordinal, long entry, int page, byte[] buffer, boolean residentOnly) {
+  /** Where a page of a checkpoint starts, as far as that can be told without the disk. */
+  long likelyStart(long entry, int page) {
+    long offset = entry >>> SPAN_BITS;
+    long at = offset + (long) page * Integer.BYTES;
+    try {
+      return offset + (request(at, Integer.BYTES) ? file.get(INT, at) : 0);
+    } catch (InternalError _) {
+      condemn();
+      return offset;
+    }
+  }
+
+  /** Gets some bytes on their way, from disk or else into the processor's cache. */
+  long touch(long offset, long length) {
+    long touched = 0;
+    try {
+      if (request(offset, length)) {
+        for (long at = offset; at < offset + length; at += CACHE_LINE) {
+          touched += file.get(JAVA_BYTE, at);
+        }
+      }
+    } catch (InternalError _) {
+      condemn();
+    }
+    return touched;
+  }
+
+  /** False for a range that is not in memory, or that a damaged offset puts outside the file. */
+  private boolean request(long offset, long length) {
+    return offset >= 0
+        && length > 0
+        && offset + length <= file.byteSize()
+        && (residency == null || residency.request(offset, (int) length));
+  }
+
+  /** Appends a page of a block's checkpoint, unless there is no such page or it is damaged. */
+  boolean copyPage(int ordinal, long entry, int page, PageBuffer target, boolean residentOnly) {
     long offset = entry >>> SPAN_BITS;
     try {
       long bounds = checked(offset + (long) page * Integer.BYTES, 2 * Integer.BYTES, residentOnly);
       long start = offset + file.get(INT, bounds);
       long size = offset + file.get(INT, bounds + Integer.BYTES) - start - Integer.BYTES;
       if (size == -Integer.BYTES) {
-        return null;
+        return false;
       }
       int length = Math.clamp(size, 0, MAX_PAGE_BYTES);
-      byte[] bytes = buffer.length >= length ? buffer : new byte[2 * length];
-      MemorySegment.copy(
-          file, JAVA_BYTE, checked(start, length + Integer.BYTES, residentOnly), bytes, 0, length);
-      if (checksum(segmentUid, ordinal, entry, page, bytes, length)
+      checked(start, length + Integer.BYTES, residentOnly);
+      int at = target.claim(length);
+      MemorySegment.copy(file, JAVA_BYTE, start, target.bytes(), at, length);
+      if (checksum(segmentUid, ordinal, entry, page, target.bytes(), at, length)
           == file.get(INT, start + length)) {
-        return bytes;
+        return true;
       }
       condemn();
     } catch (IndexOutOfBoundsException | InternalError _) {
       condemn();
     }
-    return null;
+    return false;
   }
 
   /** Returns the offset, provided that the range is in the file and may be read. */

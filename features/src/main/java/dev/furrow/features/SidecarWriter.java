@@ -3,7 +3,6 @@ package dev.furrow.features;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.furrow.core.Bytes;
-import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.CheckpointPlan;
 import dev.furrow.features.fold.CheckpointTree;
 import dev.furrow.store.Block;
@@ -73,7 +72,7 @@ final class SidecarWriter {
     return count;
   }
 
-  private void add(Block first, Checkpoint checkpoint) {
+  private void add(Block first, CheckpointTree.Node checkpoint) {
     long entry = Sidecar.entry(position, checkpoint.span());
     entries[first.ordinal()] = entry;
     count++;
@@ -81,8 +80,8 @@ final class SidecarWriter {
     int offset = (pages.length + 1) * Integer.BYTES;
     Bytes.Writer offsets = new Bytes.Writer().int32(offset);
     for (int page = 0; page < pages.length; page++) {
-      byte[] bytes = checkpoint.page(page);
-      if (bytes != null && bytes.length <= Sidecar.MAX_PAGE_BYTES) {
+      byte[] bytes = checkpoint.pages()[page];
+      if (bytes.length > 0 && bytes.length <= Sidecar.MAX_PAGE_BYTES) {
         pages[page] = bytes;
         offset += bytes.length + Integer.BYTES;
       }
@@ -94,7 +93,7 @@ final class SidecarWriter {
       if (bytes.length > 0) {
         writeChecked(
             bytes,
-            Sidecar.checksum(segment.uid(), first.ordinal(), entry, page, bytes, bytes.length));
+            Sidecar.checksum(segment.uid(), first.ordinal(), entry, page, bytes, 0, bytes.length));
       }
     }
   }

@@ -27,6 +27,7 @@ public final class Values {
   /** Of the features asked for, then of those that they are derived from, then of the inputs. */
   private FieldType[] types = {};
 
+  private double[] units = {};
   private int size;
   private byte[] statuses = {};
   private long[] bits = {};
@@ -36,6 +37,12 @@ public final class Values {
 
   /** A string, or a sum that does not fit a long. */
   private @Nullable Object[] objects = {};
+
+  /** Whether any of the objects, flags of simulation or times may be set. Mostly none is. */
+  private boolean hasObjects;
+
+  private boolean hasSimulated;
+  private boolean hasTimes;
 
   Values() {}
 
@@ -70,6 +77,14 @@ public final class Values {
     if (!isPresent(index)) {
       return Double.NaN;
     }
+    if (hasBits(index)) {
+      if (units[index] == 0) {
+        return Double.longBitsToDouble(bits[index]);
+      }
+      if (Rounding.isExact(bits[index])) {
+        return (double) bits[index] / units[index];
+      }
+    }
     return objects[index] instanceof BigInteger wide
         ? Rounding.ratio(wide, BigInteger.TEN.pow(types[index].scale()), 0)
         : Types.toDouble(types[index], bits[index]);
@@ -77,7 +92,7 @@ public final class Values {
 
   /** Whether a present value is in {@link #bits}: all are but strings and sums beyond 64 bits. */
   public boolean hasBits(int index) {
-    return objects[index] == null;
+    return !hasObjects || objects[index] == null;
   }
 
   /** A present value in the encoding of its type. */
@@ -135,9 +150,19 @@ public final class Values {
     return simulated[index];
   }
 
-  void reset(FieldType[] nextTypes, int nextSize) {
-    types = nextTypes;
-    size = nextSize;
+  void reset(Plan plan) {
+    if (hasObjects) {
+      Arrays.fill(objects, 0, types.length, null);
+    }
+    if (hasSimulated) {
+      Arrays.fill(simulated, 0, types.length, false);
+    }
+    hasObjects = false;
+    hasSimulated = false;
+    hasTimes = plan.hasTimes;
+    types = plan.types;
+    units = plan.units;
+    size = plan.size();
     if (bits.length < types.length) {
       statuses = new byte[types.length];
       bits = new long[types.length];
@@ -146,10 +171,10 @@ public final class Values {
       acceptanceTimes = new long[types.length];
       objects = new Object[types.length];
     }
-    Arrays.fill(objects, 0, types.length, null);
-    Arrays.fill(simulated, 0, types.length, false);
-    Arrays.fill(eventTimes, 0, types.length, Times.BEGINNING);
-    Arrays.fill(acceptanceTimes, 0, types.length, Times.BEGINNING);
+    if (hasTimes) {
+      Arrays.fill(eventTimes, 0, types.length, Times.BEGINNING);
+      Arrays.fill(acceptanceTimes, 0, types.length, Times.BEGINNING);
+    }
   }
 
   void set(int index, long value) {
@@ -166,11 +191,13 @@ public final class Values {
   void setText(int index, @Nullable String value) {
     statuses[index] = value != null ? PRESENT : (byte) Status.MISSING.ordinal();
     objects[index] = value;
+    hasObjects = true;
   }
 
   void setWide(int index, BigInteger unscaled) {
     statuses[index] = PRESENT;
     objects[index] = unscaled;
+    hasObjects = true;
   }
 
   void setFrom(int index, Block block, int field, int row) {
@@ -183,8 +210,29 @@ public final class Values {
     }
   }
 
+  /** A block's flags for nulls are the statuses {@code PRESENT} and {@code MISSING} as they are. */
+  void setFrom(Plan.Lookup lookup, Block block, int row) {
+    int[] indexes = lookup.indexes();
+    block.row(row, lookup.fields(), indexes, bits, statuses);
+    for (int i = 0; lookup.hasTexts() && i < indexes.length; i++) {
+      if (types[indexes[i]].kind() == FieldType.Kind.STRING) {
+        setFrom(indexes[i], block, lookup.fields()[i], row);
+      }
+    }
+  }
+
   void setNull(int index, Status why) {
     statuses[index] = (byte) why.ordinal();
+  }
+
+  void setNulls(int[] indexes, Status why) {
+    for (int index : indexes) {
+      setNull(index, why);
+    }
+  }
+
+  boolean hasTimes() {
+    return hasTimes;
   }
 
   void setTimes(int index, long eventTime, long acceptedAt) {
@@ -194,6 +242,7 @@ public final class Values {
 
   void markSimulated(int index) {
     simulated[index] = true;
+    hasSimulated = true;
   }
 
   /** Passes on to a derived value the times of one that it uses, and whether that is simulated. */
@@ -208,8 +257,8 @@ public final class Values {
     return frame;
   }
 
-  private static long orNever(long time) {
-    return time == Times.BEGINNING ? Times.NEVER : time;
+  private long orNever(long time) {
+    return !hasTimes || time == Times.BEGINNING ? Times.NEVER : time;
   }
 
   private final class ValueFrame extends Frame {

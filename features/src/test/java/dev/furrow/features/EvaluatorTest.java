@@ -166,7 +166,8 @@ class EvaluatorTest {
     assertThat(read(plan, START - 6 * DAY)).containsOnly("not_available");
     assertThat(read(plan, START - 5 * DAY)).containsExactly("missing", "missing", "other");
     assertThat(read(plan, START - 2 * DAY + 1)).containsExactly("expired", "expired", "other");
-    Values values = shard.read(plan, 1, START - 2 * DAY, published);
+    Plan withTimes = Plan.compileWithTimes(shard.catalog(), plan.refs());
+    Values values = shard.read(withTimes, 1, START - 2 * DAY, published);
     assertThat(json(values)).isEqualTo("[710,null,\"prime\"]");
     assertThat(values.eventTime(2)).isEqualTo(START - 4 * DAY);
     assertThat(values.acceptedAt(2)).isEqualTo(published);

@@ -1,5 +1,7 @@
 package dev.furrow.features;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.Definitions;
@@ -17,6 +19,7 @@ import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.features.fold.Rehearsal;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
@@ -24,6 +27,7 @@ import dev.furrow.store.NotResidentException;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Storage;
 import dev.furrow.store.StoreReader;
+import dev.furrow.store.Vectors;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +52,7 @@ final class Shard implements AutoCloseable {
   ShardStore store;
 
   Shard(Path folder) {
+    assertThat(Rehearsal.await()).as("folds use vectors").isEqualTo(Vectors.ENABLED);
     this.folder = folder;
     storage = new Storage(1 << 30, 2, checkpoints);
     open();

@@ -45,6 +45,9 @@ public interface Block {
         && Objects.equals(segment(), other.segment());
   }
 
+  /** Announces that its rows are about to be read. It never waits for the disk. */
+  void prefetch();
+
   long time(int row);
 
   /** The first row whose time is at least {@code time}, or {@link #rows()}. */
@@ -54,6 +57,13 @@ public interface Block {
   void times(int from, int to, long[] target, int offset);
 
   long value(int field, int row);
+
+  /**
+   * Copies some fields of one row, each to its place in two arrays.
+   *
+   * @param nulls gets 1 for a null, else 0
+   */
+  void row(int row, int[] fields, int[] places, long[] values, byte[] nulls);
 
   /** Copies a field of rows {@code [from, to)}. */
   void values(int field, int from, int to, long[] target, int offset);

@@ -22,6 +22,9 @@ final class BlockSet {
   final Buffer.Cursor cursor = new Buffer.Cursor();
   final long[] indexLine = new long[HashIndex.SLOTS];
 
+  /** Keeps the compiler from dropping the loads that only fill the cache. */
+  long touched;
+
   private final boolean residentOnly;
   private final @Nullable Consumer<BlockView> onAdded;
   private final List<Slot> slots = new ArrayList<>();

@@ -147,6 +147,13 @@ final class BlockView extends BlockHeader implements Block {
   }
 
   @Override
+  public void prefetch() {
+    if (loaded == null && array == null && part instanceof SegmentFile segment) {
+      set.touched = segment.file().touchPages(offset, length);
+    }
+  }
+
+  @Override
   public long time(int row) {
     return columns().cell(Columns.TIME, row);
   }
@@ -166,6 +173,17 @@ final class BlockView extends BlockHeader implements Block {
     Columns columns = columns();
     int column = Columns.FIRST_FIELD + field;
     return column < columns.width() ? columns.cell(column, row) : 0;
+  }
+
+  @Override
+  public void row(int row, int[] fields, int[] places, long[] values, byte[] nulls) {
+    Columns columns = columns();
+    for (int i = 0; i < fields.length; i++) {
+      int column = Columns.FIRST_FIELD + fields[i];
+      boolean exists = column < columns.width();
+      values[places[i]] = exists ? columns.cell(column, row) : 0;
+      nulls[places[i]] = (byte) (exists && columns.isPresent(column, row) ? 0 : 1);
+    }
   }
 
   @Override

@@ -1,17 +1,14 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 
 /** Turns an entity's blocks in a time range into slices of its visible rows. */
 final class EventFinder {
   private final Visibility visibility = new Visibility();
   private final Overlaps overlaps = new Overlaps();
-  private final Prefetcher prefetcher = new Prefetcher();
-  private final List<Part> wanted = new ArrayList<>();
+
   private final BlockSet blocks;
   private BlockSlice[] slices = {};
   private int[] visible = {};
@@ -28,7 +25,11 @@ final class EventFinder {
     }
     visibility.reset(table, sight);
     blocks.reset(table.dictionaries(), from, to);
-    findBlocks(table, entity);
+    for (Part part : table.parts(visibility)) {
+      if (visibility.mayRead(part, from, to)) {
+        part.find(entity, blocks);
+      }
+    }
     int selected = select(from, to);
     overlaps.settle(slices, selected);
     for (int i = 0; i < selected; i++) {
@@ -38,23 +39,6 @@ final class EventFinder {
       }
     }
     return count;
-  }
-
-  private void findBlocks(Table table, EntityKey entity) {
-    wanted.clear();
-    for (Part part : table.parts(visibility)) {
-      if (part.overlaps(blocks.from(), blocks.to())) {
-        wanted.add(part);
-        if (blocks.residentOnly() && part instanceof SegmentFile segment) {
-          prefetcher.add(segment);
-        }
-      }
-    }
-    prefetcher.fetch(entity.hash());
-    for (int i = 0; i < wanted.size(); i++) {
-      wanted.get(i).find(entity, blocks);
-    }
-    wanted.clear();
   }
 
   Slice slice(int index) {

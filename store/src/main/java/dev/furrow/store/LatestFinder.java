@@ -31,7 +31,7 @@ final class LatestFinder {
         if (part instanceof SegmentFile && part.maxTime() < blocks.from()) {
           break; // the segments after it are older still
         }
-        if (part.overlaps(blocks.from(), before)) {
+        if (visibility.mayRead(part, blocks.from(), before)) {
           part.find(entity, blocks);
         }
       }
@@ -43,16 +43,6 @@ final class LatestFinder {
       }
       before = blocks.from();
     }
-  }
-
-  /** The segment in which a read of "now" most likely ends. */
-  @Nullable SegmentFile newestSegment(Table table, Sight sight) {
-    for (Part part : table.parts(visibility.reset(table, sight))) {
-      if (part instanceof SegmentFile segment) {
-        return segment;
-      }
-    }
-    return null;
   }
 
   private void consider(BlockView block) {

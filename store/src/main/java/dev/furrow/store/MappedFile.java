@@ -19,6 +19,9 @@ final class MappedFile implements AutoCloseable {
   /** Smaller files are read whole, because a process may have only about 65,000 mappings. */
   private static final int MIN_MAPPED_BYTES = 16 * 1024;
 
+  private static final int PAGE_BYTES = 4096;
+  private static final int MAX_TOUCHED_BYTES = 4 * PAGE_BYTES;
+
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -62,11 +65,22 @@ final class MappedFile implements AutoCloseable {
     }
   }
 
-  /** Reads eight bytes only to bring them into the cache, and so never from the disk. */
-  long touch(long offset) {
-    boolean cheap =
-        offset + Long.BYTES <= size() && (residency == null || residency.isKnown(offset));
-    return cheap ? word(offset) : 0;
+  /** Gets some bytes on their way, from disk or else into the cache, with a load from each page. */
+  long touchPages(long offset, int length) {
+    long touched = 0;
+    if (offset >= 0 && offset + length + Long.BYTES <= size() && request(offset, length)) {
+      long end = offset + Math.min(length, MAX_TOUCHED_BYTES);
+      for (long at = offset & -Long.BYTES; at < end; at = (at | (PAGE_BYTES - 1)) + 1) {
+        touched += word(at);
+      }
+    }
+    return touched;
+  }
+
+  /** Reads a little past an offset, only to fill the cache, and without leaving its page. */
+  long touchOnPageOf(long offset, int distance) {
+    long lastWord = Math.min(offset | (PAGE_BYTES - 1), size() - 1) - (Long.BYTES - 1);
+    return word(Math.min(offset + distance, lastWord));
   }
 
   /** Appends bytes to a buffer and returns where they start, provided that they are intact. */
@@ -90,16 +104,29 @@ final class MappedFile implements AutoCloseable {
   }
 
   void requireResident(long offset, int length) {
+    if (!request(offset, length)) {
+      throw new NotResidentException();
+    }
+  }
+
+  /** Whether some bytes are in memory. If not, they are on their way. */
+  boolean request(long offset, int length) {
+    if (isResident(offset, length)) {
+      return true;
+    }
+    readAhead(offset, length);
+    return false;
+  }
+
+  boolean isResident(long offset, int length) {
     try {
-      if (residency != null) {
-        residency.require(offset, length);
-      }
+      return residency == null || residency.isResident(offset, length);
     } catch (IllegalStateException e) {
       throw failure(offset, e);
     }
   }
 
-  /** Announces a long sequential read. */
+  /** Starts to read some bytes from disk, and does not wait for them. */
   void readAhead(long offset, long length) {
     if (residency != null) {
       residency.readAhead(offset, length);

@@ -1,19 +1,30 @@
 package dev.furrow.store;
 
 /**
- * Touches an entity's index lines in several segments, and then its records. Each is a cache miss
- * that costs more than the rest of the look-up, and here they overlap instead of adding up.
+ * Fetches an entity's index lines in several segments, and then its records. Each is a cache miss,
+ * or even a read from disk, that costs more than the rest of the look-up. Here they overlap instead
+ * of adding up.
  */
 final class Prefetcher {
-  private static final int MAX_SEGMENTS = 32;
+  private static final int MAX_SEGMENTS = 64;
   private static final int CACHE_LINE = 64;
 
+  private final boolean mayWait;
   private final SegmentFile[] segments = new SegmentFile[MAX_SEGMENTS];
+  private final MappedFile[] files = new MappedFile[MAX_SEGMENTS];
   private final long[] offsets = new long[MAX_SEGMENTS];
   private int count;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long touched;
+
+  Prefetcher(boolean mayWait) {
+    this.mayWait = mayWait;
+  }
+
+  void clear() {
+    count = 0;
+  }
 
   void add(SegmentFile segment) {
     if (count < MAX_SEGMENTS) {
@@ -21,24 +32,51 @@ final class Prefetcher {
     }
   }
 
+  /** The loops that touch memory are short, so that the processor runs far ahead in them. */
   void fetch(long hash) {
-    int added = count;
-    count = 0;
+    int lines = requestLines(hash);
     long sum = 0;
-    for (int i = 0; i < added; i++) {
-      offsets[i] = segments[i].index().lineOffset(segments[i].index().home(hash));
+    for (int i = 0; i < lines; i++) {
+      sum += files[i].word(offsets[i]);
     }
-    for (int i = 0; i < added; i++) {
-      sum += segments[i].file().touch(offsets[i]);
+    int records = requestRecords(hash, lines);
+    for (int i = 0; i < records; i++) {
+      sum += files[i].word(offsets[i]);
     }
-    for (int i = 0; i < added; i++) {
-      offsets[i] = segments[i].likelyRecord(hash, offsets[i]);
-    }
-    for (int i = 0; i < added; i++) {
-      MappedFile file = segments[i].file();
-      sum += file.touch(offsets[i]) + file.touch(offsets[i] + CACHE_LINE);
-      sum += file.touch(offsets[i] + 2 * CACHE_LINE);
+    for (int i = 0; i < records; i++) {
+      sum += files[i].touchOnPageOf(offsets[i], CACHE_LINE);
+      sum += files[i].touchOnPageOf(offsets[i], 2 * CACHE_LINE);
     }
     touched = sum;
+  }
+
+  /** Keeps the segments whose line can be read, and returns how many they are. */
+  private int requestLines(long hash) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      SegmentFile segment = segments[i];
+      HashIndex index = segment.index();
+      long line = index.home(hash);
+      if (line < index.lines()
+          && (segment.file().request(index.lineOffset(line), HashIndex.LINE_BYTES) || mayWait)) {
+        segments[kept] = segment;
+        files[kept] = segment.file();
+        offsets[kept++] = index.lineOffset(line);
+      }
+    }
+    return kept;
+  }
+
+  /** Keeps the files whose record is in memory, and returns how many they are. */
+  private int requestRecords(long hash, int lines) {
+    int kept = 0;
+    for (int i = 0; i < lines; i++) {
+      long record = segments[i].requestRecord(hash, offsets[i]);
+      if (record != 0) {
+        files[kept] = files[i];
+        offsets[kept++] = record;
+      }
+    }
+    return kept;
   }
 }

@@ -1,21 +1,23 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
 
 /** The one {@link StoreReader}. */
 final class Reader implements StoreReader {
-  private final Prefetcher prefetcher = new Prefetcher();
+  private final Visibility visibility = new Visibility();
+  private final Prefetcher prefetcher;
   private final EventFinder events;
   private final LatestFinder latest;
   private final boolean residentOnly;
-  private Table[] tables = {};
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long touched;
 
   Reader(boolean residentOnly) {
     this.residentOnly = residentOnly;
+    prefetcher = new Prefetcher(!residentOnly);
     events = new EventFinder(residentOnly);
     latest = new LatestFinder(residentOnly);
   }
@@ -32,26 +34,40 @@ final class Reader implements StoreReader {
   }
 
   @Override
-  public void prefetchLatest(ShardStore store, int[] tableIds, EntityKey entity, Sight sight) {
-    if (!residentOnly) {
-      return;
-    }
-    if (tables.length < tableIds.length) {
-      tables = new Table[tableIds.length];
-    }
+  public void prefetch(
+      ShardStore store,
+      int[] latestOf,
+      int[] eventsOf,
+      EntityKey entity,
+      long from,
+      long to,
+      Sight sight) {
+    FolderStore folder = (FolderStore) store;
+    prefetcher.clear();
     // A loop of its own, and a short one, so that the processor waits for all the tables at once.
-    for (int i = 0; i < tableIds.length; i++) {
-      tables[i] = ((FolderStore) store).tableAt(tableIds[i], sight);
-      touched += tables[i].touch();
+    for (int tableId : latestOf) {
+      touched += folder.tableAt(tableId, sight).touch();
     }
-    for (int i = 0; i < tableIds.length; i++) {
-      SegmentFile newest = latest.newestSegment(tables[i], sight);
-      tables[i] = Table.EMPTY;
-      if (newest != null) {
-        prefetcher.add(newest);
-      }
+    for (int tableId : eventsOf) {
+      expect(folder.tableAt(tableId, sight), from, to, sight, Integer.MAX_VALUE);
+    }
+    for (int tableId : latestOf) {
+      expect(folder.tableAt(tableId, sight), Times.BEGINNING, to, sight, 1);
     }
     prefetcher.fetch(entity.hash());
+  }
+
+  /** Hands the prefetcher at most so many segments, from the newest. */
+  private void expect(Table table, long from, long to, Sight sight, int most) {
+    int left = most;
+    for (Part part : table.parts(visibility.reset(table, sight))) {
+      if (part instanceof SegmentFile segment && visibility.mayRead(segment, from, to)) {
+        prefetcher.add(segment);
+        if (--left == 0) {
+          return;
+        }
+      }
+    }
   }
 
   @Override

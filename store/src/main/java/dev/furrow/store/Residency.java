@@ -5,6 +5,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,93 +14,137 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Knows, cheaply and nearly always rightly, which pages of a mapping are in memory. The kernel is
- * asked once about a page, and a yes is trusted for a while. A wrong guess costs one page fault.
+ * asked, and a yes is trusted for a while. A wrong guess costs one page fault.
+ *
+ * <p>A chunk that is in memory whole is likely to stay, and is trusted for long. A page among
+ * absent ones shows that memory is short, and may be gone in seconds.
  */
 public final class Residency {
   private static final int PAGE_BITS = 12;
-  private static final int TRUST_SECONDS = 30;
+  private static final int CHUNK_BITS = PAGE_BITS + 6;
+  private static final int CHUNK_TRUST_SECONDS = 30;
+  private static final int PAGE_TRUST_SECONDS = 1;
   private static final int RANDOM = 1;
   private static final int WILL_NEED = 3;
   private static final @Nullable MethodHandle MADVISE = findMadvise();
-  private static final AtomicInteger PERIOD = new AtomicInteger();
+  private static final AtomicInteger SECONDS = new AtomicInteger();
 
   static {
-    countPeriods();
+    countSeconds();
   }
 
   private final MemorySegment mapping;
 
   // Threads race on these. A lost update only means that the kernel is asked again.
-  private long[] seen = {};
-  private int seenInPeriod = -1;
+  private final long[] wholeChunks;
+  private final long[] askedChunks;
+  private long[] pages = {};
+  private int chunksExpire;
+  private int pagesExpire;
 
   /** Also tells the kernel that reads of the mapping are random. */
   public Residency(MemorySegment mapping) {
     this.mapping = mapping;
+    wholeChunks = bitmap(CHUNK_BITS);
+    askedChunks = bitmap(CHUNK_BITS);
     // By default a fault reads 128 KiB or more, nearly all of it other entities' rows.
     advise(mapping, RANDOM);
   }
 
   /** Throws {@link NotResidentException} if reading these bytes would wait for the disk. */
   public void require(long offset, int length) {
-    if (!isResident(offset, length)) {
+    if (!request(offset, length)) {
       throw new NotResidentException();
     }
   }
 
-  private boolean isResident(long offset, int length) {
-    long[] pages = seen;
-    int period = PERIOD.get();
-    if (period != seenInPeriod || pages.length == 0) {
-      pages = new long[(int) (mapping.byteSize() >>> (PAGE_BITS + 6)) + 1];
-      seen = pages;
-      seenInPeriod = period;
+  /** Whether some bytes are in memory. If not, one read for them all is started. */
+  public boolean request(long offset, int length) {
+    if (isResident(offset, length)) {
+      return true;
     }
-    long end = Math.min(offset + length, mapping.byteSize());
-    long last = (end - 1) >> PAGE_BITS;
-    for (long page = offset >> PAGE_BITS; page <= last; page++) {
-      if ((pages[(int) (page >>> 6)] & (1L << page)) == 0 && !askAround(pages, page)) {
-        return ask(pages, page, end);
+    readAhead(offset, length);
+    return false;
+  }
+
+  boolean isResident(long offset, int length) {
+    long first = offset >>> CHUNK_BITS;
+    boolean isTrusted =
+        SECONDS.get() < chunksExpire
+            && first == (offset + length - 1) >>> CHUNK_BITS
+            && has(wholeChunks, first);
+    return isTrusted || hasPages(offset, Math.min(offset + length, mapping.byteSize()));
+  }
+
+  private boolean hasPages(long offset, long end) {
+    forgetExpired();
+    long[] known = pages;
+    for (long page = offset >>> PAGE_BITS; page << PAGE_BITS < end; page++) {
+      if (!has(wholeChunks, page >>> (CHUNK_BITS - PAGE_BITS)) && !has(known, page)) {
+        return ask(page << PAGE_BITS, end);
       }
     }
     return true;
   }
 
-  /** Whether a page is trusted to be in memory already. This never asks the kernel. */
-  boolean isKnown(long offset) {
-    long[] pages = seen;
-    long page = offset >> PAGE_BITS;
-    return page >>> 6 < pages.length && (pages[(int) (page >>> 6)] & (1L << page)) != 0;
-  }
-
-  /** In a file that fits in memory, one question settles 64 pages. */
-  private boolean askAround(long[] pages, long page) {
-    int word = (int) (page >>> 6);
-    long start = (long) word << (PAGE_BITS + 6);
-    long length = Math.min(1L << (PAGE_BITS + 6), mapping.byteSize() - start);
-    if (pages[word] == 0 && mapping.asSlice(start, length).isLoaded()) {
-      pages[word] = -1;
+  private void forgetExpired() {
+    int now = SECONDS.get();
+    if (now >= chunksExpire) {
+      Arrays.fill(wholeChunks, 0);
+      Arrays.fill(askedChunks, 0);
+      chunksExpire = now + CHUNK_TRUST_SECONDS;
     }
-    return pages[word] == -1;
+    if (now >= pagesExpire) {
+      Arrays.fill(pages, 0);
+      pagesExpire = now + PAGE_TRUST_SECONDS;
+    }
   }
 
-  private boolean ask(long[] pages, long firstPage, long end) {
-    long start = firstPage << PAGE_BITS;
-    MemorySegment range = mapping.asSlice(start, end - start);
-    if (!range.isLoaded()) {
-      advise(range, WILL_NEED); // one read for all its pages, under way before the caller retries
+  private boolean ask(long start, long end) {
+    if (!mapping.asSlice(start, end - start).isLoaded()) {
       return false;
     }
-    for (long page = firstPage; page << PAGE_BITS < end; page++) {
-      pages[(int) (page >>> 6)] |= 1L << page;
+    for (long at = start; at < end; at += 1 << PAGE_BITS) {
+      if (!isWhole(at >>> CHUNK_BITS)) {
+        long[] known = pages.length == 0 ? bitmap(PAGE_BITS) : pages;
+        set(known, at >>> PAGE_BITS);
+        pages = known;
+      }
     }
     return true;
   }
 
+  /** A question about a chunk costs as much as eight about a page, so it is asked only once. */
+  private boolean isWhole(long chunk) {
+    if (!has(askedChunks, chunk)) {
+      set(askedChunks, chunk);
+      long start = chunk << CHUNK_BITS;
+      if (mapping
+          .asSlice(start, Math.min(1 << CHUNK_BITS, mapping.byteSize() - start))
+          .isLoaded()) {
+        set(wholeChunks, chunk);
+      }
+    }
+    return has(wholeChunks, chunk);
+  }
+
+  private long[] bitmap(int unitBits) {
+    return new long[(int) (mapping.byteSize() >>> unitBits >>> 6) + 1];
+  }
+
+  private static boolean has(long[] bitmap, long bit) {
+    return bit >>> 6 < bitmap.length && (bitmap[(int) (bit >>> 6)] & (1L << bit)) != 0;
+  }
+
+  private static void set(long[] bitmap, long bit) {
+    bitmap[(int) (bit >>> 6)] |= 1L << bit;
+  }
+
   void readAhead(long offset, long length) {
     long start = Math.max(0, offset) >>> PAGE_BITS << PAGE_BITS;
-    if (start < mapping.byteSize()) {
-      advise(mapping.asSlice(start, Math.min(length, mapping.byteSize() - start)), WILL_NEED);
+    long end = Math.min(offset + length, mapping.byteSize());
+    if (start < end) {
+      advise(mapping.asSlice(start, end - start), WILL_NEED);
     }
   }
 
@@ -129,9 +174,8 @@ public final class Residency {
         .orElse(null);
   }
 
-  private static void countPeriods() {
-    PERIOD.incrementAndGet();
-    CompletableFuture.delayedExecutor(TRUST_SECONDS, TimeUnit.SECONDS)
-        .execute(Residency::countPeriods);
+  private static void countSeconds() {
+    SECONDS.incrementAndGet();
+    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(Residency::countSeconds);
   }
 }

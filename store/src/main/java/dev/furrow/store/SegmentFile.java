@@ -38,6 +38,11 @@ final class SegmentFile implements Part, Segment {
    */
   private static final int GRACE_SECONDS = 10;
 
+  /** The most that is read from disk before a record, and from its start, on the chance of need. */
+  private static final int BODIES_AHEAD = 8192;
+
+  private static final int RECORD_AHEAD = 1280;
+
   private final int tableId;
   private final MappedFile file;
   private final SegmentFooter footer;
@@ -89,16 +94,41 @@ final class SegmentFile implements Part, Segment {
     }
   }
 
-  /** Where the record of a hash probably is, or 0. Nothing is verified, so it is only a hint. */
-  long likelyRecord(long hash, long lineOffset) {
-    long offset = 0;
-    if (lineOffset + HashIndex.LINE_BYTES <= file.size() && file.touch(lineOffset) != 0) {
-      for (int i = 0; i < HashIndex.SLOTS; i++) {
-        long slot = file.word(lineOffset + (long) Long.BYTES * i);
-        offset = Math.max(offset, HashIndex.matches(slot, hash) ? HashIndex.recordOffset(slot) : 0);
-      }
+  /**
+   * Where the record of a hash probably is, if it is in memory; else 0. Nothing is verified, so it
+   * is only a hint.
+   */
+  long requestRecord(long hash, long lineOffset) {
+    int slot = 0;
+    while (slot < HashIndex.SLOTS && !HashIndex.matches(slotAt(lineOffset, slot), hash)) {
+      slot++;
     }
-    return offset;
+    long offset = HashIndex.recordOffset(slotAt(lineOffset, slot));
+    if (offset == 0 || offset >= index.offset()) {
+      return 0;
+    }
+    if (file.isResident(offset, RECORD_HEADER)) {
+      return offset;
+    }
+    // The entity lies between its neighbours' records, and one read can fetch its bodies as well.
+    long previous = HashIndex.recordOffset(slotAt(lineOffset, slot - 1));
+    long next = HashIndex.recordOffset(slotAt(lineOffset, slot + 1));
+    long start = previous == 0 ? offset : Math.clamp(previous, offset - BODIES_AHEAD, offset);
+    long end = offset + Math.clamp(next == 0 ? meanBytes() : next - offset, 1, RECORD_AHEAD);
+    file.readAhead(start, end - start);
+    return 0;
+  }
+
+  /** A slot of an index line, unverified, or 0 if the line has no such slot. */
+  private long slotAt(long lineOffset, int slot) {
+    return slot < 0 || slot >= HashIndex.SLOTS
+        ? 0
+        : file.word(lineOffset + (long) Long.BYTES * slot);
+  }
+
+  /** Of an entity, roughly. */
+  private long meanBytes() {
+    return index.offset() / (4 * index.homeLines());
   }
 
   private boolean addIfRecordOf(EntityKey entity, long slot, BlockSet blocks) {

@@ -33,11 +33,20 @@ public interface StoreReader {
   int events(ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight);
 
   /**
-   * Optional, before {@link #latest} is called on several tables for one entity: fetches what those
-   * reads will need into the processor's cache, all at once. It helps a {@link #residentOnly()}
-   * reader only.
+   * Optional, before one entity is read in several tables: fetches what those reads will need, from
+   * memory and from disk, all at once.
+   *
+   * @param latestOf the tables on which {@link #latest} will be called with {@code to - 1}
+   * @param eventsOf those on which {@link #events} will be called
    */
-  void prefetchLatest(ShardStore store, int[] tableIds, EntityKey entity, Sight sight);
+  void prefetch(
+      ShardStore store,
+      int[] latestOf,
+      int[] eventsOf,
+      EntityKey entity,
+      long from,
+      long to,
+      Sight sight);
 
   /** A slice found by the last call of {@link #events}. */
   Slice slice(int index);

@@ -50,26 +50,22 @@ final class Table {
     return parts;
   }
 
-  /** Those of the {@link #parts} that a sight may see. Reads of the present share the answer. */
+  /**
+   * The {@link #parts} to try with {@link Visibility#mayRead}. Reads of the present share a list of
+   * those that they may see. A read of the past gets all, and judges only those that it reaches.
+   */
   @SuppressWarnings("ReferenceEquality")
   Part[] parts(Visibility visibility) {
     Part[] all = parts;
     Current known = current;
-    boolean isCurrent = visibility.acceptedBy() >= visibility.loads().lastChange();
-    if (isCurrent && known != null && known.all() == all && known.loads() == visibility.loads()) {
+    if (!visibility.isCurrent()) {
+      return all;
+    }
+    if (known != null && known.all() == all && known.loads() == visibility.loads()) {
       return known.visible();
     }
-    Part[] visible = new Part[all.length];
-    int count = 0;
-    for (Part part : all) {
-      if (visibility.maySee(part)) {
-        visible[count++] = part;
-      }
-    }
-    visible = Arrays.copyOf(visible, count);
-    if (isCurrent) {
-      remember(new Current(all, visibility.loads(), visible));
-    }
+    Part[] visible = Arrays.stream(all).filter(visibility::maySee).toArray(Part[]::new);
+    remember(new Current(all, visibility.loads(), visible));
     return visible;
   }
 

@@ -13,4 +13,9 @@ public final class Vectors {
           && VectorUnpacker.isNative();
 
   private Vectors() {}
+
+  /** Runs the kernel behind {@link Block#narrowValues}, so that it gets compiled. */
+  public static void rehearseUnpacking(byte[] packed, int cells, int[] target) {
+    VectorUnpacker.unpack(packed, 0, cells % 25, 0, cells % 3, cells + cells % 3, target, 0);
+  }
 }

@@ -23,10 +23,16 @@ final class Visibility {
   private long acceptedBy;
   private long importsBy;
 
+  /** Blocks that are read together mostly come from one load. */
+  private long recentId;
+
+  private @Nullable LoadState recent;
+
   Visibility reset(LoadIndex tableLoads, long newAcceptedBy, long newImportsBy) {
     loads = tableLoads;
     acceptedBy = newAcceptedBy;
     importsBy = newImportsBy;
+    recentId = LoadState.STREAMED;
     return this;
   }
 
@@ -43,7 +49,24 @@ final class Visibility {
   }
 
   @Nullable LoadState load(long loadId) {
-    return loadId == LoadState.STREAMED ? null : loads.find(loadId);
+    if (loadId == LoadState.STREAMED) {
+      return null;
+    }
+    if (loadId != recentId) {
+      recent = loads.find(loadId);
+      recentId = loadId;
+    }
+    return recent;
+  }
+
+  /** Whether it is past the last change of the table's loads, and so sees what all such do. */
+  boolean isCurrent() {
+    return acceptedBy >= loads.lastChange();
+  }
+
+  /** Whether one of {@link Table#parts(Visibility)} may have rows to see in a time range. */
+  boolean mayRead(Part part, long from, long to) {
+    return part.overlaps(from, to) && (isCurrent() || maySee(part));
   }
 
   /**
@@ -55,7 +78,7 @@ final class Visibility {
     if (loadId == LoadState.STREAMED) {
       return STREAMED;
     }
-    LoadState load = loads.find(loadId);
+    LoadState load = load(loadId);
     if (load == null) {
       return UNSEEN;
     }

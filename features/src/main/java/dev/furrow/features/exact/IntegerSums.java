@@ -20,19 +20,6 @@ public final class IntegerSums {
     cells[at + 1] += value >> Limbs.BITS;
   }
 
-  /** Adds {@code values[base + i]} for each bit {@code i} of {@code rows}. */
-  public static void addAll(long[] cells, int at, long[] values, int base, long rows) {
-    long low = 0;
-    long high = 0;
-    for (long rest = rows; rest != 0; rest &= rest - 1) {
-      long value = values[base + Long.numberOfTrailingZeros(rest)];
-      low += value & Limbs.MASK;
-      high += value >> Limbs.BITS;
-    }
-    cells[at] += low;
-    cells[at + 1] += high;
-  }
-
   public static void addSquare(long[] cells, int at, long value) {
     long low = value * value;
     long high = Math.multiplyHigh(value, value);

@@ -69,7 +69,8 @@ public final class Rounding {
     return Math.scalb((double) (up ? kept + 1 : kept), exponent + dropped);
   }
 
-  static boolean isExact(long value) {
+  /** Whether a double holds it. */
+  public static boolean isExact(long value) {
     return -EXACT_LIMIT <= value && value <= EXACT_LIMIT;
   }
 

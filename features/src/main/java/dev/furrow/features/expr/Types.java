@@ -20,6 +20,16 @@ public final class Types {
     };
   }
 
+  /** What {@link #toDouble} divides a whole number by, or 0 if the type is not held as one. */
+  public static double unit(FieldType type) {
+    return switch (type.kind()) {
+      case DOUBLE, STRING -> 0;
+      case LONG, BOOLEAN -> 1;
+      case DECIMAL -> (double) Rounding.powerOfTen(type.scale());
+      case TIMESTAMP -> 1e6;
+    };
+  }
+
   public static double seconds(long micros) {
     return Rounding.decimal(micros, 6);
   }

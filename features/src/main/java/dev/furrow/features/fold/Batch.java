@@ -14,7 +14,6 @@ final class Batch {
   static final int CAPACITY = 1024;
   static final int WORDS = CAPACITY / Long.SIZE;
 
-  private final boolean prefersNarrow;
   private final UncodedTexts uncoded = new UncodedTexts();
   private final RowFrame frame = new RowFrame();
   private final long[] dead = new long[WORDS];
@@ -22,12 +21,9 @@ final class Batch {
   private final long[] piecePlaces = new long[CAPACITY];
   private Column[] columns = {};
   private Columns variables = new Columns();
+  private boolean hasDead;
   private int pieces;
   private int size;
-
-  Batch(boolean prefersNarrow) {
-    this.prefersNarrow = prefersNarrow;
-  }
 
   void begin(Columns next) {
     variables = next;
@@ -35,15 +31,22 @@ final class Batch {
       columns =
           Stream.generate(() -> new Column(uncoded)).limit(variables.size()).toArray(Column[]::new);
     }
+    for (int column = 0; column < variables.size(); column++) {
+      columns[column].hold(variables.get(column));
+    }
     uncoded.clear();
     clear();
   }
 
   void clear() {
+    boolean prefersNarrow = Rehearsal.vectorsAreFast();
     for (int column = 0; column < variables.size(); column++) {
       columns[column].clear(prefersNarrow);
     }
-    Arrays.fill(dead, 0);
+    if (hasDead) {
+      Arrays.fill(dead, 0);
+      hasDead = false;
+    }
     pieces = 0;
     size = 0;
   }
@@ -51,10 +54,11 @@ final class Batch {
   /** Appends a slice's rows {@code [from, to)} as one piece. */
   void append(Slice slice, int from, int to, long firstPlace) {
     for (int column = 0; column < variables.size(); column++) {
-      columns[column].append(variables.get(column), slice.block(), from, to);
+      columns[column].append(slice.block(), from, to);
     }
     if (slice.isMasked()) {
       Bits.setWhereClear(slice.liveMask(), from, to, dead, size);
+      hasDead = true;
     }
     size += to - from;
     piecePlaces[pieces++] = firstPlace;
@@ -73,8 +77,11 @@ final class Batch {
     return columns[column];
   }
 
-  long live(int word) {
-    return ~dead[word];
+  /** Takes the rows that are not visible out of a selection. */
+  void dropDead(Selection rows) {
+    for (int word = 0; hasDead && word < WORDS; word++) {
+      rows.words[word] &= ~dead[word];
+    }
   }
 
   int pieces() {

@@ -1,81 +1,124 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.exact.DoubleSums;
+import dev.furrow.features.exact.IntegerSums;
+import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.Measure.Kind;
 import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 
 /** Adds the rows of a batch to a {@link Fold}. */
 final class BatchFolder {
+  private static final long NEGATIVE_ZERO = Double.doubleToRawLongBits(-0.0);
+
   private final Fold fold;
   private final Batch batch;
-  private final Kernels kernels;
+  private final Comparer comparer = new Comparer();
+  private final Wires wires = new Wires();
   private final Selection selected = new Selection();
-  private long[] wires = {};
 
-  BatchFolder(Fold fold, Batch batch, Kernels kernels) {
+  BatchFolder(Fold fold, Batch batch) {
     this.fold = fold;
     this.batch = batch;
-    this.kernels = kernels;
   }
 
   /** Folds, for each window, the rows that count toward it, and clears its selection. */
   void fold(Selection[] inWindow) {
     FoldPlan plan = fold.plan();
-    if (wires.length < plan.circuit().size()) {
-      wires = new long[plan.circuit().size()];
-    }
-    plan.circuit().run(batch, kernels, wires);
+    plan.circuit().run(batch, comparer, wires);
     for (int window = 0; window < plan.windows().length; window++) {
       Selection rows = inWindow[window];
       if (!rows.isEmpty()) {
-        for (int word = rows.from; word < rows.to; word++) {
-          rows.words[word] &= batch.live(word);
+        batch.dropDead(rows);
+        Steps steps = plan.steps(window);
+        for (int run = 0; run < steps.end(); run = steps.end(run)) {
+          foldRun(steps, run, rows, fold.cells());
         }
-        foldWindow(plan.steps(window), rows, fold.cells());
         rows.clear();
       }
     }
   }
 
-  private void foldWindow(Steps steps, Selection rows, long[] cells) {
-    for (int step = 0; step < steps.counts(); step++) {
-      cells[steps.cell(step)] +=
-          kernels.count(wires, steps.source(step), steps.otherWire(step), rows);
-    }
-    for (int step = steps.counts(); step < steps.size(); step++) {
-      if (Kernels.select(wires, steps.source(step), steps.otherWire(step), rows, selected)) {
-        switch (steps.kind(step)) {
-          case FIRST, LAST -> pick(steps.kind(step), cells, steps.cell(step));
-          case ACCEPTED -> raiseAccepted(cells, steps.cell(step));
-          default -> foldValues(steps, step, cells);
+  private void foldRun(Steps steps, int run, Selection rows, long[] cells) {
+    Kind kind = steps.kind(run);
+    if (kind == Kind.COUNT) {
+      count(steps, run, rows, cells);
+    } else if (!kind.readsValues() || !foldNarrow(steps, run, rows, cells)) {
+      for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {
+        if (selected.filter(rows, wires, steps, step)) {
+          int cell = steps.cell(step);
+          switch (kind) {
+            case FIRST, LAST -> pick(kind, cells, cell);
+            case ACCEPTED -> raiseAccepted(cells, cell);
+            case DISTINCT -> addDistinct(steps, run, fold.set(cell));
+            default -> foldWide(steps, run, cells, cell);
+          }
         }
       }
     }
   }
 
-  private void foldValues(Steps steps, int step, long[] cells) {
-    Column column = batch.column(steps.column(step));
-    int cell = steps.cell(step);
-    long order = steps.orderMask(step);
-    switch (steps.kind(step)) {
-      case SUM -> kernels.addSum(column, selected, cells, cell);
-      case SQUARES -> kernels.addSquares(column, selected, cells, cell);
-      case MIN ->
-          cells[cell] = Math.min(cells[cell], ~kernels.greatest(column, selected, order, -1));
-      case MAX -> cells[cell] = Math.max(cells[cell], kernels.greatest(column, selected, order, 0));
-      case DISTINCT -> kernels.addDistinct(column, selected, order, fold.set(cell));
-      default -> addDoubles(steps.kind(step), column.longs(), cells, cell);
+  private void count(Steps steps, int run, Selection rows, long[] cells) {
+    for (int step = steps.first(run), end = steps.end(run); step < end; step += Steps.STRIDE) {
+      int count = 0;
+      for (int rest = rows.used; rest != 0; rest &= rest - 1) {
+        count +=
+            Long.bitCount(wires.passing(steps, step, rows, Integer.numberOfTrailingZeros(rest)));
+      }
+      cells[steps.cell(step)] += count;
     }
   }
 
-  private void addDoubles(Kind kind, long[] values, long[] cells, int cell) {
-    for (int row = selected.next(0); row >= 0; row = selected.next(row + 1)) {
-      if (kind == Kind.DOUBLE_SUM) {
-        DoubleSums.add(cells, cell, values[row]);
-      } else {
-        DoubleSums.addSquare(cells, cell, values[row]);
+  /** Returns false, having done nothing, unless a vector kernel takes the whole run. */
+  private boolean foldNarrow(Steps steps, int run, Selection rows, long[] cells) {
+    Column column = batch.column(steps.column(run));
+    if (!column.isNarrow() || steps.orderMask(run) != 0) {
+      return false;
+    }
+    switch (steps.kind(run)) {
+      case SUM -> VectorKernels.addSums(steps, run, column.ints(), wires, rows, cells);
+      case SQUARES -> VectorKernels.addSquares(steps, run, column.ints(), wires, rows, cells);
+      case MIN -> VectorKernels.raiseExtremes(steps, run, -1, column.ints(), wires, rows, cells);
+      case MAX -> VectorKernels.raiseExtremes(steps, run, 0, column.ints(), wires, rows, cells);
+      default -> {
+        return false;
       }
+    }
+    return true;
+  }
+
+  private void foldWide(Steps steps, int run, long[] cells, int cell) {
+    long[] values = batch.column(steps.column(run)).longs();
+    Kind kind = steps.kind(run);
+    long order = steps.orderMask(run);
+    for (int words = selected.used; words != 0; words &= words - 1) {
+      int word = Integer.numberOfTrailingZeros(words);
+      for (long rest = selected.words[word]; rest != 0; rest &= rest - 1) {
+        long value = values[(word << 6) + Long.numberOfTrailingZeros(rest)];
+        switch (kind) {
+          case SUM -> IntegerSums.add(cells, cell, value);
+          case SQUARES -> IntegerSums.addSquare(cells, cell, value);
+          case MIN -> cells[cell] = Math.min(cells[cell], Types.orderKey(value, order));
+          case MAX -> cells[cell] = Math.max(cells[cell], Types.orderKey(value, order));
+          case DOUBLE_SUM -> DoubleSums.add(cells, cell, value);
+          case DOUBLE_SQUARES -> DoubleSums.addSquare(cells, cell, value);
+          default -> throw new IllegalArgumentException(kind + " is not folded value by value");
+        }
+      }
+    }
+  }
+
+  private void addDistinct(Steps steps, int run, ValueSet set) {
+    Column column = batch.column(steps.column(run));
+    long small = column.isNarrow() ? VectorKernels.smallValues(column.ints(), selected) : -1;
+    if (small >= 0) {
+      set.small()[0] |= small;
+      return;
+    }
+    long[] values = column.longs();
+    boolean isDouble = steps.orderMask(run) != 0;
+    for (int row = selected.next(0); row >= 0; row = selected.next(row + 1)) {
+      set.add(isDouble && values[row] == NEGATIVE_ZERO ? 0 : values[row]);
     }
   }
 

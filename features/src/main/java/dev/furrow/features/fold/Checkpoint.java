@@ -11,6 +11,9 @@ public interface Checkpoint {
 
     /** The checkpoint that starts with a large block. It is valid until the next call. */
     @Nullable Checkpoint startingWith(Block block);
+
+    /** Fetches, all at once, the pages that its checkpoints were told to {@link #expect}. */
+    default void prefetch() {}
   }
 
   CheckpointLayout layout();
@@ -18,6 +21,9 @@ public interface Checkpoint {
   /** How many blocks it covers: its first, and those that {@linkplain Block#follows follow}. */
   int span();
 
-  /** One page, perhaps with spare bytes after it, or null if the checkpoint lacks it. */
-  byte @Nullable [] page(int page);
+  /** Appends a page to a buffer, or returns false if the checkpoint lacks it. */
+  boolean copyPage(int page, PageBuffer target);
+
+  /** Announces that pages in this range, both ends included, are about to be copied. */
+  default void expect(int firstPage, int lastPage) {}
 }

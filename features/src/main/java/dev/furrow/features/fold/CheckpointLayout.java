@@ -6,24 +6,27 @@ import dev.furrow.core.Bytes;
 import dev.furrow.features.fold.Measure.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 
 /**
  * Which measures a checkpoint holds, and where. A measure is known by a hash of its meaning, so a
  * checkpoint serves any view that needs the same one, and is never taken for another.
  *
- * <p>Measures are split into pages of about 1 KB, so that a model reads its own and not those of
- * every team. Equal layouts are normally one object, which lets a plan find its pages once.
+ * <p>Measures are split into pages, which are read and verified one by one. Equal layouts are
+ * normally one object, which lets a plan find its pages once.
  */
 public final class CheckpointLayout {
   static final CheckpointLayout EMPTY = new CheckpointLayout(new byte[0]);
 
-  private static final int PAGE_BYTES = 1024;
   private static final int MAX_KNOWN = 256;
   private static final Map<ByteBuffer, CheckpointLayout> KNOWN = new ConcurrentHashMap<>();
 
@@ -35,14 +38,18 @@ public final class CheckpointLayout {
    */
   record Page(long reach, int fixedSize) {}
 
-  /** The slots whose measures one page holds, and their offsets in it. */
-  record Part(int page, Steps steps) {}
+  /**
+   * What one window reads of a checkpoint.
+   *
+   * @param steps whose operands are a place among these pages, and an offset in that page
+   */
+  record Reading(int[] pages, Steps steps) {}
 
   private record Place(int page, int offset) {}
 
   private final byte[] encoded;
   private final List<Page> pages = new ArrayList<>();
-  private final Map<HashValue128, Place> places = new HashMap<>();
+  private final Map<HashValue128, List<Place>> places = new HashMap<>();
 
   private CheckpointLayout(byte[] encoded) {
     this.encoded = encoded;
@@ -50,30 +57,13 @@ public final class CheckpointLayout {
       long reach = in.int64();
       int offset = 0;
       for (int left = in.count(); left > 0; left--) {
-        places.put(new HashValue128(in.int64(), in.int64()), new Place(pages.size(), offset));
+        places
+            .computeIfAbsent(new HashValue128(in.int64(), in.int64()), _ -> new ArrayList<>())
+            .add(new Place(pages.size(), offset));
         offset += in.int8();
       }
       pages.add(new Page(reach, offset));
     }
-  }
-
-  /** Fills pages in the order given, which keeps a view's measures together. */
-  static CheckpointLayout of(Map<Long, List<Measure>> byReach) {
-    Bytes.Writer out = new Bytes.Writer();
-    byReach.forEach(
-        (reach, measures) -> {
-          int first = 0;
-          int size = 0;
-          for (int next = 1; next <= measures.size(); next++) {
-            size += width(measures.get(next - 1).kind());
-            if (size >= PAGE_BYTES || next == measures.size()) {
-              encodePage(reach, measures.subList(first, next), out);
-              first = next;
-              size = 0;
-            }
-          }
-        });
-    return decode(out.toArray());
   }
 
   public static CheckpointLayout decode(byte[] encoded) {
@@ -101,41 +91,49 @@ public final class CheckpointLayout {
     return pages.get(page);
   }
 
-  /** Where the slots' measures are, or nothing at all if one is lacking. */
-  Part[] partsOf(Slot[] slots) {
-    Map<Integer, List<Slot>> byPage = new TreeMap<>();
-    Map<Integer, Integer> offsetsByCell = new HashMap<>();
+  /** Where a window finds its slots' measures, on few pages; on none if one is lacking. */
+  Reading readingOf(List<Slot> slots, long reach) {
+    IdentityHashMap<Slot, List<Place>> choices = new IdentityHashMap<>();
+    int[] demand = new int[pages.size()];
     for (Slot slot : slots) {
-      Place place = places.get(name(slot.measure()));
-      if (place == null) {
-        return new Part[0];
+      List<Place> suitable = placesFor(name(slot.measure()), reach);
+      if (suitable.isEmpty()) {
+        return new Reading(new int[0], Steps.filtering(List.of()));
       }
-      byPage.computeIfAbsent(place.page(), _ -> new ArrayList<>()).add(slot);
-      offsetsByCell.put(slot.cell(), place.offset());
+      choices.put(slot, suitable);
+      suitable.forEach(place -> demand[place.page()]++);
     }
-    List<Part> parts = new ArrayList<>();
-    ToIntFunction<Slot> offset = slot -> offsetsByCell.getOrDefault(slot.cell(), -1);
-    byPage.forEach(
-        (page, held) -> parts.add(new Part(page, new Steps(held.toArray(Slot[]::new), offset))));
-    return parts.toArray(Part[]::new);
+    Comparator<Place> byDemand = Comparator.comparingInt(place -> demand[place.page()]);
+    IdentityHashMap<Slot, Place> chosen = new IdentityHashMap<>();
+    choices.forEach((slot, suitable) -> chosen.put(slot, Collections.max(suitable, byDemand)));
+    Function<Slot, Place> placeOf = slot -> Objects.requireNonNull(chosen.get(slot));
+    int[] read = chosen.values().stream().mapToInt(Place::page).distinct().sorted().toArray();
+    return new Reading(
+        read,
+        new Steps(
+            slots,
+            slot -> Arrays.binarySearch(read, placeOf.apply(slot).page()),
+            slot -> placeOf.apply(slot).offset()));
+  }
+
+  /** A measure's places for the shortest windows that reach far enough, or else for the longest. */
+  private List<Place> placesFor(HashValue128 name, long reach) {
+    List<Place> all = places.getOrDefault(name, List.of());
+    long best =
+        all.stream().mapToLong(this::reachOf).filter(r -> r >= reach).min().orElse(reachOf(name));
+    return all.stream().filter(place -> reachOf(place) == best).toList();
   }
 
   private long reachOf(HashValue128 name) {
-    Place place = places.get(name);
-    return place == null ? -1 : pages.get(place.page()).reach();
+    return places.getOrDefault(name, List.of()).stream().mapToLong(this::reachOf).max().orElse(-1);
   }
 
-  private static void encodePage(long reach, List<Measure> measures, Bytes.Writer out) {
-    out.int64(reach).varint(measures.size());
-    for (Measure measure : measures) {
-      HashValue128 name = name(measure);
-      out.int64(name.getMostSignificantBits()).int64(name.getLeastSignificantBits());
-      out.int8(width(measure.kind()));
-    }
+  private long reachOf(Place place) {
+    return pages.get(place.page()).reach();
   }
 
   /** See {@link CheckpointWriter} for what the bytes are. */
-  private static int width(Kind kind) {
+  static int width(Kind kind) {
     return switch (kind) {
       case COUNT -> Integer.BYTES;
       case SUM, SQUARES -> (kind.cells - 1) * Integer.BYTES + Long.BYTES;
@@ -148,5 +146,22 @@ public final class CheckpointLayout {
 
   private static HashValue128 name(Measure measure) {
     return Hashing.xxh3_128().hashCharsTo128Bits(measure.key());
+  }
+
+  static final class Builder {
+    private final Bytes.Writer out = new Bytes.Writer();
+
+    void addPage(long reach, List<Measure> measures) {
+      out.int64(reach).varint(measures.size());
+      for (Measure measure : measures) {
+        HashValue128 name = name(measure);
+        out.int64(name.getMostSignificantBits()).int64(name.getLeastSignificantBits());
+        out.int8(width(measure.kind()));
+      }
+    }
+
+    CheckpointLayout build() {
+      return decode(out.toArray());
+    }
   }
 }

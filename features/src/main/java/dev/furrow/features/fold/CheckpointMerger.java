@@ -5,10 +5,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.exact.IntegerSums;
 import dev.furrow.features.expr.Expr;
-import dev.furrow.features.fold.CheckpointLayout.Part;
+import dev.furrow.features.fold.CheckpointLayout.Reading;
+import dev.furrow.features.fold.Measure.Kind;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Objects;
 
 /** Adds checkpoints to a {@link Fold}. */
 final class CheckpointMerger {
@@ -18,14 +18,10 @@ final class CheckpointMerger {
       MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
   private final Fold fold;
+  private final PageBuffer buffer = new PageBuffer();
 
-  // Consecutive blocks nearly always have one layout, so the plan's parts in it are kept at hand.
-  private FoldPlan plan = FoldPlan.EMPTY;
-  private CheckpointLayout layout = CheckpointLayout.EMPTY;
-  private Part[][] parts = {};
-
-  /** The page being merged. */
-  private byte[] bytes = {};
+  /** Where each page that is being merged starts in the buffer. */
+  private int[] starts = {};
 
   CheckpointMerger(Fold fold) {
     this.fold = fold;
@@ -33,42 +29,46 @@ final class CheckpointMerger {
 
   /** Adds blocks to one window. Returns false, having added nothing, if a page is lacking. */
   boolean merge(Checkpoint checkpoint, int window, long firstPlace) {
-    if (!plan.equals(fold.plan()) || !layout.equals(checkpoint.layout())) {
-      parts = fold.plan().partsIn(checkpoint.layout());
-      plan = fold.plan();
-      layout = checkpoint.layout();
+    Reading reading = fold.plan().readingsOf(checkpoint.layout())[window];
+    int[] pages = reading.pages();
+    if (starts.length < pages.length) {
+      starts = new int[pages.length];
     }
-    for (Part part : parts[window]) {
-      if (checkpoint.page(part.page()) == null) {
+    buffer.clear();
+    for (int i = 0; i < pages.length; i++) {
+      starts[i] = buffer.size();
+      if (!checkpoint.copyPage(pages[i], buffer)) {
         return false;
       }
     }
-    for (Part part : parts[window]) {
-      bytes = Objects.requireNonNull(checkpoint.page(part.page()));
-      mergePage(part.steps(), firstPlace);
+    Steps steps = reading.steps();
+    for (int run = 0; run < steps.end(); run = steps.end(run)) {
+      mergeRun(steps, run, firstPlace);
     }
-    return parts[window].length > 0;
+    return pages.length > 0;
   }
 
-  private void mergePage(Steps steps, long firstPlace) {
+  private void mergeRun(Steps steps, int run, long firstPlace) {
     long[] cells = fold.cells();
-    for (int step = 0; step < steps.size(); step++) {
+    Kind kind = steps.kind(run);
+    for (int step = steps.first(run), end = steps.end(run); step < end; step += Steps.STRIDE) {
       int cell = steps.cell(step);
-      int at = steps.source(step);
-      switch (steps.kind(step)) {
+      int page = starts[steps.left(step)];
+      int at = page + steps.right(step);
+      switch (kind) {
         case COUNT -> cells[cell] += int32(at);
         case SUM -> mergeSum(cells, cell, IntegerSums.SUM_CELLS, at);
         case SQUARES -> mergeSum(cells, cell, IntegerSums.SQUARE_CELLS, at);
         case MIN -> cells[cell] = Math.min(cells[cell], int64(at));
         case MAX -> cells[cell] = Math.max(cells[cell], int64(at));
-        case DOUBLE_SUM, DOUBLE_SQUARES -> mergeLimbs(cells, cell, int32(at));
+        case DOUBLE_SUM, DOUBLE_SQUARES -> mergeLimbs(cells, cell, page + int32(at));
         case FIRST, LAST -> {
           long time = int64(at);
-          if (time != plan.emptyCells()[cell]) {
-            fold.pick(steps.kind(step), cell, time, firstPlace + int32(at + Long.BYTES));
+          if (time != Long.MIN_VALUE && time != Long.MAX_VALUE) {
+            fold.pick(kind, cell, time, firstPlace + int32(at + Long.BYTES));
           }
         }
-        case DISTINCT -> mergeSet(steps, step, firstPlace, int32(at));
+        case DISTINCT -> mergeSet(steps, step, firstPlace, page + int32(at));
         case ACCEPTED -> throw new IllegalStateException("no layout has acceptance times");
       }
     }
@@ -83,8 +83,8 @@ final class CheckpointMerger {
   }
 
   private void mergeLimbs(long[] cells, int cell, int at) {
-    int first = cell + Byte.toUnsignedInt(bytes[at]);
-    for (int limb = 0; limb < Byte.toUnsignedInt(bytes[at + 1]); limb++) {
+    int first = cell + uint8(at);
+    for (int limb = 0; limb < uint8(at + 1); limb++) {
       cells[first + limb] += int64(at + 2 + limb * Long.BYTES);
     }
   }
@@ -92,22 +92,28 @@ final class CheckpointMerger {
   private void mergeSet(Steps steps, int step, long firstPlace, int at) {
     ValueSet set = fold.set(steps.cell(step));
     int next = at + 1;
-    for (int word = 0; word < bytes[at]; word++, next += Long.BYTES) {
+    for (int word = 0; word < uint8(at); word++, next += Long.BYTES) {
       set.small()[word] |= int64(next);
     }
     int left = int32(next);
-    for (next += Integer.BYTES; left > 0; left--, next += Long.BYTES) {
+    if (left > 0) {
       Expr.Variable column = steps.slot(step).measure().column();
       boolean isPlace = column.type().equals(FieldType.STRING);
-      set.add(isPlace ? fold.uncodedAt(firstPlace + int64(next), column.slot()) : int64(next));
+      for (next += Integer.BYTES; left > 0; left--, next += Long.BYTES) {
+        set.add(isPlace ? fold.uncodedAt(firstPlace + int64(next), column.slot()) : int64(next));
+      }
     }
   }
 
+  private int uint8(int at) {
+    return Byte.toUnsignedInt(buffer.bytes()[at]);
+  }
+
   private int int32(int at) {
-    return (int) INT.get(bytes, at);
+    return (int) INT.get(buffer.bytes(), at);
   }
 
   private long int64(int at) {
-    return (long) LONG.get(bytes, at);
+    return (long) LONG.get(buffer.bytes(), at);
   }
 }

@@ -1,14 +1,23 @@
 package dev.furrow.features.fold;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 
-/** The measures that a table's checkpoints should hold, ready to be computed. */
+/**
+ * The measures that a table's checkpoints should hold, ready to be computed.
+ *
+ * <p>A page is for one length of window, and a measure that several lengths need is on a page of
+ * each. So a window reads a few pages that lie together, and nothing of other windows'.
+ */
 public final class CheckpointPlan {
+  /** A measure, and the most time that a window which needs it can span. */
+  public record Need(Measure measure, long reach) {}
+
   /** Fewer rows fold about as fast as their checkpoint merges. */
   private static final int MIN_ROWS = 256;
 
@@ -17,26 +26,62 @@ public final class CheckpointPlan {
   /** So many rows are worth a page even if only reads of the past can use it. */
   private static final int MANY_ROWS = 4096;
 
+  /** A page ends with the group that takes it past this, or within one at four times as much. */
+  private static final int PAGE_BYTES = 384;
+
   private final FoldPlan plan;
   private final CheckpointLayout layout;
+  private final List<List<Slot>> pages = new ArrayList<>();
 
-  /** Takes each measure with the length of the longest window that needs it. */
-  public CheckpointPlan(Map<Measure, Long> reaches) {
-    // Lengths that differ little, such as 7 days with and without a hop, share their pages.
-    NavigableMap<Long, List<Measure>> byReach = new TreeMap<>();
-    for (long reach : new TreeSet<>(reaches.values()).reversed()) {
-      if (byReach.isEmpty() || reach < byReach.firstKey() / 4 * 3) {
-        byReach.put(reach, new ArrayList<>());
+  /** Takes groups of needs that are likely to be read together. */
+  public CheckpointPlan(List<List<Need>> groups) {
+    NavigableSet<Long> reaches = distinctReaches(groups);
+    FoldPlan.Builder fold = new FoldPlan.Builder();
+    CheckpointLayout.Builder pageByPage = new CheckpointLayout.Builder();
+    for (long reach : reaches) {
+      for (List<Measure> page : paginate(groups, reaches, reach)) {
+        pageByPage.addPage(reach, page);
+        pages.add(page.stream().map(m -> fold.slot(m, Window.sliding(reach))).toList());
       }
     }
-    reaches.forEach((measure, reach) -> byReach.ceilingEntry(reach).getValue().add(measure));
-    FoldPlan.Builder builder = new FoldPlan.Builder();
-    byReach.forEach(
-        (reach, measures) -> {
-          measures.forEach(measure -> builder.add(measure, Window.sliding(reach)));
-        });
-    plan = builder.build();
-    layout = CheckpointLayout.of(byReach);
+    plan = fold.build();
+    layout = pageByPage.build();
+  }
+
+  /** Lengths that differ little, such as 7 days with and without a hop, count as the longer. */
+  private static NavigableSet<Long> distinctReaches(List<List<Need>> groups) {
+    NavigableSet<Long> all = new TreeSet<>();
+    groups.forEach(group -> group.forEach(need -> all.add(need.reach())));
+    NavigableSet<Long> distinct = new TreeSet<>();
+    for (long reach : all.reversed()) {
+      if (distinct.isEmpty() || reach < distinct.first() / 4 * 3) {
+        distinct.add(reach);
+      }
+    }
+    return distinct;
+  }
+
+  private static List<List<Measure>> paginate(
+      List<List<Need>> groups, NavigableSet<Long> reaches, long reach) {
+    List<List<Measure>> pages = new ArrayList<>();
+    Set<Measure> page = new LinkedHashSet<>();
+    int size = 0;
+    for (List<Need> group : groups) {
+      int limit = PAGE_BYTES;
+      for (Need need : group) {
+        if (Objects.equals(reaches.ceiling(need.reach()), reach)) {
+          if (size >= limit) {
+            pages.add(List.copyOf(page));
+            page.clear();
+            size = 0;
+          }
+          size += page.add(need.measure()) ? CheckpointLayout.width(need.measure().kind()) : 0;
+          limit = 4 * PAGE_BYTES;
+        }
+      }
+    }
+    pages.add(List.copyOf(page));
+    return pages;
   }
 
   public CheckpointLayout layout() {
@@ -62,5 +107,10 @@ public final class CheckpointPlan {
 
   FoldPlan foldPlan() {
     return plan;
+  }
+
+  /** What a page holds, in order. */
+  List<Slot> slotsOn(int page) {
+    return pages.get(page);
   }
 }

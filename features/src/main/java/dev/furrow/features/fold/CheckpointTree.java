@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which blocks of a run share a checkpoint. It belongs to one thread.
@@ -31,10 +30,13 @@ public final class CheckpointTree {
    */
   private static final int LARGE_PAGE_BYTES = 64 * 1024;
 
-  private record Node(CheckpointLayout layout, int span, byte[][] pages) implements Checkpoint {
+  /** A checkpoint as it was just computed. A page that it lacks is empty. */
+  public record Node(CheckpointLayout layout, int span, byte[][] pages) implements Checkpoint {
     @Override
-    public byte @Nullable [] page(int page) {
-      return pages[page].length == 0 ? null : pages[page];
+    public boolean copyPage(int page, PageBuffer target) {
+      int at = target.claim(pages[page].length);
+      System.arraycopy(pages[page], 0, target.bytes(), at, pages[page].length);
+      return pages[page].length > 0;
     }
   }
 
@@ -46,7 +48,7 @@ public final class CheckpointTree {
   }
 
   /** Computes a run's checkpoints, each from the smaller ones inside it. */
-  public void build(List<Block> run, BiConsumer<Block, Checkpoint> out) {
+  public void build(List<Block> run, BiConsumer<Block, Node> out) {
     NavigableMap<Integer, Checkpoint> outermost = new TreeMap<>();
     int longest = MAX_SPAN;
     for (int first = run.size() - 1; first >= 0; first--) {

@@ -3,7 +3,6 @@ package dev.furrow.features.fold;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.exact.Limbs;
-import dev.furrow.features.fold.CheckpointLayout.Part;
 import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 import java.nio.ByteBuffer;
@@ -36,22 +35,21 @@ final class CheckpointWriter {
     span.blocks().forEach(block -> fold.add(new WholeBlock(block)));
     fold.finish(inner);
     byte[][] pages = new byte[plan.layout().pageCount()][0];
-    for (Part[] parts : plan.foldPlan().partsIn(plan.layout())) {
-      for (Part part : parts) {
-        CheckpointLayout.Page page = plan.layout().page(part.page());
-        if (CheckpointPlan.keeps(page.reach(), span)) {
-          pages[part.page()] = page(part, page.fixedSize(), span.blocks());
-        }
+    for (int page = 0; page < pages.length; page++) {
+      CheckpointLayout.Page shape = plan.layout().page(page);
+      if (CheckpointPlan.keeps(shape.reach(), span)) {
+        pages[page] = page(plan.slotsOn(page), shape.fixedSize(), span.blocks());
       }
     }
     return pages;
   }
 
-  private byte[] page(Part part, int fixedSize, List<Block> blocks) {
+  private byte[] page(List<Slot> slots, int fixedSize, List<Block> blocks) {
     ByteBuffer fixed = ByteBuffer.allocate(fixedSize).order(ByteOrder.LITTLE_ENDIAN);
     tail.clear();
-    for (int i = 0; i < part.steps().size(); i++) {
-      write(part.steps().slot(i), blocks, fixed.position(part.steps().source(i)));
+    slots.forEach(slot -> write(slot, blocks, fixed));
+    if (tail.size() == 0) {
+      return fixed.array();
     }
     return ByteBuffer.allocate(fixedSize + tail.size())
         .put(fixed.array())

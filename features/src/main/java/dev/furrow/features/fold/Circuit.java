@@ -45,39 +45,29 @@ record Circuit(
   /** Any other condition, which is evaluated row by row. */
   record RowTest(Condition condition, int wire) {}
 
-  /** Where a wire's words are. Its negation has none of its own. */
-  static int at(int wire) {
-    return (wire >> 1) * Batch.WORDS;
-  }
-
-  /** What the words at a wire's place must be XORed with. */
-  static long flip(int wire) {
-    return -(wire & 1);
-  }
-
-  /** The length of an array that holds all wires. */
-  int size() {
-    return at(wireCount);
-  }
-
   /** Sets every wire. Bits past the batch's last row are undefined. */
-  void run(Batch batch, Kernels kernels, long[] wires) {
+  void run(Batch batch, Comparer comparer, Wires wires) {
+    wires.reset(wireCount);
     int words = batch.words();
     for (int word = 0; word < words; word++) {
-      wires[at(TRUE) + word] = -1;
+      wires.set(TRUE, word, -1);
       for (Presence presence : presences) {
-        wires[at(presence.wire()) + word] = batch.column(presence.column()).present(word);
+        wires.set(presence.wire(), word, batch.column(presence.column()).present(word));
       }
       for (RowTest test : rowTests) {
-        wires[at(test.wire()) + word] = batch.test(test.condition(), word);
+        wires.set(test.wire(), word, batch.test(test.condition(), word));
       }
     }
     for (Thresholds input : thresholds) {
-      kernels.compare(input, batch.column(input.column()), wires);
+      comparer.compare(input, batch.column(input.column()), wires);
     }
     for (Literals input : literals) {
-      kernels.match(input, batch.column(input.column()), wires);
+      comparer.match(input, batch.column(input.column()), wires);
     }
-    kernels.runGates(gates, words, wires);
+    for (int word = 0; word < words; word++) {
+      for (int i = 0; i < gates.length; i += 3) {
+        wires.set(gates[i], word, wires.both(gates[i + 1], gates[i + 2], word));
+      }
+    }
   }
 }

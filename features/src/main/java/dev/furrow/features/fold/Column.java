@@ -19,6 +19,8 @@ final class Column {
   private final long[] nulls = new long[Batch.WORDS];
   private final long[] presentInBlock = new long[Batch.WORDS];
   private @Nullable Dictionary dictionary;
+  private int field;
+  private boolean isString;
   private boolean isNarrow;
   private boolean hasNulls;
   private int size;
@@ -28,6 +30,11 @@ final class Column {
 
   Column(UncodedTexts uncoded) {
     this.uncoded = uncoded;
+  }
+
+  void hold(Expr.Variable variable) {
+    field = variable.slot();
+    isString = variable.type().kind() == FieldType.Kind.STRING;
   }
 
   void clear(boolean prefersNarrow) {
@@ -40,15 +47,14 @@ final class Column {
     widened = 0;
   }
 
-  /** Appends a variable of a block's rows {@code [from, to)}. */
-  void append(Expr.Variable variable, Block block, int from, int to) {
-    int field = variable.slot();
-    if (size == 0 && variable.type().kind() == FieldType.Kind.STRING) {
+  /** Appends its variable of a block's rows {@code [from, to)}. */
+  void append(Block block, int from, int to) {
+    if (size == 0 && isString) {
       dictionary = block.dictionary(field); // every block of a table has the same
     }
     isNarrow = isNarrow && field >= 0 && block.narrowValues(field, from, to, ints, size);
     if (!isNarrow) {
-      appendWide(variable, block, from, to);
+      appendWide(block, from, to);
     }
     if (field >= 0 && block.hasNulls(field)) {
       for (int word = from >> 6; word <= (to - 1) >> 6; word++) {
@@ -60,8 +66,7 @@ final class Column {
     size += to - from;
   }
 
-  private void appendWide(Expr.Variable variable, Block block, int from, int to) {
-    int field = variable.slot();
+  private void appendWide(Block block, int from, int to) {
     long[] target = longs();
     if (field == Measure.EVENT_TIME.slot()) {
       block.times(from, to, target, size);
@@ -69,13 +74,18 @@ final class Column {
       block.values(field, from, to, target, size);
     }
     widened = size + to - from;
-    if (variable.type().kind() == FieldType.Kind.STRING) {
+    if (isString) {
       for (int i = size; i < widened; i++) {
         if (target[i] < 0) {
           target[i] = uncoded.code(block.text(field, from + i - size));
         }
       }
     }
+  }
+
+  /** Makes whatever is in {@link #ints} its values, for a {@link Rehearsal}. */
+  void pretend(int rows) {
+    size = rows;
   }
 
   int size() {

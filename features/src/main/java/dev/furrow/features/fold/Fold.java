@@ -15,33 +15,26 @@ import org.jspecify.annotations.Nullable;
  * belongs to one thread, and is reused.
  */
 public final class Fold {
-  private final Batch batch;
-  private final BatchFolder folder;
+  private final Batch batch = new Batch();
+  private final BatchFolder folder = new BatchFolder(this, batch);
   private final CheckpointMerger merger = new CheckpointMerger(this);
-  private final List<Slice> slices = new ArrayList<>();
+  private final Cover cover = new Cover();
+  private final Lookahead lookahead = new Lookahead(cover);
+  private final Cover.Visitor taker = new Taker();
   private final List<ValueSet> sets = new ArrayList<>();
   private FoldPlan plan = FoldPlan.EMPTY;
   private long[] cells = new long[0];
-  private long[] starts = new long[0];
-  private int[] firstRows = new int[0];
 
-  /** For each window, the first slice that no checkpoint merged so far covers. */
-  private int[] uncovered = new int[0];
+  private int[] firstRows = new int[0];
 
   /** For each window, the batch's rows that count toward it. */
   private Selection[] inWindow = {};
-
-  public Fold() {
-    Kernels kernels = Kernels.fastest();
-    batch = new Batch(kernels.prefersNarrow());
-    folder = new BatchFolder(this, batch, kernels);
-  }
 
   /** Starts a fold whose windows end at {@code time}. */
   public void begin(FoldPlan next, long time) {
     reset(next);
     for (int window = 0; window < plan.windows().length; window++) {
-      starts[window] = plan.windows()[window].start(time);
+      cover.setStart(window, plan.windows()[window].start(time));
     }
   }
 
@@ -49,7 +42,7 @@ public final class Fold {
   void beginWhole(FoldPlan next, Predicate<Window> wanted) {
     reset(next);
     for (int window = 0; window < plan.windows().length; window++) {
-      starts[window] = wanted.test(plan.windows()[window]) ? Long.MIN_VALUE : Long.MAX_VALUE;
+      cover.setStart(window, wanted.test(plan.windows()[window]) ? Long.MIN_VALUE : Long.MAX_VALUE);
     }
   }
 
@@ -58,24 +51,19 @@ public final class Fold {
    * that are added as they {@linkplain Block#follows follow} each other can share a checkpoint.
    */
   public void add(Slice slice) {
-    slices.add(slice);
+    cover.add(slice);
   }
 
   /** Folds what was added. The results hold for as long as the slices do. */
   public void finish(Checkpoint.Source checkpoints) {
-    long rowCount = 0;
-    for (int index = 0, runEnd = 0; index < slices.size(); index++) {
-      runEnd = index < runEnd ? runEnd : endOfRun(index);
-      rowCount += slices.get(index).to() - slices.get(index).from();
-      if (index < runEnd) {
-        mergeCheckpoint(index, runEnd, checkpoints);
-      }
-      gather(index);
-    }
-    if (rowCount > Limbs.MAX_ADDITIONS) {
+    if (cover.rowCount() > Limbs.MAX_ADDITIONS) {
       throw FurrowException.refused(
           "an entity has over " + Limbs.MAX_ADDITIONS + " events in one window");
     }
+    if (cover.findRuns() && !checkpoints.equals(Checkpoint.Source.NONE)) {
+      lookahead.fetch(plan, checkpoints);
+    }
+    cover.walk(checkpoints, taker);
     drain();
   }
 
@@ -134,7 +122,7 @@ public final class Fold {
   }
 
   Slice sliceAt(long place) {
-    return slices.get((int) (place / Block.MAX_ROWS));
+    return cover.slice((int) (place / Block.MAX_ROWS));
   }
 
   private Block blockAt(long place) {
@@ -150,59 +138,26 @@ public final class Fold {
     makeRoom();
     System.arraycopy(plan.emptyCells(), 0, cells, 0, plan.emptyCells().length);
     for (int window = 0; window < plan.windows().length; window++) {
-      uncovered[window] = 0;
+
       inWindow[window].clear();
     }
     for (int set = 0; set < plan.setCount(); set++) {
       sets.get(set).clear();
     }
     batch.begin(plan.columns());
-    slices.clear();
-  }
-
-  /** Where the wholly visible large blocks that start at a slice stop following each other. */
-  private int endOfRun(int first) {
-    int end = first;
-    for (Block last = null; end < slices.size() && slices.get(end).isWhole(); end++) {
-      Block block = slices.get(end).block();
-      if (last == null ? block.ordinal() < 0 : !block.follows(last)) {
-        break;
-      }
-      last = block;
-    }
-    return end;
-  }
-
-  /** Merges the checkpoint that starts at a slice into the windows that still need all of it. */
-  private void mergeCheckpoint(int index, int runEnd, Checkpoint.Source checkpoints) {
-    Block block = slices.get(index).block();
-    Checkpoint checkpoint = null;
-    for (int window = 0; window < plan.windows().length; window++) {
-      if (uncovered[window] <= index && starts[window] <= block.minTime()) {
-        checkpoint = checkpoint != null ? checkpoint : checkpoints.startingWith(block);
-        if (checkpoint == null || index + checkpoint.span() > runEnd) {
-          return;
-        }
-        if (merger.merge(checkpoint, window, place(index, 0))) {
-          uncovered[window] = index + checkpoint.span();
-        }
-      }
-    }
+    cover.reset(plan.windows().length);
   }
 
   /** Puts the rows of a slice that any window still needs into the batch. */
   private void gather(int index) {
-    Slice slice = slices.get(index);
+    Slice slice = cover.slice(index);
     Block block = slice.block();
     int from = slice.to();
     for (int window = 0; window < plan.windows().length; window++) {
-      boolean isNeeded =
-          uncovered[window] <= index
-              && starts[window] <= block.maxTime()
-              && mayChange(plan.steps(window), slice);
+      boolean isNeeded = cover.needsRows(window, index) && mayChange(plan.steps(window), slice);
       firstRows[window] =
           isNeeded
-              ? Math.clamp(block.firstRowFrom(starts[window]), slice.from(), slice.to())
+              ? Math.clamp(block.firstRowFrom(cover.start(window)), slice.from(), slice.to())
               : slice.to();
       from = Math.min(from, firstRows[window]);
     }
@@ -222,16 +177,18 @@ public final class Fold {
 
   /** False once a window's measures only seek the newest rows, and have newer than these. */
   private boolean mayChange(Steps steps, Slice slice) {
-    for (int step = 0; step < steps.size(); step++) {
-      long held = cells[steps.cell(step)];
-      boolean isSettled =
-          switch (steps.kind(step)) {
-            case LAST -> held > slice.block().maxTime();
-            case ACCEPTED -> held >= slice.maxAcceptedAt();
-            default -> false;
-          };
-      if (!isSettled) {
+    for (int run = 0; run < steps.end(); run = steps.end(run)) {
+      Measure.Kind kind = steps.kind(run);
+      if (kind != Measure.Kind.LAST && kind != Measure.Kind.ACCEPTED) {
         return true;
+      }
+      for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {
+        long held = cells[steps.cell(step)];
+        if (kind == Measure.Kind.LAST
+            ? held <= slice.block().maxTime()
+            : held < slice.maxAcceptedAt()) {
+          return true;
+        }
       }
     }
     return false;
@@ -249,14 +206,25 @@ public final class Fold {
       cells = new long[plan.emptyCells().length];
     }
     int windows = plan.windows().length;
-    if (starts.length < windows) {
-      starts = new long[windows];
+    if (firstRows.length < windows) {
       firstRows = new int[windows];
-      uncovered = new int[windows];
+
       inWindow = Stream.generate(Selection::new).limit(windows).toArray(Selection[]::new);
     }
     while (sets.size() < plan.setCount()) {
       sets.add(new ValueSet());
+    }
+  }
+
+  private final class Taker implements Cover.Visitor {
+    @Override
+    public boolean checkpoint(Checkpoint checkpoint, int window, int firstSlice) {
+      return merger.merge(checkpoint, window, place(firstSlice, 0));
+    }
+
+    @Override
+    public void rows(int slice) {
+      gather(slice);
     }
   }
 }

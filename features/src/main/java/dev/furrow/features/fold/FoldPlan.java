@@ -1,12 +1,12 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.expr.Types;
-import dev.furrow.features.fold.CheckpointLayout.Part;
-import java.util.Arrays;
-import java.util.Comparator;
+import dev.furrow.features.fold.CheckpointLayout.Reading;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Everything that one pass over an entity's events computes: measures, by window. */
 public final class FoldPlan {
@@ -17,30 +17,29 @@ public final class FoldPlan {
   private final Columns columns;
   private final Circuit circuit;
   private final Window[] windows;
-  private final Slot[][] slots;
+
   private final Steps[] steps;
   private final long[] emptyCells;
   private final int setCount;
-  private final Map<CheckpointLayout, Part[][]> parts = new ConcurrentHashMap<>();
+  private final Map<CheckpointLayout, Reading[]> readings = new ConcurrentHashMap<>();
+
+  /** Nearly always there is one layout, and this spares the map. Threads may race on it. */
+  private Recent recent = new Recent(CheckpointLayout.EMPTY, new Reading[0]);
+
+  private record Recent(CheckpointLayout layout, Reading[] readings) {}
 
   private FoldPlan(Builder builder) {
     columns = builder.columns;
     circuit = builder.circuit.build();
     windows = builder.slots.keySet().toArray(Window[]::new);
-    // In order of kind, the branch on it in the inner loops is predictable.
-    slots =
-        builder.slots.values().stream()
-            .map(group -> group.values().stream().sorted(Comparator.comparing(Slot::kind)))
-            .map(sorted -> sorted.toArray(Slot[]::new))
-            .toArray(Slot[][]::new);
     steps =
-        Arrays.stream(slots)
-            .map(group -> new Steps(group, slot -> slot.filter().wire()))
+        builder.slots.values().stream()
+            .map(group -> Steps.filtering(List.copyOf(group.values())))
             .toArray(Steps[]::new);
     emptyCells = new long[builder.cellCount];
     int sets = 0;
-    for (Slot[] group : slots) {
-      for (Slot slot : group) {
+    for (Steps group : steps) {
+      for (Slot slot : group.slots()) {
         emptyCells[slot.cell()] =
             switch (slot.kind()) {
               case MIN, FIRST -> Long.MAX_VALUE;
@@ -62,17 +61,23 @@ public final class FoldPlan {
     return start;
   }
 
-  /** For each window, where a layout holds its measures; nowhere if it lacks one. */
-  Part[][] partsIn(CheckpointLayout layout) {
-    Part[][] known = parts.get(layout);
-    if (known == null) {
-      if (parts.size() > MAX_LAYOUTS) {
-        parts.clear();
+  /** For each window, where a layout holds its measures. */
+  Reading[] readingsOf(CheckpointLayout layout) {
+    Recent known = recent;
+    if (!known.layout().equals(layout)) {
+      if (readings.size() > MAX_LAYOUTS) {
+        readings.clear();
       }
-      known = Arrays.stream(slots).map(layout::partsOf).toArray(Part[][]::new);
-      parts.put(layout, known);
+      known = new Recent(layout, readings.computeIfAbsent(layout, this::findReadings));
+      recent = known;
     }
-    return known;
+    return known.readings();
+  }
+
+  private Reading[] findReadings(CheckpointLayout layout) {
+    return IntStream.range(0, windows.length)
+        .mapToObj(window -> layout.readingOf(steps[window].slots(), windows[window].reach()))
+        .toArray(Reading[]::new);
   }
 
   Columns columns() {
@@ -109,10 +114,13 @@ public final class FoldPlan {
 
     /** Adds a measure, and returns its first cell in the {@link Fold}. */
     public int add(Measure measure, Window window) {
+      return slot(measure, window).cell();
+    }
+
+    Slot slot(Measure measure, Window window) {
       return slots
           .computeIfAbsent(window, _ -> new LinkedHashMap<>())
-          .computeIfAbsent(measure, this::newSlot)
-          .cell();
+          .computeIfAbsent(measure, this::newSlot);
     }
 
     public FoldPlan build() {

@@ -1,49 +1,53 @@
 package dev.furrow.features.fold;
 
-import java.util.Arrays;
-
 /** Some rows of a batch. */
 final class Selection {
   final long[] words = new long[Batch.WORDS];
 
-  /** Only the words {@code [from, to)} count. */
-  int from = Batch.WORDS;
+  /** A bit for each word that may have rows. The other words are zero. */
+  int used;
 
-  int to;
-
-  /** Adds the rows {@code [first, end)}, which come after those that it has. */
+  /** Adds the rows {@code [first, end)}. */
   void add(int first, int end) {
     if (first < end) {
       Bits.set(words, first, end);
-      from = Math.min(from, first >> 6);
-      to = Bits.words(end);
+      used |= (-1 << (first >> 6)) & ~(-1 << Bits.words(end));
     }
   }
 
   boolean isEmpty() {
-    return to == 0;
+    return used == 0;
   }
 
   void clear() {
-    if (!isEmpty()) {
-      Arrays.fill(words, 0);
-      from = Batch.WORDS;
-      to = 0;
+    for (; used != 0; used &= used - 1) {
+      words[Integer.numberOfTrailingZeros(used)] = 0;
     }
+  }
+
+  /** Becomes those of some rows that pass a step's filter, and returns whether there are any. */
+  boolean filter(Selection rows, Wires wires, Steps steps, int step) {
+    clear();
+    for (int rest = rows.used; rest != 0; rest &= rest - 1) {
+      int word = Integer.numberOfTrailingZeros(rest);
+      words[word] = wires.passing(steps, step, rows, word);
+      used |= words[word] == 0 ? 0 : 1 << word;
+    }
+    return !isEmpty();
   }
 
   /** The first row from the given one on, or -1. */
   int next(int row) {
-    return first(row, Batch.CAPACITY);
+    return first(row, (Integer.SIZE - Integer.numberOfLeadingZeros(used)) << 6);
   }
 
   /** The first row in {@code [start, end)}, or -1. */
   int first(int start, int end) {
-    return Bits.first(words, Math.max(start, from << 6), Math.min(end, to << 6));
+    return Bits.first(words, start, end);
   }
 
   /** The last row in {@code [start, end)}, or -1. */
   int last(int start, int end) {
-    return Bits.last(words, Math.max(start, from << 6), Math.min(end, to << 6));
+    return Bits.last(words, start, end);
   }
 }

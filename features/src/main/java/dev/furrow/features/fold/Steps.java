@@ -1,74 +1,98 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.fold.Measure.Kind;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /**
- * Slots packed for the inner loops. A node's plans don't all stay in the processor's cache, and one
- * array comes back into it far faster than an object per slot.
+ * A window's slots, packed for the inner loops. A node's plans don't all stay in the processor's
+ * cache, and one array comes back into it far faster than an object per slot.
+ *
+ * <p>Slots of one kind and column form a run, which one loop takes without a branch on what each
+ * is. A run is its kind, column and end, and then its steps. A step is two operands and a cell.
+ * Both are known by their place in the array.
  */
 @SuppressWarnings("EnumOrdinal")
 final class Steps {
+  static final int STRIDE = 3;
+
   private static final Kind[] KINDS = Kind.values();
-  private static final int STRIDE = 5;
+  private static final Comparator<Slot> BY_RUN =
+      Comparator.comparing(Slot::kind)
+          .thenComparingInt(Slot::column)
+          .thenComparingLong(Slot::orderMask);
 
-  private final Slot[] slots;
+  private final List<Slot> slots;
   private final int[] packed;
-  private final int counts;
 
-  /** Takes slots in order of kind, and where each one's input is: a wire, or a page's offset. */
-  Steps(Slot[] slots, ToIntFunction<Slot> source) {
-    this.slots = slots;
-    packed =
-        Arrays.stream(slots)
-            .flatMapToInt(
-                slot ->
-                    IntStream.of(
-                        slot.kind().ordinal() << 1 | (slot.orderMask() == 0 ? 0 : 1),
-                        source.applyAsInt(slot),
-                        slot.column(),
-                        slot.cell(),
-                        slot.filter().otherWire()))
-            .toArray();
-    counts = (int) Arrays.stream(slots).filter(slot -> slot.kind() == Kind.COUNT).count();
+  Steps(List<Slot> unsorted, ToIntFunction<Slot> left, ToIntFunction<Slot> right) {
+    slots = unsorted.stream().sorted(BY_RUN).toList();
+    List<Integer> ints = new ArrayList<>();
+    int run = 0;
+    for (int i = 0; i < slots.size(); i++) {
+      Slot slot = slots.get(i);
+      if (i == 0 || BY_RUN.compare(slots.get(i - 1), slot) != 0) {
+        run = ints.size();
+        int isDouble = slot.orderMask() == 0 ? 0 : 1;
+        ints.addAll(List.of(slot.kind().ordinal() << 1 | isDouble, slot.column(), 0));
+      }
+      ints.addAll(List.of(left.applyAsInt(slot), right.applyAsInt(slot), slot.cell()));
+      ints.set(run + 2, ints.size());
+    }
+    packed = ints.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  int size() {
-    return packed.length / STRIDE;
+  /** Steps whose operands are the two wires of their filters. */
+  static Steps filtering(List<Slot> slots) {
+    return new Steps(slots, slot -> slot.filter().wire(), slot -> slot.filter().otherWire());
   }
 
-  /** How many steps are counts. They come first. */
-  int counts() {
-    return counts;
+  /** The end of the last run. The first starts at 0. */
+  int end() {
+    return packed.length;
   }
 
-  Kind kind(int step) {
-    return KINDS[packed[step * STRIDE] >> 1];
+  Kind kind(int run) {
+    return KINDS[packed[run] >> 1];
   }
 
-  long orderMask(int step) {
-    return (packed[step * STRIDE] & 1) * Long.MAX_VALUE;
+  long orderMask(int run) {
+    return (packed[run] & 1) * Long.MAX_VALUE;
   }
 
-  int source(int step) {
-    return packed[step * STRIDE + 1];
+  int column(int run) {
+    return packed[run + 1];
   }
 
-  int column(int step) {
-    return packed[step * STRIDE + 2];
+  int first(int run) {
+    return run + STRIDE;
+  }
+
+  /** The place after a run's last step, where the next run starts. */
+  int end(int run) {
+    return packed[run + 2];
+  }
+
+  int left(int step) {
+    return packed[step];
+  }
+
+  int right(int step) {
+    return packed[step + 1];
   }
 
   int cell(int step) {
-    return packed[step * STRIDE + 3];
+    return packed[step + 2];
   }
 
-  int otherWire(int step) {
-    return packed[step * STRIDE + 4];
+  List<Slot> slots() {
+    return slots;
   }
 
+  /** Searches, so it is for rare cases only. */
   Slot slot(int step) {
-    return slots[step];
+    return slots.stream().filter(slot -> slot.cell() == cell(step)).findFirst().orElseThrow();
   }
 }

@@ -1,38 +1,42 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.features.exact.IntegerSums;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.Circuit.Literals;
 import dev.furrow.features.fold.Circuit.Thresholds;
+import dev.furrow.store.Block;
 import dev.furrow.store.Dictionary;
-import dev.furrow.store.Vectors;
 import java.util.Arrays;
 
-/** The inner loops of a fold, for any values on any processor. It belongs to one thread. */
-class Kernels {
-  private static final long NEGATIVE_ZERO = Double.doubleToRawLongBits(-0.0);
+/**
+ * Sets the input wires of a {@link Circuit}. It belongs to one thread. Narrow columns go to the
+ * {@link VectorKernels}, and the loops here take any values on any processor.
+ */
+final class Comparer {
+  /** With more keys than this, one search for each row beats a pass of vectors for each key. */
+  private static final int MAX_PASSES = 48;
+
   private static final int FEW_KEYS = 12;
 
   /** The difference of two numbers under this magnitude fits a long. */
   private static final long SMALL = 1L << 62;
 
+  private final int[] narrowKeys = new int[MAX_PASSES];
   private final int[] reached = new int[Long.SIZE];
   private final int[] classesByCode = new int[Dictionary.MAX_SIZE];
 
   /** All zero between calls. */
   private long[] buckets = {};
 
-  static Kernels fastest() {
-    return Vectors.ENABLED ? VectorKernels.create() : new Kernels();
-  }
-
-  boolean prefersNarrow() {
-    return false;
-  }
-
   /** Sets the wires that say which rows reach each key. */
-  void compare(Thresholds input, Column column, long[] wires) {
+  void compare(Thresholds input, Column column, Wires wires) {
     long[] keys = input.keys();
+    if (column.isNarrow() && input.orderMask() == 0 && input.wires().length <= MAX_PASSES) {
+      for (int i = 0; i < input.wires().length; i++) {
+        narrowKeys[i] = Math.clamp(keys[i], -Block.NARROW, Block.NARROW) - 1;
+      }
+      VectorKernels.over(column, narrowKeys, input.wires(), wires);
+      return;
+    }
     boolean isPlain =
         input.orderMask() == 0
             && input.wires().length <= FEW_KEYS
@@ -46,7 +50,14 @@ class Kernels {
   }
 
   /** Sets the wires that say which rows equal each literal. */
-  void match(Literals input, Column column, long[] wires) {
+  void match(Literals input, Column column, Wires wires) {
+    if (column.isNarrow() && input.wires().length <= MAX_PASSES) {
+      for (int i = 0; i < input.wires().length; i++) {
+        narrowKeys[i] = column.dictionary().codeOf(input.texts()[i]);
+      }
+      VectorKernels.equal(column, narrowKeys, input.wires(), wires);
+      return;
+    }
     Arrays.fill(classesByCode, 0, Math.max(1, column.dictionary().size()), 0);
     for (int i = 0; i < input.texts().length; i++) {
       int code = column.dictionary().codeOf(input.texts()[i]);
@@ -59,77 +70,11 @@ class Kernels {
     }
   }
 
-  void runGates(int[] gates, int words, long[] wires) {
-    for (int word = 0; word < words; word++) {
-      for (int i = 0; i < gates.length; i += 3) {
-        wires[Circuit.at(gates[i]) + word] =
-            read(wires, gates[i + 1], word) & read(wires, gates[i + 2], word);
-      }
-    }
-  }
-
-  /** How many of the rows are on both wires. */
-  int count(long[] wires, int wire, int otherWire, Selection rows) {
-    int count = 0;
-    for (int word = rows.from; word < rows.to; word++) {
-      count +=
-          Long.bitCount(read(wires, wire, word) & read(wires, otherWire, word) & rows.words[word]);
-    }
-    return count;
-  }
-
-  /** Selects those of the rows that are on both wires, and returns whether there are any. */
-  static boolean select(long[] wires, int wire, int otherWire, Selection rows, Selection target) {
-    target.from = rows.from;
-    target.to = rows.to;
-    long any = 0;
-    for (int word = rows.from; word < rows.to; word++) {
-      target.words[word] =
-          read(wires, wire, word) & read(wires, otherWire, word) & rows.words[word];
-      any |= target.words[word];
-    }
-    return any != 0;
-  }
-
-  void addSum(Column column, Selection rows, long[] cells, int cell) {
-    long[] values = column.longs();
-    for (int word = rows.from; word < rows.to; word++) {
-      IntegerSums.addAll(cells, cell, values, word << 6, rows.words[word]);
-    }
-  }
-
-  void addSquares(Column column, Selection rows, long[] cells, int cell) {
-    long[] values = column.longs();
-    for (int row = rows.next(0); row >= 0; row = rows.next(row + 1)) {
-      IntegerSums.addSquare(cells, cell, values[row]);
-    }
-  }
-
-  /** The greatest order key of one or more rows, each XORed with a flip of 0 or -1. */
-  long greatest(Column column, Selection rows, long orderMask, long flip) {
-    long[] values = column.longs();
-    long greatest = Long.MIN_VALUE;
-    for (int word = rows.from; word < rows.to; word++) {
-      for (long rest = rows.words[word]; rest != 0; rest &= rest - 1) {
-        long value = values[(word << 6) + Long.numberOfTrailingZeros(rest)];
-        greatest = Math.max(greatest, Types.orderKey(value, orderMask) ^ flip);
-      }
-    }
-    return greatest;
-  }
-
-  void addDistinct(Column column, Selection rows, long orderMask, ValueSet set) {
-    long[] values = column.longs();
-    for (int row = rows.next(0); row >= 0; row = rows.next(row + 1)) {
-      set.add(values[row] == NEGATIVE_ZERO && orderMask != 0 ? 0 : values[row]);
-    }
-  }
-
   /**
    * Reads each row's bit off the sign of its difference from the key, for two keys at a time.
    * Returns false if a value is so large that a difference may have overflowed.
    */
-  private static boolean subtract(Thresholds input, Column column, int word, long[] wires) {
+  private static boolean subtract(Thresholds input, Column column, int word, Wires wires) {
     long[] values = column.longs();
     int first = word << 6;
     int end = Bits.endOf(word, column.size());
@@ -147,14 +92,14 @@ class Kernels {
         belowOne = 2 * belowOne + ((value - oneKey) >>> 63);
         belowOther = 2 * belowOther + ((value - otherKey) >>> 63);
       }
-      wires[Circuit.at(input.wires()[i]) + word] = ~belowOne & column.present(word);
-      wires[Circuit.at(input.wires()[j]) + word] = ~belowOther & column.present(word);
+      wires.set(input.wires()[i], word, ~belowOne & column.present(word));
+      wires.set(input.wires()[j], word, ~belowOther & column.present(word));
     }
     return large >= 0;
   }
 
   /** Buckets the rows by how many keys they reach; a key's rows are then all buckets above it. */
-  private void rank(Thresholds input, Column column, int word, long[] wires) {
+  private void rank(Thresholds input, Column column, int word, Wires wires) {
     long[] values = column.longs();
     long[] keys = input.keys();
     int first = word << 6;
@@ -174,13 +119,13 @@ class Kernels {
     long rows = buckets[keys.length];
     buckets[keys.length] = 0;
     for (int i = input.wires().length - 1; i >= 0; i--) {
-      wires[Circuit.at(input.wires()[i]) + word] = rows & column.present(word);
+      wires.set(input.wires()[i], word, rows & column.present(word));
       rows |= buckets[i];
       buckets[i] = 0;
     }
   }
 
-  private void classify(Literals input, Column column, int word, long[] wires) {
+  private void classify(Literals input, Column column, int word, Wires wires) {
     long[] codes = column.longs();
     makeBuckets(input.wires().length + 1);
     for (int row = word << 6, end = Bits.endOf(word, column.size()); row < end; row++) {
@@ -193,7 +138,7 @@ class Kernels {
     }
     buckets[0] = 0;
     for (int i = 0; i < input.wires().length; i++) {
-      wires[Circuit.at(input.wires()[i]) + word] = buckets[i + 1] & column.present(word);
+      wires.set(input.wires()[i], word, buckets[i + 1] & column.present(word));
       buckets[i + 1] = 0;
     }
   }
@@ -208,9 +153,5 @@ class Kernels {
   private static long less(long a, long b) {
     long difference = a - b;
     return (difference ^ ((a ^ b) & (difference ^ a))) >> 63;
-  }
-
-  private static long read(long[] wires, int wire, int word) {
-    return wires[Circuit.at(wire) + word] ^ Circuit.flip(wire);
   }
 }

@@ -1,0 +1,128 @@
+package dev.furrow.features.fold;
+
+import com.sun.management.ThreadMXBean;
+import dev.furrow.features.expr.Condition;
+import dev.furrow.features.fold.Measure.Kind;
+import dev.furrow.store.Vectors;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+
+/**
+ * Keeps folds away from the vector kernels until those are compiled. Before that, the Vector API
+ * allocates an object for every operation and is many times slower than an ordinary loop, which is
+ * enough to sink a node that starts under load. So one thread runs each kernel on made-up rows,
+ * until it has stopped allocating.
+ */
+public final class Rehearsal {
+  private static final int CALLS_PER_ROUND = 256;
+  private static final Duration PAUSE = Duration.ofMillis(2);
+
+  /** A kernel that still allocates after so many rounds is not going to be compiled. */
+  private static final int MAX_ROUNDS = 500;
+
+  /** After so many, the compiler has been asked, and more would only take its time. */
+  private static final int BUSY_ROUNDS = 40;
+
+  private static final Duration LONG_PAUSE = Duration.ofMillis(200);
+
+  private static final CompletableFuture<Boolean> OUTCOME = new CompletableFuture<>();
+  private static volatile boolean vectorsAreFast;
+
+  static {
+    if (Vectors.ENABLED) {
+      Thread.ofPlatform().name("rehearsal").daemon().start(Rehearsal::rehearseAll);
+    } else {
+      OUTCOME.complete(false);
+    }
+  }
+
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final Column column = new Column(new UncodedTexts());
+  private final Selection rows = new Selection();
+  private final Wires wires = new Wires();
+  private final long[] cells = new long[2];
+  private final int[] keys = new int[CALLS_PER_ROUND];
+  private final List<int[]> outputs = new ArrayList<>();
+  private final List<Steps> runs = new ArrayList<>();
+
+  private Rehearsal() {
+    Measure sum = Measure.ofRows(Kind.SUM, Condition.always());
+    Slot slot = new Slot(Kind.SUM, new Circuit.Filter(0, 0), 0, 0, 0, sum);
+    for (int length : new int[] {1, 2, 3, 9}) {
+      outputs.add(new int[length]);
+      runs.add(Steps.filtering(Collections.nCopies(length, slot)));
+    }
+    wires.reset(2);
+  }
+
+  static boolean vectorsAreFast() {
+    return vectorsAreFast;
+  }
+
+  /** Waits for the end, and returns whether folds use vectors from now on. */
+  public static boolean await() {
+    return OUTCOME.join();
+  }
+
+  private static void rehearseAll() {
+    try {
+      vectorsAreFast = new Rehearsal().kernels().stream().allMatch(Rehearsal::becomesFast);
+    } finally {
+      OUTCOME.complete(vectorsAreFast);
+    }
+  }
+
+  private List<IntConsumer> kernels() {
+    int[] values = column.ints();
+    byte[] packed = new byte[Batch.CAPACITY];
+    return List.of(
+        call -> Vectors.rehearseUnpacking(packed, 1 + call % 70, values),
+        call -> VectorKernels.over(vary(call), keys, pick(outputs, call), wires),
+        call -> VectorKernels.equal(vary(call), keys, pick(outputs, call), wires),
+        call -> VectorKernels.addSums(pick(runs, call), 0, vary(call).ints(), wires, rows, cells),
+        call ->
+            VectorKernels.addSquares(pick(runs, call), 0, vary(call).ints(), wires, rows, cells),
+        call ->
+            VectorKernels.raiseExtremes(
+                pick(runs, call), 0, -(call & 1), vary(call).ints(), wires, rows, cells),
+        call -> cells[0] = VectorKernels.smallValues(vary(call).ints(), rows));
+  }
+
+  /** Makes up a batch of one to three words. */
+  private Column vary(int call) {
+    int size = 1 + call % 150;
+    column.pretend(size);
+    column.ints()[call % size] = random.nextInt(-8, 40);
+    rows.clear();
+    rows.add(0, size);
+    wires.set(0, 0, random.nextLong() & random.nextLong() & -(call & 1));
+    cells[0] = random.nextInt(-64, 64);
+    return column;
+  }
+
+  private static <T> T pick(List<T> choices, int call) {
+    return choices.get(call / 2 % choices.size());
+  }
+
+  private static boolean becomesFast(IntConsumer kernel) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      long allocated = threads.getCurrentThreadAllocatedBytes();
+      for (int call = 0; call < CALLS_PER_ROUND; call++) {
+        kernel.accept(call);
+      }
+      if (threads.getCurrentThreadAllocatedBytes() - allocated < CALLS_PER_ROUND) {
+        return true;
+      }
+      LockSupport.parkNanos((round < BUSY_ROUNDS ? PAUSE : LONG_PAUSE).toNanos());
+    }
+    return false;
+  }
+}
