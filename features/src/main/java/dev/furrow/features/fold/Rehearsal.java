@@ -102,7 +102,7 @@ public final class Rehearsal {
     column.ints()[call % size] = random.nextInt(-8, 40);
     rows.clear();
     rows.add(0, size);
-    wires.set(0, 0, random.nextLong() & random.nextLong() & -(call & 1));
+    wires.set(0, 0, random.nextLong() & -(call & 1));
     cells[0] = random.nextInt(-64, 64);
     return column;
   }
