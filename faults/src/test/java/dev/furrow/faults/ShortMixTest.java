@@ -23,9 +23,7 @@ class ShortMixTest {
   private static final List<FaultKind> MIX =
       List.of(KILL, PAUSE, EMPTY_DISK, KILL_ALL, BROKER_KILL);
 
-  /** The full workload keeps two cores busy before any fault, which leaves none to recover with. */
-  private static final Intensity INTENSITY =
-      new Intensity(Runtime.getRuntime().availableProcessors() >= 4 ? 1 : 5, 0);
+  private static final Intensity INTENSITY = new Intensity(1, 0);
 
   @Test
   void everyPromiseHoldsThroughAShortMixOfFaults(
