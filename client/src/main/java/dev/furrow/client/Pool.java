@@ -74,6 +74,8 @@ final class Pool {
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.SO_KEEPALIVE, true)
+            // A socket that took a dead local node's port must not keep it from listening again.
+            .option(ChannelOption.SO_REUSEADDR, true)
             .remoteAddress(host, port)
             .handler(
                 new ChannelInitializer<>() {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -18,6 +19,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -29,6 +34,8 @@ public final class EventLoops implements AutoCloseable {
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
 
   private final EventLoopGroup group;
+  private final ExecutorService lookups =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
 
   public EventLoops(String name, int threads) {
     group =
@@ -61,17 +68,41 @@ public final class EventLoops implements AutoCloseable {
     return bound.channel();
   }
 
-  ChannelFuture connect(EventLoopGroup loop, String host, int port, Consumer<Channel> setUp) {
+  /** Runs {@code onClosed} on the loop, once, when the attempt fails or the connection ends. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in onClosed.
+  void connect(EventLoop loop, String host, int port, Consumer<Channel> setUp, Runnable onClosed) {
+    // Netty would look the name up on the loop, where a slow name server holds up heartbeats.
+    CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), lookups)
+        .thenAcceptAsync(
+            address -> {
+              if (address.isUnresolved()) {
+                onClosed.run();
+                return;
+              }
+              ChannelFuture attempt = bootstrap(loop, setUp).connect(address);
+              if (attempt.cause() != null) {
+                // With no file descriptor to be had, there is no channel that could ever close.
+                onClosed.run();
+              } else {
+                attempt.channel().closeFuture().addListener(_ -> onClosed.run());
+              }
+            },
+            loop);
+  }
+
+  private static Bootstrap bootstrap(EventLoop loop, Consumer<Channel> setUp) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            // A socket that took a dead local node's port must not keep it from listening again.
+            .option(ChannelOption.SO_REUSEADDR, true)
             .handler(initializer(setUp));
     if (Epoll.isAvailable()) {
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
     }
-    return bootstrap.connect(host, port);
+    return bootstrap;
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
@@ -86,5 +117,6 @@ public final class EventLoops implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    lookups.shutdown();
   }
 }

@@ -3,7 +3,6 @@ package dev.furrow.net;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One lane to one node. It connects when needed, and all its state stays on one event loop. */
@@ -27,7 +26,7 @@ final class Link {
 
   private final NodeAddress to;
   private final EventLoop loop;
-  private final Function<Link, ChannelFuture> connector;
+  private final Consumer<Link> connector;
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<Frame> unsent = new ArrayList<>();
   private long unsentBytes;
@@ -36,7 +35,7 @@ final class Link {
   private boolean connecting;
   private @Nullable Channel channel;
 
-  Link(NodeAddress to, EventLoop loop, Function<Link, ChannelFuture> connector) {
+  Link(NodeAddress to, EventLoop loop, Consumer<Link> connector) {
     this.to = to;
     this.loop = loop;
     this.connector = connector;
@@ -91,12 +90,12 @@ final class Link {
       unsentBytes += frame.body().length;
       if (!connecting) {
         connecting = true;
-        connector.apply(this).channel().closeFuture().addListener(closed -> onClosed());
+        connector.accept(this);
       }
     }
   }
 
-  private void onClosed() {
+  void onClosed() {
     connecting = false;
     channel = null;
     closedAt = System.nanoTime();

@@ -3,7 +3,6 @@ package dev.furrow.net;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -125,8 +124,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         });
   }
 
-  private ChannelFuture connect(NodeAddress to, EventLoop loop, Link link) {
-    return loops.connect(
+  private void connect(NodeAddress to, EventLoop loop, Link link) {
+    loops.connect(
         loop,
         to.host(),
         to.peerPort(),
@@ -140,7 +139,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
           Handshake handshake =
               new Handshake(self, Handshake.Side.CALLER, _ -> link.onTrusted(channel));
           setUp(channel, handshake, link::onReply);
-        });
+        },
+        link::onClosed);
   }
 
   private void accept(Channel channel) {
