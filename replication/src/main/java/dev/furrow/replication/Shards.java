@@ -25,6 +25,12 @@ public interface Shards {
   CompletableFuture<Receipt> write(int shard, ShardWrite write);
 
   /**
+   * When the copies are next expected to sync, at or after a {@code nanoTime}. A writer that
+   * batches loses no time by having its batch with them only just before that.
+   */
+  long syncAfter(long nanos);
+
+  /**
    * This node's copy, or null if it has none to read. A copy that is catching up is right as of its
    * older {@link ShardStore#readableAt()}. Repair replaces stores, so ask anew for each job.
    */

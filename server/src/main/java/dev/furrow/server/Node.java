@@ -99,7 +99,8 @@ final class Node implements AutoCloseable {
                 transport,
                 storage,
                 timeline::reportSoon,
-                ShardHost.Options.defaults(RestorePoint.read(settings.identityFolder()))));
+                ShardHost.Options.defaults(
+                    settings.tick(), RestorePoint.read(settings.identityFolder()))));
     timeline.subscribe(shards::onUpdate);
     timeline.reportFrom(shards::reports);
 

@@ -61,17 +61,19 @@ public final class ShardHost implements Shards, AutoCloseable {
    * @param retainedLogBytes how much log to keep for peers that return; beyond it they copy a store
    * @param queuedBytes how many bytes of streamed writes may wait on this node, and as many staged
    * @param auditInterval how often each copy is scrubbed and compared with the others
+   * @param tick the shortest time between two cuts
    * @param restorePoint the backup that the cluster started from, if any
    */
   public record Options(
       long retainedLogBytes,
       long queuedBytes,
       Duration auditInterval,
+      Duration tick,
       Disk disk,
       @Nullable RestorePoint restorePoint) {
-    public static Options defaults(@Nullable RestorePoint restorePoint) {
+    public static Options defaults(Duration tick, @Nullable RestorePoint restorePoint) {
       long queued = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
-      return new Options(1 << 30, queued, Duration.ofDays(7), Disk.REAL, restorePoint);
+      return new Options(1 << 30, queued, Duration.ofDays(7), tick, Disk.REAL, restorePoint);
     }
   }
 
@@ -93,9 +95,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final ByteBudget stagedAsPrimary = new ByteBudget(STAGED_BYTES_AS_PRIMARY);
   private final Turns turns = new Turns(this::tick, this::endTurn);
 
-  /** A shard has one job at a time, so this grows no further than the shards that are busy. */
-  private final ExecutorService jobs =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("shard-job-", 0).daemon().factory());
+  private final Jobs jobs;
 
   /** Keeps callers' code out of the protocol's turns. */
   private final ExecutorService answers =
@@ -128,8 +128,11 @@ public final class ShardHost implements Shards, AutoCloseable {
     auditor = new Auditor(peers, folders, options.auditInterval());
     router = new WriteRouter(peers, this::attempt, turns);
     readers = new ReadWaiters(peers, this::local);
+    jobs = new Jobs(turns, readers::check);
     Path walFolder = dataFolder.resolve("wal");
-    wal = new WriteAheadLog(walFolder, options.retainedLogBytes(), options.disk(), this::onSync);
+    wal =
+        new WriteAheadLog(
+            walFolder, options.retainedLogBytes(), options.tick(), options.disk(), this::onSync);
     replicas = new Replicas(new RealEnvironment(processId), shardsOnDisk());
     wal.start(replicas);
     queuedStreamed = new ByteBudget(options.queuedBytes());
@@ -180,6 +183,11 @@ public final class ShardHost implements Shards, AutoCloseable {
   @Override
   public List<CopyStatus> status() {
     return status;
+  }
+
+  @Override
+  public long syncAfter(long nanos) {
+    return wal.syncAfter(nanos);
   }
 
   @Override
@@ -284,6 +292,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   }
 
   private void endTurn() {
+    jobs.flush();
     outbox.flush();
     if (reportIsDue) {
       reportIsDue = false;
@@ -302,11 +311,7 @@ public final class ShardHost implements Shards, AutoCloseable {
             readers.failAll();
           });
       auditor.close();
-      jobs.shutdown();
-      if (!jobs.awaitTermination(1, TimeUnit.SECONDS)) {
-        jobs.shutdownNow();
-        jobs.awaitTermination(5, TimeUnit.SECONDS);
-      }
+      jobs.stop();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -355,20 +360,9 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
 
     @Override
-    public <T> void background(Callable<T> work, Consumer<T> done, Consumer<Throwable> failed) {
-      jobs.execute(
-          () -> {
-            try {
-              T result = work.call();
-              turns.execute(
-                  () -> {
-                    done.accept(result);
-                    readers.check();
-                  });
-            } catch (Throwable failure) {
-              turns.execute(() -> failed.accept(failure));
-            }
-          });
+    public <T> void background(
+        long bytes, Callable<T> work, Consumer<T> done, Consumer<Throwable> failed) {
+      jobs.add(bytes, work, done, failed);
     }
 
     @Override

@@ -198,17 +198,19 @@ final class Applier {
       run("tidy", () -> finish(store::deleteLeftovers), _ -> {});
     } else if (!cuts.isEmpty()) {
       Batch batch = new Batch(cuts, log.entriesIn(applied, cuts.getLast().to(), Long.MAX_VALUE));
-      run("apply to", batch::apply, _ -> {}, batch::settle);
+      run("apply to", batch.bytes(), batch::apply, _ -> {}, batch::settle);
     }
   }
 
   private <T> void run(String verb, Callable<T> work, Consumer<T> done) {
-    run(verb, work, done, () -> {});
+    run(verb, Environment.LENGTHY, work, done, () -> {});
   }
 
-  private <T> void run(String verb, Callable<T> work, Consumer<T> done, Runnable eitherWay) {
+  private <T> void run(
+      String verb, long bytes, Callable<T> work, Consumer<T> done, Runnable eitherWay) {
     busy = true;
     environment.background(
+        bytes,
         work,
         result -> {
           failing = false;
@@ -252,6 +254,10 @@ final class Applier {
     Batch(List<Cut> cuts, List<Logged> entries) {
       this.cuts = cuts;
       this.entries = entries;
+    }
+
+    long bytes() {
+      return entries.stream().mapToLong(entry -> entry.slot().size()).sum();
     }
 
     boolean apply() throws IOException {

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
  * this, so a seeded simulation can run the same code.
  */
 public interface Environment {
+  /** The size of work that may take any time. */
+  long LENGTHY = Long.MAX_VALUE;
+
   String node();
 
   /** Random, and different each time the node starts. */
@@ -23,8 +26,12 @@ public interface Environment {
   /** The message may be lost, delayed, repeated or overtaken. */
   void send(String node, Message message);
 
-  /** Runs blocking work elsewhere, then calls one of the two callbacks like any other input. */
-  <T> void background(Callable<T> work, Consumer<T> done, Consumer<Throwable> failed);
+  /**
+   * Runs blocking work elsewhere, then calls one of the two callbacks like any other input.
+   *
+   * @param bytes how much it has to get through, or {@link #LENGTHY}
+   */
+  <T> void background(long bytes, Callable<T> work, Consumer<T> done, Consumer<Throwable> failed);
 
   /** Hints that a majority has synced more, so a report to the registry is worth sending. */
   void reportSoon();

@@ -33,6 +33,7 @@ final class FetchServer {
     }
     if ((!entries.isEmpty() || !cuts.isEmpty()) && beingServed.add(peer)) {
       environment.background(
+          Environment.LENGTHY,
           () -> read(entries),
           read -> {
             beingServed.remove(peer);

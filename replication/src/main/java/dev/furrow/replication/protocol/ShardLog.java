@@ -74,9 +74,9 @@ final class ShardLog {
 
   /** The epoch whose entry belongs at a position, or 0 before any epoch is known. */
   int epochAt(long position) {
-    for (Epoch epoch : epochs.reversed()) {
-      if (epoch.start() < position) {
-        return epoch.epoch();
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      if (epochs.get(i).start() < position) {
+        return epochs.get(i).epoch();
       }
     }
     return 0;

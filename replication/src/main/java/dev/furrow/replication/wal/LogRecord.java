@@ -90,19 +90,22 @@ final class LogRecord {
     return (int) crc.getValue();
   }
 
-  /** An entry's payload: in memory until it is synced, and read back from its file afterwards. */
+  /**
+   * An entry's payload: in memory at least until it is synced, and read back from its file
+   * afterwards.
+   */
   static final class Payload implements Journal.Slot {
     private final long sequence;
     private final int size;
-    private volatile byte @Nullable [] unsynced;
+    private volatile byte @Nullable [] inMemory;
     private @Nullable LogFile file;
     private long offset;
     private int checksum;
 
-    Payload(long sequence, int size, byte @Nullable [] unsynced) {
+    Payload(long sequence, int size, byte @Nullable [] inMemory) {
       this.sequence = sequence;
       this.size = size;
-      this.unsynced = unsynced;
+      this.inMemory = inMemory;
     }
 
     void writtenAt(LogFile inFile, long atOffset, int withChecksum) {
@@ -112,8 +115,8 @@ final class LogRecord {
     }
 
     /** The volatile write also publishes the place in the file. */
-    void synced() {
-      unsynced = null;
+    void leaveMemory() {
+      inMemory = null;
     }
 
     @Override
@@ -128,7 +131,7 @@ final class LogRecord {
 
     @Override
     public byte[] read() throws IOException {
-      byte[] bytes = unsynced;
+      byte[] bytes = inMemory;
       return bytes != null ? bytes : requireNonNull(file).read(offset, size, checksum);
     }
   }

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -40,8 +42,12 @@ import org.slf4j.LoggerFactory;
 public final class WriteAheadLog implements Journal, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
 
-  /** Syncs cost more CPU than the bytes do. A write on a quiet node is still synced at once. */
-  private static final long SYNC_SPACING_NANOS = MILLISECONDS.toNanos(8);
+  /** So much would not be synced within one beat, and does not wait for it. */
+  private static final long HURRY_BYTES = 2 << 20;
+
+  /** The newest payloads stay in memory, since they are about to be applied. */
+  private static final long RECENT_BYTES =
+      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   /** No writer waits for a cut's record, so it rides along with the next entry if there is one. */
   private static final long CUT_DELAY_NANOS = MILLISECONDS.toNanos(200);
@@ -57,6 +63,7 @@ public final class WriteAheadLog implements Journal, Closeable {
   private final Path folder;
   private final long retainedBytes;
   private final Disk disk;
+  private final Beat beat;
   private final Runnable afterSync;
   private final Thread writer = Thread.ofPlatform().name("wal").daemon().unstarted(this::run);
   private final Queue<Unwritten> queue = new ConcurrentLinkedQueue<>();
@@ -74,12 +81,17 @@ public final class WriteAheadLog implements Journal, Closeable {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
   private @Nullable LogFile current;
   private long lastFileNumber;
+  private final Queue<Payload> recent = new ArrayDeque<>();
+  private long recentBytes;
 
   /**
    * @param retainedBytes how much to keep, so that a peer can catch up without copying a store
+   * @param tick the shortest time between two cuts
    * @param afterSync must not block
    */
-  public WriteAheadLog(Path folder, long retainedBytes, Disk disk, Runnable afterSync) {
+  public WriteAheadLog(
+      Path folder, long retainedBytes, Duration tick, Disk disk, Runnable afterSync) {
+    this.beat = new Beat(tick, System.nanoTime());
     this.folder = folder;
     this.retainedBytes = retainedBytes;
     this.disk = disk;
@@ -108,9 +120,9 @@ public final class WriteAheadLog implements Journal, Closeable {
   @Override
   public Slot append(int shard, Entry entry) {
     Payload payload = new Payload(++lastSequence, entry.payload().length, entry.payload());
-    backlogBytes.addAndGet(backlogOf(payload));
+    long backlog = backlogBytes.addAndGet(backlogOf(payload));
     queue.add(new UnwrittenEntry(shard, entry, payload));
-    if (!entryWaits.getAndSet(true)) {
+    if (!entryWaits.getAndSet(true) || backlog > HURRY_BYTES) {
       LockSupport.unpark(writer);
     }
     return payload;
@@ -119,7 +131,15 @@ public final class WriteAheadLog implements Journal, Closeable {
   @Override
   public long append(Cut cut) {
     queue.add(new UnwrittenCut(++lastSequence, cut));
+    if (beat.onCut(System.nanoTime()) && entryWaits.get()) {
+      LockSupport.unpark(writer);
+    }
     return lastSequence;
+  }
+
+  /** The first sync that is expected at or after a {@code nanoTime}, if the log stays busy. */
+  public long syncAfter(long nanos) {
+    return beat.syncAfter(nanos);
   }
 
   private static long backlogOf(Payload payload) {
@@ -190,15 +210,28 @@ public final class WriteAheadLog implements Journal, Closeable {
       if (!entryWaits.get() && batch.isEmpty()) {
         LockSupport.parkNanos(CUT_DELAY_NANOS);
       }
+      awaitBeat();
       entryWaits.set(false);
       for (Unwritten next; (next = queue.poll()) != null; ) {
         batch.add(next);
       }
-      if (!batch.isEmpty()) {
-        boolean synced = trySync(batch);
-        pauseUntil(busySinceNanos + (synced ? SYNC_SPACING_NANOS : RETRY_NANOS));
+      if (!batch.isEmpty() && !trySync(batch)) {
+        pauseUntil(busySinceNanos + RETRY_NANOS);
       }
     }
+  }
+
+  private void awaitBeat() {
+    if (!entryWaits.get()) {
+      return;
+    }
+    for (long left;
+        !closed
+            && backlogBytes.get() <= HURRY_BYTES
+            && (left = beat.nextSync() - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(left);
+    }
+    beat.onSync(System.nanoTime());
   }
 
   private void pauseUntil(long nanos) {
@@ -241,9 +274,15 @@ public final class WriteAheadLog implements Journal, Closeable {
     }
     for (Unwritten record : batch) {
       if (record instanceof UnwrittenEntry entry) {
-        entry.payload().synced();
+        recent.add(entry.payload());
+        recentBytes += backlogOf(entry.payload());
         backlogBytes.addAndGet(-backlogOf(entry.payload()));
       }
+    }
+    while (recentBytes > RECENT_BYTES) {
+      Payload oldest = recent.remove();
+      recentBytes -= backlogOf(oldest);
+      oldest.leaveMemory();
     }
     syncedThrough = batch.getLast().sequence();
     batch.clear();

@@ -83,7 +83,8 @@ final class HostCluster implements AutoCloseable {
     var transport = new NettyTransport(LocalNode.of(identity, name, address, address.host(), ""));
     var storage = new Storage(256 << 20, 1, SegmentHook.NONE);
     var options =
-        new ShardHost.Options(retainedLogBytes, queuedBytes, auditInterval, disk(name), null);
+        new ShardHost.Options(
+            retainedLogBytes, queuedBytes, auditInterval, Duration.ofMillis(25), disk(name), null);
     long id = ++lastProcessId;
     var host = new ShardHost(name, id, dataOf(name), transport, storage, () -> {}, options);
     running.put(name, new Running(id, transport, storage, host, new Feed()));

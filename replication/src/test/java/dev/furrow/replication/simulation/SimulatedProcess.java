@@ -123,7 +123,8 @@ final class SimulatedProcess implements Environment {
   }
 
   @Override
-  public <T> void background(Callable<T> work, Consumer<T> done, Consumer<Throwable> failed) {
+  public <T> void background(
+      long bytes, Callable<T> work, Consumer<T> done, Consumer<Throwable> failed) {
     after(
         world.latency(),
         () -> {

@@ -111,7 +111,9 @@ class WriteAheadLogTest {
   @Test
   void damageAfterTheSyncIsCaughtOnReading() throws IOException {
     try (WriteAheadLog log = open()) {
-      Slot slot = appendAndSync(log, 1, 1);
+      // Too large to be kept in memory.
+      Slot slot = log.append(SHARD, entry(1, 9 << 20));
+      awaitSync(log, slot.sequence());
       byte[] bytes = Files.readAllBytes(files().getFirst());
       bytes[bytes.length - 1]++;
       Files.write(files().getFirst(), bytes);
@@ -220,7 +222,9 @@ class WriteAheadLogTest {
   private WriteAheadLog open(long retainedBytes) throws IOException {
     positions.clear();
     cuts.clear();
-    WriteAheadLog log = new WriteAheadLog(folder, retainedBytes, disk, syncs::incrementAndGet);
+    WriteAheadLog log =
+        new WriteAheadLog(
+            folder, retainedBytes, Duration.ofMillis(8), disk, syncs::incrementAndGet);
     log.start(
         new Journal.Recovery() {
           @Override

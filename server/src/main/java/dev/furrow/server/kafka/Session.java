@@ -19,11 +19,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
  * delays no other. When it returns, it gets a cursor of its own until that has nearly caught up.
  */
 final class Session implements AutoCloseable {
-  /** Rounds start this far apart, so that fetches and log entries carry many events each. */
+  /** Rounds start about this far apart, so that fetches and log entries carry many events each. */
   private static final long ROUND_NANOS = Duration.ofMillis(15).toNanos();
 
   /** A round writes to every shard, so with many shards it takes longer to fill those writes. */
   private static final long ROUND_NANOS_PER_SHARD = 500_000;
+
+  /** A round begins this long before the copies sync, for its rows to reach them just in time. */
+  private static final long HEAD_START_NANOS = Duration.ofMillis(6).toNanos();
 
   private static final Duration IDLE_WAIT = Duration.ofMillis(100);
   private static final Duration FETCH_WAIT = Duration.ofMillis(2);
@@ -74,7 +77,10 @@ final class Session implements AutoCloseable {
     }
     context.status().undeclared(context.decoder().undeclared());
     long pause = context.topic().own().isEmpty() ? IDLE_WAIT.toNanos() : roundNanos;
-    LockSupport.parkNanos(start + pause - System.nanoTime());
+    if (System.nanoTime() - start < pause) {
+      long next = node.shards().syncAfter(start + pause) - HEAD_START_NANOS;
+      LockSupport.parkNanos(next - System.nanoTime());
+    }
     return true;
   }
 

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 /** Sends heartbeats, from a thread of its own so that no other work can make the node look dead. */
 public final class Pulse implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(200);
-  private static final long MIN_GAP_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MIN_GAP_NANOS = Duration.ofMillis(2).toNanos();
 
   private final Loop loop = new Loop("timeline-pulse");
   private final AtomicBoolean due = new AtomicBoolean();

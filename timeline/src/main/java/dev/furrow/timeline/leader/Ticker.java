@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes ticks, one at a time: at once if something waits, but never closer than a set gap. */
 final class Ticker {
+  /** Busy shards report just before each tick. One that is a little late is worth waiting for. */
+  private static final long GRACE_NANOS = Duration.ofMillis(6).toNanos();
+
   private final RegistryState state;
   private final Roster roster;
   private final Proposer proposer;
@@ -25,12 +28,17 @@ final class Ticker {
   private final Loop loop;
   private final long gapNanos;
   private final BitSet shardsWithNews = new BitSet();
+
+  /** The shards that had a cut in the last tick, and have not asked for the next. */
+  private final BitSet shardsExpected = new BitSet();
+
   private final Map<Integer, Long> timesReported = new HashMap<>();
   private @Nullable CompletableFuture<Outcome> inFlight;
   private Duration inFlightSince = Duration.ZERO;
   private long startedAt;
   private boolean wanted;
   private boolean scheduled;
+  private boolean overdue;
   private boolean stopped;
 
   Ticker(
@@ -57,8 +65,12 @@ final class Ticker {
         shardsWithNews.set(shard);
       }
       if (awaitsCut) {
+        shardsExpected.clear(shard);
         tickSoon();
       }
+    }
+    if (overdue && shardsExpected.isEmpty()) {
+      tick();
     }
   }
 
@@ -66,8 +78,25 @@ final class Ticker {
     wanted = true;
     if (inFlight == null && !scheduled) {
       scheduled = true;
-      loop.after(startedAt + gapNanos - System.nanoTime(), this::tick);
+      loop.after(startedAt + gapNanos - System.nanoTime(), this::onDue);
     }
+  }
+
+  private void onDue() {
+    long graceLeft = startedAt + gapNanos + GRACE_NANOS - System.nanoTime();
+    if (shardsExpected.isEmpty() || graceLeft <= 0) {
+      tick();
+      return;
+    }
+    overdue = true;
+    long previous = startedAt;
+    loop.after(
+        graceLeft,
+        () -> {
+          if (startedAt == previous) {
+            tick();
+          }
+        });
   }
 
   /** Ticks unless one began lately, so that time moves on and proofs stay fresh. */
@@ -93,7 +122,7 @@ final class Ticker {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The next heartbeats repeat a lost tick's news.
   private void tick() {
-    scheduled = false;
+    scheduled = overdue = false;
     if (stopped) {
       return;
     }
@@ -114,12 +143,14 @@ final class Ticker {
 
   private List<ShardProgress> takeNews() {
     List<ShardProgress> news = new ArrayList<>();
+    shardsExpected.clear();
     int shards = state.catalog().placements().size();
     for (int shard : shardsWithNews.stream().filter(shard -> shard < shards).toArray()) {
       ShardProgress progress = Progress.of(state.catalog().placement(shard), roster);
       if (progress.durablePosition() > state.position(shard)
           || progress.timesSyncedThrough() > timesReported.getOrDefault(shard, 0L)) {
         news.add(progress);
+        shardsExpected.set(shard, progress.durablePosition() > state.position(shard));
         timesReported.put(shard, progress.timesSyncedThrough());
       }
     }
