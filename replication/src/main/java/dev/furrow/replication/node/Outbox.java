@@ -22,6 +22,9 @@ final class Outbox {
   private final Peers peers;
   private final Map<Route, Bundle> bundles = new HashMap<>();
 
+  /** A shard's followers are often sent the very same bundle. */
+  private final Map<List<Message>, byte[]> encoded = new HashMap<>();
+
   Outbox(Peers peers) {
     this.peers = peers;
   }
@@ -40,10 +43,11 @@ final class Outbox {
   void flush() {
     bundles.forEach(this::send);
     bundles.clear();
+    encoded.clear();
   }
 
   private void send(Route route, Bundle bundle) {
-    peers.send(route.node(), route.type(), MessageCodec.encode(bundle.messages));
+    peers.send(route.node(), route.type(), encoded.computeIfAbsent(bundle.messages, MessageCodec::encode));
   }
 
   /** A probe follows the appends, so that it does not set off a fetch of what is on its way. */
