@@ -12,6 +12,7 @@ import dev.furrow.store.Snapshot;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,10 @@ final class Lender implements Leases {
 
   @Override
   public CompletableFuture<Lease> lendAt(int shard, long time) {
+    if (!peers.placement(shard).members().contains(peers.self())) {
+      // A retiring copy is sent no more entries, so it would never reach that time.
+      throw FurrowException.unavailable("shard " + shard + " has moved from " + peers.self());
+    }
     return folder(shard)
         .snapshotAt(time)
         .thenApply(snapshot -> lend(new Loan(shard, snapshot, Long.MAX_VALUE)));
@@ -110,6 +115,10 @@ final class Lender implements Leases {
 
   private Bytes.Writer onRead(String lease, int file, long offset) {
     var files = loan(lease).snapshot.files();
+    if (!Files.exists(files.getLast())) {
+      throw FurrowException.notFound(
+          peers.self() + " has given up or rebuilt the copy that it lent; start the copy again");
+    }
     if (file >= files.size() || offset < 0 || offset >= files.get(file).toFile().length()) {
       throw FurrowException.notFound("the lease has no byte " + offset + " in a file " + file);
     }

@@ -47,7 +47,8 @@ final class Outbox {
   }
 
   private void send(Route route, Bundle bundle) {
-    peers.send(route.node(), route.type(), encoded.computeIfAbsent(bundle.messages, MessageCodec::encode));
+    peers.send(
+        route.node(), route.type(), encoded.computeIfAbsent(bundle.messages, MessageCodec::encode));
   }
 
   /** A probe follows the appends, so that it does not set off a fetch of what is on its way. */

@@ -14,7 +14,10 @@ import java.util.concurrent.TimeUnit;
  * writer starts a flush as it passes that time, without stopping.
  */
 final class TimedSnapshots {
-  private static final int PATIENCE_MINUTES = 2;
+  /** Orders are placed a few seconds ahead at most, so a copy that takes longer is behind. */
+  private static final int SECONDS_TO_REACH = 10;
+
+  private static final int MINUTES_TO_FLUSH = 2;
 
   private record Order(long time, CompletableFuture<Snapshot> result) {}
 
@@ -25,7 +28,18 @@ final class TimedSnapshots {
   CompletableFuture<Snapshot> order(long time) {
     Order order = new Order(time, new CompletableFuture<>());
     orders.add(order);
-    return order.result().orTimeout(PATIENCE_MINUTES, TimeUnit.MINUTES);
+    CompletableFuture.delayedExecutor(SECONDS_TO_REACH, TimeUnit.SECONDS)
+        .execute(
+            () -> {
+              if (orders.remove(order)) {
+                order
+                    .result()
+                    .completeExceptionally(
+                        FurrowException.unavailable(
+                            "a copy did not reach the backup's instant; try again"));
+              }
+            });
+    return order.result().orTimeout(MINUTES_TO_FLUSH, TimeUnit.MINUTES);
   }
 
   void beforeApply(ShardStore store, long acceptedAt) {

@@ -1,6 +1,7 @@
 package dev.furrow.replication.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -10,12 +11,14 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
+import dev.furrow.replication.CopyStatus.Role;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.wal.FaultyDisk.Fault;
@@ -245,6 +248,21 @@ class ShardHostTest {
     assertThat(late.applied()).isFalse();
     assertThat(amountsAt("b", publishedAt - 1)).hasSize((int) rowsWritten - 5_000);
     assertHoldEverything("b");
+  }
+
+  @Test
+  void aRetiringCopyRefusesToLendItselfAtAnInstantThatItWillNeverReach() throws IOException {
+    cluster.found(1, 1, "a", "b");
+    write("a", 10);
+    cluster.disk("b").set(Fault.FAILED_SYNC);
+    cluster.addLearner(0, "b");
+    cluster.startEpoch(0, "b", List.of("b"));
+    ShardHost retiring = cluster.host("a");
+    await().atMost(PATIENCE).until(() -> retiring.status().getFirst().role() == Role.RETIRING);
+
+    assertThatThrownBy(() -> retiring.leases().lendAt(0, cluster.time() + Times.MINUTE))
+        .isInstanceOfSatisfying(
+            FurrowException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   private void writeUntilTrimmed(String... nodes) {
