@@ -1,5 +1,6 @@
 package dev.furrow.timeline.raft;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.FurrowException;
@@ -33,12 +34,7 @@ class RaftGroupTest {
   @Test
   void aFollowerHoldsWhatItConfirmsWhileItSyncsAnOldLeadersEntry(@TempDir Path folder)
       throws IOException {
-    var settings =
-        new RaftGroup.Settings(
-            folder, HISTORY, FOLLOWER, List.of(FOLLOWER, DEPOSED, SUCCESSOR), 1_000);
-    RaftLink nobody = (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
-    try (RaftGroup follower = new RaftGroup(settings, new NoState(), nobody)) {
-      follower.gate().trustDisk();
+    try (RaftGroup follower = follower(folder)) {
       for (long index = 0; index < 5; index++) {
         TermIndex previous = index == 0 ? null : TermIndex.valueOf(2 * index, index - 1);
         LogPosition old = new LogPosition(2 * index + 1, index);
@@ -56,6 +52,36 @@ class RaftGroupTest {
         assertThat(follower.standing().last()).isEqualTo(replacement);
       }
     }
+  }
+
+  /** After a mere time-out it would sound out the others first, and stay in its term. */
+  @Test
+  void aFollowerStandsForElectionAsSoonAsItsLeaderIsKnownToBeDead(@TempDir Path folder)
+      throws IOException {
+    try (RaftGroup follower = follower(folder)) {
+      append(follower, DEPOSED, null, new LogPosition(1, 0), 1);
+      follower.replaceLeader(SUCCESSOR.node());
+      assertThat(follower.isGone(DEPOSED.node())).isFalse();
+
+      await()
+          .until(
+              () -> {
+                // On a slow machine it may be in the midst of sounding them out.
+                follower.replaceLeader(DEPOSED.node());
+                return follower.standing().term() == 2;
+              });
+    }
+  }
+
+  /** A member whose own calls reach nobody. */
+  private static RaftGroup follower(Path folder) throws IOException {
+    var settings =
+        new RaftGroup.Settings(
+            folder, HISTORY, FOLLOWER, List.of(FOLLOWER, DEPOSED, SUCCESSOR), 1_000);
+    RaftLink nobody = (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
+    RaftGroup follower = new RaftGroup(settings, new NoState(), nobody);
+    follower.gate().trustDisk();
+    return follower;
   }
 
   private static AppendResult append(
