@@ -13,6 +13,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | Cluster | [timeline](timeline.md) | One Raft group as the clock, and a feed |
 | | [registry-state-machine](registry-state-machine.md) | A pure function, and a catalog that holds its own past |
 | | [recovery-gate](recovery-gate.md) | Registry members on old and empty disks |
+| | [failover](failover.md) | Failing over within three seconds |
 | | [shard-replication](shard-replication.md) | Copies without elections, and loads in the log |
 | | [storage](storage.md) | Our own segments |
 | | [backup](backup.md) | A backup at one exact instant |
@@ -25,6 +26,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while events are in flight |
 | | [read-speed](read-speed.md) | Cheaper reads |
 | | [write-path](write-path.md) | What a node spends besides evaluating |
+| | [beat](beat.md) | One sync for each cut |
 | | [other-calls](other-calls.md) | Timing every other call |
 | | [scaling](scaling.md) | Runs on separate machines |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |

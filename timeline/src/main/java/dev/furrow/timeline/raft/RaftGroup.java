@@ -229,13 +229,13 @@ public final class RaftGroup implements Closeable {
   }
 
   private void standFor(Voter dead) {
-    LogPosition last = standing().last();
     try {
+      LogPosition last = standing().last();
       if (isGone(dead.node()) && gate.admitsPreVote(last)) {
         rpc.takeOver(division, dead, last);
       }
-    } catch (IOException e) {
-      LOG.debug("This member can't stand for election yet", e);
+    } catch (IOException | IllegalStateException e) {
+      LOG.debug("This member is starting or stopping, and can't stand for election", e);
     }
   }
 

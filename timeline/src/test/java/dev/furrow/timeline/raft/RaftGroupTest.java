@@ -1,7 +1,7 @@
 package dev.furrow.timeline.raft;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.timeline.gate.LogPosition;
