@@ -1,5 +1,6 @@
 package dev.furrow.server.jobs;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.Futures;
@@ -35,7 +36,8 @@ public final class Backfills implements AutoCloseable {
   private final Periodic builder;
   private final Periodic publisher;
   private List<View> builtFor = List.of();
-  private long builtAt = System.nanoTime();
+  private volatile Catalog awaitsNothing = Catalog.EMPTY;
+private long builtAt = System.nanoTime();
 
   public Backfills(NodeContext node, Routes routes, Checkpoints checkpoints) {
     this.node = node;
@@ -54,9 +56,15 @@ public final class Backfills implements AutoCloseable {
     node.timeline().subscribe(_ -> wakeIfAwaited());
   }
 
+  /** This runs at every tick, and the catalog seldom changes. */
+  @SuppressWarnings("ReferenceEquality")
   private void wakeIfAwaited() {
-    if (!backfilling().isEmpty()) {
-      builder.wake();
+    Catalog catalog = node.catalog();
+    if (catalog != awaitsNothing && backfilling(catalog).isEmpty()) {
+      awaitsNothing = catalog;
+    }
+    if (catalog != awaitsNothing) {
+builder.wake();
       publisher.wake();
     }
   }
@@ -81,7 +89,7 @@ public final class Backfills implements AutoCloseable {
   }
 
   private void publish() {
-    List<View> waiting = node.timeline().isLeader() ? backfilling() : List.of();
+    List<View> waiting = node.timeline().isLeader() ? backfilling(node.catalog()) : List.of();
     if (!waiting.isEmpty() && shardsDone() == node.shardCount()) {
       Futures.awaitAll(
           waiting.stream()
@@ -93,13 +101,12 @@ public final class Backfills implements AutoCloseable {
 
   private List<Pending> pending() {
     node.currentCatalog();
-    List<View> waiting = backfilling();
+    List<View> waiting = backfilling(node.catalog());
     long done = waiting.isEmpty() ? 0 : shardsDone();
     return waiting.stream().map(view -> new Pending(view.id(), done, node.shardCount())).toList();
   }
 
-  private List<View> backfilling() {
-    return node.catalog().views().stream()
+  private static List<View> backfilling(Catalog catalog) { return catalog.views().stream()
         .filter(view -> view.backfilling() && view.computing())
         .toList();
   }
