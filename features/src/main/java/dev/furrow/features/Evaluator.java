@@ -128,14 +128,15 @@ public final class Evaluator {
   private void readTables(
       Plan plan, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
     for (Plan.Lookup lookup : plan.lookups) {
-      if (allAsServed) {
+      int wanted = count(lookup.indexes(), mode);
+      if (wanted == lookup.indexes().length) {
         lookUp(lookup, store, entity, time, sight);
-      } else if (anyHas(lookup.indexes(), mode)) {
+      } else if (wanted > 0) {
         lookUp(lookup.only(index -> modes[index] == mode), store, entity, time, sight);
       }
     }
     for (Plan.Scan scan : plan.scans) {
-      if (allAsServed || anyHas(scan.indexes(), mode)) {
+      if (count(scan.indexes(), mode) > 0) {
         long start = scan.fold().start(time);
         int slices = reader.events(store, scan.tableId(), entity, start, time + 1, sight);
         aggregate(scan, slices, time, mode);
@@ -146,13 +147,15 @@ public final class Evaluator {
     }
   }
 
-  private boolean anyHas(int[] indexes, byte mode) {
-    for (int index : indexes) {
-      if (modes[index] == mode) {
-        return true;
-      }
+  private int count(int[] indexes, byte mode) {
+    if (allAsServed) {
+      return mode == AS_SERVED ? indexes.length : 0;
     }
-    return false;
+    int count = 0;
+    for (int index : indexes) {
+      count += modes[index] == mode ? 1 : 0;
+    }
+    return count;
   }
 
   private void lookUp(

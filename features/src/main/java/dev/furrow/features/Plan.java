@@ -22,16 +22,15 @@ public final class Plan {
   public static final int MAX_FEATURES = 10_000;
 
   /**
-   * The features of one stored view: their places among the values, and their fields.
+   * The features of one stored view: their places among the values, and their fields in ascending
+   * order.
    *
    * @param hasTexts whether any is a string
    */
   record Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts) {
     /** The same for only some of the places. */
     Lookup only(IntPredicate wanted) {
-      if (Arrays.stream(indexes).allMatch(wanted)) {
-        return this;
-      }
+
       int[] kept =
           IntStream.range(0, indexes.length).filter(i -> wanted.test(indexes[i])).toArray();
       return new Lookup(

@@ -21,6 +21,7 @@ import dev.furrow.features.fold.Measure.Kind;
 import dev.furrow.features.fold.Window;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -174,6 +175,9 @@ final class PlanCompiler {
   }
 
   Plan.Lookup[] lookups() {
+    stored
+        .values()
+        .forEach(table -> table.fields().sort(Comparator.comparingInt(StoredField::field)));
     return stored.entrySet().stream()
         .map(
             table ->

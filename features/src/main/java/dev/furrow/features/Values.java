@@ -38,10 +38,11 @@ public final class Values {
   /** A string, or a sum that does not fit a long. */
   private @Nullable Object[] objects = {};
 
-  /** Whether any of the objects, flags of simulation or times may be set. Mostly none is. */
+  /** Most reads have none of these, and are spared a pass over their values for each. */
   private boolean hasObjects;
 
   private boolean hasSimulated;
+  private boolean hasNotAvailable;
   private boolean hasTimes;
 
   Values() {}
@@ -64,7 +65,7 @@ public final class Values {
 
   /** The index of the first value that is {@link Status#NOT_AVAILABLE}, or -1. */
   public int firstNotAvailable() {
-    for (int index = 0; index < size; index++) {
+    for (int index = 0; hasNotAvailable && index < size; index++) {
       if (statuses[index] == Status.NOT_AVAILABLE.ordinal()) {
         return index;
       }
@@ -150,6 +151,15 @@ public final class Values {
     return simulated[index];
   }
 
+  /** How many of the values are {@linkplain #isSimulated simulated}. */
+  public int simulatedCount() {
+    int count = 0;
+    for (int index = 0; hasSimulated && index < size; index++) {
+      count += simulated[index] ? 1 : 0;
+    }
+    return count;
+  }
+
   void reset(Plan plan) {
     if (hasObjects) {
       Arrays.fill(objects, 0, types.length, null);
@@ -159,6 +169,7 @@ public final class Values {
     }
     hasObjects = false;
     hasSimulated = false;
+    hasNotAvailable = false;
     hasTimes = plan.hasTimes;
     types = plan.types;
     units = plan.units;
@@ -223,6 +234,7 @@ public final class Values {
 
   void setNull(int index, Status why) {
     statuses[index] = (byte) why.ordinal();
+    hasNotAvailable |= why == Status.NOT_AVAILABLE;
   }
 
   void setNulls(int[] indexes, Status why) {

@@ -81,6 +81,12 @@ final class Arrivals {
     return touched;
   }
 
+  /** The same for one row. Unlike a loop of one, it lets its caller's loop run ahead. */
+  long touch(int address) {
+    long[][] all = slabs.all();
+    return Slabs.peek(all, address, 0) + Slabs.peek(all, address, rowWords() - 1);
+  }
+
   /** Appends the rows at some addresses, with their texts. */
   void unpack(int[] addresses, int count, Rows rows) {
     long[][] all = slabs.all();

@@ -61,6 +61,7 @@ public interface Block {
   /**
    * Copies some fields of one row, each to its place in two arrays.
    *
+   * @param fields one or more, in ascending order
    * @param nulls gets 1 for a null, else 0
    */
   void row(int row, int[] fields, int[] places, long[] values, byte[] nulls);

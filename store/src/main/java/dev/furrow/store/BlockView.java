@@ -177,13 +177,7 @@ final class BlockView extends BlockHeader implements Block {
 
   @Override
   public void row(int row, int[] fields, int[] places, long[] values, byte[] nulls) {
-    Columns columns = columns();
-    for (int i = 0; i < fields.length; i++) {
-      int column = Columns.FIRST_FIELD + fields[i];
-      boolean exists = column < columns.width();
-      values[places[i]] = exists ? columns.cell(column, row) : 0;
-      nulls[places[i]] = (byte) (exists && columns.isPresent(column, row) ? 0 : 1);
-    }
+    columns().copyRow(row, fields, places, values, nulls);
   }
 
   @Override

@@ -51,6 +51,16 @@ abstract sealed class Columns permits Rows, PackedColumns {
     return outside >= 0;
   }
 
+  /** See {@link Block#row}. */
+  void copyRow(int row, int[] fields, int[] places, long[] values, byte[] nulls) {
+    for (int i = 0; i < fields.length; i++) {
+      int column = FIRST_FIELD + fields[i];
+      boolean exists = column < width();
+      values[places[i]] = exists ? cell(column, row) : 0;
+      nulls[places[i]] = (byte) (exists && isPresent(column, row) ? 0 : 1);
+    }
+  }
+
   abstract boolean hasTexts();
 
   /** The array that holds a text. It stays intact while another text is looked up. */

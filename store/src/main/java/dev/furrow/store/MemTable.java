@@ -129,6 +129,23 @@ final class MemTable implements Part {
     return touched + arrivals.touch(rows, listed);
   }
 
+  /**
+   * The extent that is probably an entity's newest, or 0. It is a hint for a {@link Prefetcher}.
+   */
+  int likelyHead(long hash) {
+    long[] table = slots;
+    int slot = home(hash, table);
+    long first = (long) WORDS.getAcquire(table, slot);
+    long second = (long) WORDS.getAcquire(table, (slot + 1) & (table.length - 1));
+    long entry = ((first ^ hash) & HIGH_HALF) == 0 ? first : second;
+    return ((entry ^ hash) & HIGH_HALF) == 0 ? (int) entry : 0;
+  }
+
+  /** The address of the row that an extent lists first. */
+  int firstRowOf(int extent) {
+    return (int) word(extent, firstPair(0, shapeOf(extent)));
+  }
+
   /** Gives an entity a row that is among the {@link #arrivals}. */
   void add(long hash, byte[] key, int keyOffset, int keyLength, int row, long textBytes) {
     long[] table = slots;

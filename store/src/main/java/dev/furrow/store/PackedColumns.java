@@ -19,14 +19,15 @@ final class PackedColumns extends Columns {
   static final int MAX_PACKED_BITS = 56;
 
   private static final int MAX_NARROW_BITS = 25;
-  private static final int EVERY_ROW = -1;
-  private static final int NO_ROW = -2;
 
   private byte[] bytes = {};
-  private long[] bases = {};
-  private int[] bitWidths = {};
-  private int[] cellsAt = {};
-  private int[] presenceAt = {};
+
+  /**
+   * Two words for each column: its least value, and its shape. From the lowest bit, a shape is the
+   * bit width and the descriptor, a byte each, and in the high half where the cells are.
+   */
+  private long[] columns = {};
+
   private int size;
   private int width;
   private int textsAt;
@@ -36,11 +37,8 @@ final class PackedColumns extends Columns {
     bytes = body;
     size = header.rows;
     width = (int) Buffer.longAt(body, offset) & 0xFFFF;
-    if (bases.length < width) {
-      bases = new long[width];
-      bitWidths = new int[width];
-      cellsAt = new int[width];
-      presenceAt = new int[width];
+    if (columns.length < 2 * width) {
+      columns = new long[2 * width];
     }
     int at = offset + Short.BYTES;
     for (int column = 0; column < width; column++) {
@@ -48,25 +46,44 @@ final class PackedColumns extends Columns {
     }
     textsAt = at;
     hasTexts = at < offset + length;
-    bases[TIME] += header.minTime;
-    bases[ACCEPTED] += header.maxAccepted;
+    columns[2 * TIME] += header.minTime;
+    columns[2 * ACCEPTED] += header.maxAccepted;
   }
 
   private int parseColumn(int column, int start) {
-    int descriptor = bytes[start];
+    int descriptor = bytes[start] & 0xFF;
     int baseLength = descriptor & BASE_LENGTH;
-    bases[column] =
+    columns[2 * column] =
         Buffer.unzigzag(Buffer.longAt(bytes, start + 1) & Buffer.lowBits(8 * baseLength));
-    int at = start + 1 + baseLength;
-    presenceAt[column] = (descriptor & ALL_ABSENT) != 0 ? NO_ROW : EVERY_ROW;
-    if ((descriptor & SOME_ABSENT) != 0) {
-      presenceAt[column] = at;
-      at += (size + 7) >>> 3;
-    }
+    int at = start + 1 + baseLength + ((descriptor & SOME_ABSENT) != 0 ? bitmapBytes() : 0);
     int bits = (descriptor & VARIES) != 0 ? bytes[at++] : 0;
-    bitWidths[column] = bits;
-    cellsAt[column] = at;
+    columns[2 * column + 1] = (long) at << Integer.SIZE | descriptor << Byte.SIZE | bits;
     return at + ((size * bits + 7) >>> 3);
+  }
+
+  private long base(int column) {
+    return columns[2 * column];
+  }
+
+  private int bitWidth(int column) {
+    return (int) columns[2 * column + 1] & 0xFF;
+  }
+
+  private boolean is(int column, int flags) {
+    return (columns[2 * column + 1] & flags << Byte.SIZE) != 0;
+  }
+
+  private int cellsAt(int column) {
+    return (int) (columns[2 * column + 1] >>> Integer.SIZE);
+  }
+
+  /** Where the bitmap of a column with some cells absent is. */
+  private int presenceAt(int column) {
+    return cellsAt(column) - (is(column, VARIES) ? 1 : 0) - bitmapBytes();
+  }
+
+  private int bitmapBytes() {
+    return (size + 7) >>> 3;
   }
 
   @Override
@@ -81,22 +98,22 @@ final class PackedColumns extends Columns {
 
   @Override
   long cell(int column, int row) {
-    int bits = bitWidths[column];
+    int bits = bitWidth(column);
     int bit = row * bits;
-    long word = Buffer.longAt(bytes, cellsAt[column] + (bit >>> 3));
-    return bases[column] + ((word >>> (bit & 7)) & Buffer.lowBits(bits));
+    long word = Buffer.longAt(bytes, cellsAt(column) + (bit >>> 3));
+    return base(column) + ((word >>> (bit & 7)) & Buffer.lowBits(bits));
   }
 
   @Override
   void copy(int column, int from, int to, long[] target, int offset) {
-    int bits = bitWidths[column];
-    long base = bases[column];
+    int bits = bitWidth(column);
+    long base = base(column);
     if (bits == 0) {
       Arrays.fill(target, offset, offset + to - from, base);
       return;
     }
     byte[] body = bytes;
-    int start = cellsAt[column];
+    int start = cellsAt(column);
     long mask = Buffer.lowBits(bits);
     int end = offset + to - from;
     int i = offset;
@@ -116,10 +133,10 @@ final class PackedColumns extends Columns {
   /** Copies a whole column to every {@code stride}th place. */
   void spread(int column, long[] target, int offset, int stride) {
     byte[] body = bytes;
-    int bits = bitWidths[column];
-    long base = bases[column];
+    int bits = bitWidth(column);
+    long base = base(column);
     long mask = Buffer.lowBits(bits);
-    int start = cellsAt[column];
+    int start = cellsAt(column);
     for (int at = offset, end = offset + size * stride, bit = 0; at < end; at += stride) {
       target[at] = base + ((Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7)) & mask);
       bit += bits;
@@ -128,42 +145,56 @@ final class PackedColumns extends Columns {
 
   @Override
   boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {
-    int bits = bitWidths[column];
-    long base = bases[column];
+    int bits = bitWidth(column);
+    long base = base(column);
     if (bits > MAX_NARROW_BITS || base < least || base > Block.NARROW - (1L << bits)) {
       return false;
     }
     if (!Vectors.ENABLED) {
       return super.copyNarrow(column, least, from, to, target, offset);
     }
-    VectorUnpacker.unpack(bytes, cellsAt[column], bits, (int) base, from, to, target, offset);
+    VectorUnpacker.unpack(bytes, cellsAt(column), bits, (int) base, from, to, target, offset);
     return true;
   }
 
   @Override
   boolean isPresent(int column, int row) {
-    int at = presenceAt[column];
-    return at < 0 ? at == EVERY_ROW : (bytes[at + (row >>> 3)] & (1 << (row & 7))) != 0;
+    return is(column, SOME_ABSENT)
+        ? (bytes[presenceAt(column) + (row >>> 3)] & (1 << (row & 7))) != 0
+        : !is(column, ALL_ABSENT);
   }
 
   @Override
   boolean hasAbsent(int column) {
-    return presenceAt[column] != EVERY_ROW;
+    return is(column, SOME_ABSENT | ALL_ABSENT);
   }
 
   /** Whether some of a column's cells are present, and some not. */
   boolean hasBitmap(int column) {
-    return presenceAt[column] >= 0;
+    return is(column, SOME_ABSENT);
   }
 
   @Override
   long presentBits(int column, int word) {
-    int at = presenceAt[column];
-    long existing = rowBits(size, word);
-    if (at == NO_ROW || existing == 0) {
-      return 0;
+    long existing = is(column, ALL_ABSENT) ? 0 : rowBits(size, word);
+    return existing != 0 && is(column, SOME_ABSENT)
+        ? existing & Buffer.longAt(bytes, presenceAt(column) + Long.BYTES * word)
+        : existing;
+  }
+
+  /** A block of one row, as a stored view's mostly is, has nothing but least values. */
+  @Override
+  void copyRow(int row, int[] fields, int[] places, long[] values, byte[] nulls) {
+    if (size > 1 || fields[fields.length - 1] >= width - FIRST_FIELD) {
+      super.copyRow(row, fields, places, values, nulls);
+      return;
     }
-    return at == EVERY_ROW ? existing : existing & Buffer.longAt(bytes, at + Long.BYTES * word);
+    long[] parsed = columns;
+    for (int i = 0; i < fields.length; i++) {
+      int at = 2 * (FIRST_FIELD + fields[i]);
+      values[places[i]] = parsed[at];
+      nulls[places[i]] = (byte) ((parsed[at + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT);
+    }
   }
 
   @Override

@@ -1,19 +1,24 @@
 package dev.furrow.store;
 
+import java.util.Arrays;
+
 /**
- * Fetches an entity's index lines in several segments, and then its records. Each is a cache miss,
- * or even a read from disk, that costs more than the rest of the look-up. Here they overlap instead
- * of adding up.
+ * Fetches an entity's places in the indexes of several parts, and then its rows. Each is a cache
+ * miss, or even a read from disk, that costs more than the rest of the look-up. Here they overlap
+ * instead of adding up.
  */
 final class Prefetcher {
-  private static final int MAX_SEGMENTS = 64;
+  private static final int MAX_PARTS = 64;
   private static final int CACHE_LINE = 64;
 
   private final boolean mayWait;
-  private final SegmentFile[] segments = new SegmentFile[MAX_SEGMENTS];
-  private final MappedFile[] files = new MappedFile[MAX_SEGMENTS];
-  private final long[] offsets = new long[MAX_SEGMENTS];
+  private final SegmentFile[] segments = new SegmentFile[MAX_PARTS];
+  private final MappedFile[] files = new MappedFile[MAX_PARTS];
+  private final long[] offsets = new long[MAX_PARTS];
+  private final MemTable[] memTables = new MemTable[MAX_PARTS];
+  private final int[] addresses = new int[MAX_PARTS];
   private int count;
+  private int inMemory;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long touched;
@@ -24,11 +29,15 @@ final class Prefetcher {
 
   void clear() {
     count = 0;
+    Arrays.fill(memTables, 0, inMemory, null); // or a flushed one would stay alive
+    inMemory = 0;
   }
 
-  void add(SegmentFile segment) {
-    if (count < MAX_SEGMENTS) {
+  void add(Part part) {
+    if (part instanceof SegmentFile segment && count < MAX_PARTS) {
       segments[count++] = segment;
+    } else if (part instanceof MemTable memTable && inMemory < MAX_PARTS) {
+      memTables[inMemory++] = memTable;
     }
   }
 
@@ -39,15 +48,25 @@ final class Prefetcher {
     for (int i = 0; i < lines; i++) {
       sum += files[i].word(offsets[i]);
     }
+    for (int i = 0; i < inMemory; i++) {
+      addresses[i] = memTables[i].likelyHead(hash);
+    }
     int records = requestRecords(hash, lines);
     for (int i = 0; i < records; i++) {
       sum += files[i].word(offsets[i]);
+    }
+    for (int i = 0; i < inMemory; i++) {
+      addresses[i] = addresses[i] == 0 ? 0 : memTables[i].firstRowOf(addresses[i]);
     }
     for (int i = 0; i < records; i++) {
       sum += files[i].touchOnPageOf(offsets[i], CACHE_LINE);
       sum += files[i].touchOnPageOf(offsets[i], 2 * CACHE_LINE);
     }
+    for (int i = 0; i < inMemory; i++) {
+      sum += addresses[i] == 0 ? 0 : memTables[i].arrivals().touch(addresses[i]);
+    }
     touched = sum;
+    clear();
   }
 
   /** Keeps the segments whose line can be read, and returns how many they are. */

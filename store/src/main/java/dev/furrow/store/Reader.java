@@ -57,13 +57,13 @@ final class Reader implements StoreReader {
     prefetcher.fetch(entity.hash());
   }
 
-  /** Hands the prefetcher at most so many segments, from the newest. */
+  /** Hands the prefetcher the memory tables, and at most so many segments from the newest. */
   private void expect(Table table, long from, long to, Sight sight, int most) {
     int left = most;
     for (Part part : table.parts(visibility.reset(table, sight))) {
-      if (part instanceof SegmentFile segment && visibility.mayRead(segment, from, to)) {
-        prefetcher.add(segment);
-        if (--left == 0) {
+      if (visibility.mayRead(part, from, to)) {
+        prefetcher.add(part);
+        if (part instanceof SegmentFile && --left == 0) {
           return;
         }
       }

@@ -37,7 +37,7 @@ public final class Backfills implements AutoCloseable {
   private final Periodic publisher;
   private List<View> builtFor = List.of();
   private volatile Catalog awaitsNothing = Catalog.EMPTY;
-private long builtAt = System.nanoTime();
+  private long builtAt = System.nanoTime();
 
   public Backfills(NodeContext node, Routes routes, Checkpoints checkpoints) {
     this.node = node;
@@ -64,7 +64,7 @@ private long builtAt = System.nanoTime();
       awaitsNothing = catalog;
     }
     if (catalog != awaitsNothing) {
-builder.wake();
+      builder.wake();
       publisher.wake();
     }
   }
@@ -106,9 +106,8 @@ builder.wake();
     return waiting.stream().map(view -> new Pending(view.id(), done, node.shardCount())).toList();
   }
 
-  private static List<View> backfilling(Catalog catalog) { return catalog.views().stream()
-        .filter(view -> view.backfilling() && view.computing())
-        .toList();
+  private static List<View> backfilling(Catalog catalog) {
+    return catalog.views().stream().filter(view -> view.backfilling() && view.computing()).toList();
   }
 
   /** Asked at the newest time, so that every copy knows of the views that wait. */

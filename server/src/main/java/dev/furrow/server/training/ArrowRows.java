@@ -1,100 +1,147 @@
 package dev.furrow.server.training;
 
+import com.google.flatbuffers.FlatBufferBuilder;
 import dev.furrow.core.Times;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.apache.arrow.memory.ArrowBuf;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.BitVector;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VarCharVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
+import org.apache.arrow.vector.ipc.WriteChannel;
+import org.apache.arrow.vector.ipc.message.ArrowBuffer;
+import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
+import org.apache.arrow.vector.ipc.message.FBSerializables;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.Types.MinorType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Turns evaluated rows into an Arrow IPC stream. */
+/**
+ * Turns evaluated rows into an Arrow IPC stream of one batch. Arrow's library writes the metadata,
+ * and the values go straight to their places: by way of its vectors, each is copied four times.
+ */
 final class ArrowRows {
   static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
   static final String SIMULATED = "_simulated";
   static final String STALE = "_stale";
 
-  private ArrowRows() {}
+  private final TrainingRows rows;
+  private final int width;
+  private final List<ArrowFieldNode> nodes = new ArrayList<>();
+
+  /** Of each column, its validity and its values, or for a text its offsets and its bytes. */
+  private final List<ArrowBuffer> buffers = new ArrayList<>();
+
+  private long bodyLength;
+
+  private ArrowRows(TrainingRows rows, int width) {
+    this.rows = rows;
+    this.width = width;
+    long bitmap = Math.ceilDiv(rows.size(), Byte.SIZE);
+    long numbers = (long) rows.size() * Long.BYTES;
+    for (int column = 0; column < width; column++) {
+      if (rows.type(column) == ColumnType.STRING) {
+        addColumn(
+            rows.nulls(column), bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
+      } else {
+        addColumn(rows.nulls(column), bitmap, numbers);
+      }
+    }
+    addColumn(0, 0, numbers);
+    addColumn(0, 0, bitmap);
+  }
 
   static byte[] encode(Recipe recipe, TrainingRows rows) {
-    int width = recipe.columns().size();
-    ByteArrayOutputStream out =
-        new ByteArrayOutputStream(rows.size() * (width + 2) * 9 + width * 256);
-    try (BufferAllocator memory = new RootAllocator();
-        VectorSchemaRoot table = VectorSchemaRoot.create(schema(recipe, rows), memory);
-        ArrowStreamWriter writer = new ArrowStreamWriter(table, null, out)) {
-      List<FieldVector> vectors = table.getFieldVectors();
-      for (FieldVector vector : vectors) {
-        vector.setInitialCapacity(rows.size());
-        vector.allocateNew();
-      }
-      fillNumbers(vectors.subList(0, width), rows);
-      for (int column = 0; column < width; column++) {
-        if (vectors.get(column) instanceof VarCharVector texts) {
-          fillTexts(texts, rows, column);
-        }
-      }
-      for (int row = 0; row < rows.size(); row++) {
-        ((BigIntVector) vectors.get(width)).set(row, rows.simulated(row));
-        ((BitVector) vectors.get(width + 1)).set(row, rows.isStale(row) ? 1 : 0);
-      }
-      table.setRowCount(rows.size());
-      writer.writeBatch();
+    ArrowRows batch = new ArrowRows(rows, recipe.columns().size());
+    byte[] head = batch.head(schema(recipe, rows));
+    ByteBuffer stream =
+        ByteBuffer.allocate(Math.toIntExact(head.length + batch.bodyLength + Long.BYTES));
+    batch.fill(stream.put(head).slice());
+    // The stream ends with a message of no length.
+    return stream
+        .putInt(stream.capacity() - Long.BYTES, MessageSerializer.IPC_CONTINUATION_TOKEN)
+        .array();
+  }
+
+  private void addColumn(int nulls, long... lengths) {
+    nodes.add(new ArrowFieldNode(rows.size(), nulls));
+    for (long length : lengths) {
+      buffers.add(new ArrowBuffer(bodyLength, length));
+      bodyLength += Math.ceilDiv(length, Long.BYTES) * Long.BYTES;
+    }
+  }
+
+  private long textBytes(int column) {
+    long bytes = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      bytes += rows.textLength(row, column);
+    }
+    return bytes;
+  }
+
+  /** The schema, and the batch up to its body. */
+  private byte[] head(Schema schema) {
+    FlatBufferBuilder builder = new FlatBufferBuilder();
+    RecordBatch.startNodesVector(builder, nodes.size());
+    int nodesAt = FBSerializables.writeAllStructsToVector(builder, nodes);
+    RecordBatch.startBuffersVector(builder, buffers.size());
+    int buffersAt = FBSerializables.writeAllStructsToVector(builder, buffers);
+    int batchAt = RecordBatch.createRecordBatch(builder, rows.size(), nodesAt, buffersAt, 0, 0);
+    ByteBuffer message =
+        MessageSerializer.serializeMessage(
+            builder, MessageHeader.RecordBatch, batchAt, bodyLength, IpcOption.DEFAULT);
+    ByteArrayOutputStream head = new ByteArrayOutputStream();
+    try (WriteChannel out = new WriteChannel(Channels.newChannel(head))) {
+      MessageSerializer.serialize(out, schema);
+      MessageSerializer.writeMessageBuffer(out, message.remaining(), message, IpcOption.DEFAULT);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return out.toByteArray();
+    return head.toByteArray();
   }
 
-  /** Eight rows at a time, which is a cache line of each column and a byte of its validity. */
-  private static void fillNumbers(List<FieldVector> vectors, TrainingRows rows) {
-    int[] columns =
-        IntStream.range(0, vectors.size())
-            .filter(column -> rows.type(column) != ColumnType.STRING)
-            .toArray();
-    ByteBuffer[] values = new ByteBuffer[vectors.size()];
-    ByteBuffer[] validity = new ByteBuffer[vectors.size()];
-    for (int column : columns) {
-      values[column] = whole(vectors.get(column).getDataBuffer());
-      validity[column] = whole(vectors.get(column).getValidityBuffer());
-    }
-    for (int first = 0; first < rows.size(); first += Byte.SIZE) {
-      int count = Math.min(Byte.SIZE, rows.size() - first);
-      for (int column : columns) {
-        int present = 0;
-        for (int i = 0; i < count; i++) {
-          values[column].putLong((first + i) * Long.BYTES, rows.bits(first + i, column));
-          present |= rows.isPresent(first + i, column) ? 1 << i : 0;
-        }
-        validity[column].put(first / Byte.SIZE, (byte) present);
+  private void fill(ByteBuffer body) {
+    Iterator<ByteBuffer> places =
+        buffers.stream()
+            .map(buffer -> body.slice((int) buffer.getOffset(), (int) buffer.getSize()))
+            .map(place -> place.order(ByteOrder.LITTLE_ENDIAN))
+            .iterator();
+    for (int column = 0; column < width; column++) {
+      rows.copyValidity(column, places.next());
+      if (rows.type(column) == ColumnType.STRING) {
+        fillTexts(column, places.next(), places.next());
+      } else {
+        rows.copyNumbers(column, places.next());
       }
     }
-  }
-
-  private static ByteBuffer whole(ArrowBuf buffer) {
-    return buffer.nioBuffer(0, (int) buffer.capacity()).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static void fillTexts(VarCharVector vector, TrainingRows rows, int column) {
+    ByteBuffer simulated = skipValidity(places);
+    ByteBuffer stale = skipValidity(places);
     for (int row = 0; row < rows.size(); row++) {
-      if (rows.isPresent(row, column)) {
-        vector.setSafe(row, rows.utf8(row, column));
+      simulated.putLong(rows.simulated(row));
+      if (rows.isStale(row)) {
+        stale.put(row >> 3, (byte) (stale.get(row >> 3) | 1 << (row & 7)));
       }
+    }
+  }
+
+  /** A column without nulls has a validity of no length. */
+  private static ByteBuffer skipValidity(Iterator<ByteBuffer> places) {
+    places.next();
+    return places.next();
+  }
+
+  private void fillTexts(int column, ByteBuffer offsets, ByteBuffer texts) {
+    offsets.putInt(0);
+    for (int row = 0; row < rows.size(); row++) {
+      offsets.putInt(texts.put(rows.utf8(row, column)).position());
     }
   }
 

@@ -46,7 +46,8 @@ public final class Training {
   public Training(NodeContext node, Evaluators evaluators) {
     this.node = node;
     this.evaluators = evaluators;
-    inShard = node.calls().binary("training-rows", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
+    inShard =
+        node.calls().binary("training-columns", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
   }
 
   public Plan plan(Recipe recipe) {
@@ -126,7 +127,7 @@ public final class Training {
       }
       long lag =
           features.feeds().simulatedLag(catalog, store, entity, time, recipe.snapshot()).micros();
-      rows.add(values, lag > 0 && lag > recipe.toleratedLag(catalog, time));
+      rows.set(row, values, lag > 0 && lag > recipe.toleratedLag(catalog, time));
     }
     return rows.finish();
   }

@@ -7,6 +7,8 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -15,51 +17,65 @@ import java.util.stream.IntStream;
 
 /**
  * Evaluated rows in the labels' order, read in place from what the shards sent. A shard's answer is
- * its rows, all of one width, and then their texts. A row is a count of simulated values, a stale
- * flag, a byte for each value that says if it is present, and then eight bytes for each value.
+ * columns, and then their texts. A column is a byte for each row that says if it is null, and then
+ * eight bytes for each. After the features' comes one more, of each row's count of simulated
+ * values, whose bytes say if the row is stale.
  */
 public final class TrainingRows {
-  private static final int STALE = Integer.BYTES;
-  private static final int PRESENT = STALE + 1;
+  private static final int CELL_BYTES = 1 + Long.BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** In one shard's answer. */
   private static final long MAX_TEXT_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
+  /** One shard's answer, and the label of each of its rows. */
+  private record Answer(byte[] bytes, int[] labels) {
+    int flagAt(int index, int column) {
+      return column * labels.length * CELL_BYTES + index;
+    }
+
+    int bitsAt(int index, int column) {
+      return flagAt(labels.length, column) + index * Long.BYTES;
+    }
+  }
+
   private final ColumnType[] types;
-  private final ByteBuffer[] answers;
-  private final int[] offsets;
+  private final Answer[] answers;
+  private final int[] shardOfRow;
+  private final int[] indexOfRow;
 
   /**
    * @param shardOfRow for each label, the index of the answer that holds it
    */
   TrainingRows(Plan plan, List<byte[]> answersByShard, int[] shardOfRow) {
-    types = typesOf(plan);
-    List<ByteBuffer> buffers =
-        answersByShard.stream()
-            .map(bytes -> ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN))
-            .toList();
-    answers = new ByteBuffer[shardOfRow.length];
-    offsets = new int[shardOfRow.length];
-    int[] taken = new int[buffers.size()];
+    this.types = typesOf(plan);
+    this.shardOfRow = shardOfRow;
+    indexOfRow = new int[shardOfRow.length];
+    int[] counts = new int[answersByShard.size()];
     for (int row = 0; row < shardOfRow.length; row++) {
-      answers[row] = buffers.get(shardOfRow[row]);
-      offsets[row] = taken[shardOfRow[row]]++ * width(types.length);
+      indexOfRow[row] = counts[shardOfRow[row]]++;
+    }
+    answers = new Answer[counts.length];
+    Arrays.setAll(answers, shard -> new Answer(answersByShard.get(shard), new int[counts[shard]]));
+    for (int row = 0; row < shardOfRow.length; row++) {
+      answers[shardOfRow[row]].labels()[indexOfRow[row]] = row;
     }
   }
 
   public int size() {
-    return offsets.length;
+    return shardOfRow.length;
   }
 
   /** How many of the row's values are what serving would have seen, not what it saw. */
   public int simulated(int row) {
-    return answers[row].getInt(offsets[row]);
+    return (int) bits(row, types.length);
   }
 
   /** Whether serving would have refused the row, because a feed lagged. */
   public boolean isStale(int row) {
-    return answers[row].get(offsets[row] + STALE) != 0;
+    return flag(row, types.length);
   }
 
   /** What a model gets: NaN for a null or a string. */
@@ -75,25 +91,71 @@ public final class TrainingRows {
   }
 
   public boolean isPresent(int row, int column) {
-    return answers[row].get(offsets[row] + PRESENT + column) != 0;
+    return !flag(row, column);
+  }
+
+  /** A text, which is empty if it is null. */
+  public byte[] utf8(int row, int column) {
+    int start = (int) (bits(row, column) >>> Integer.SIZE);
+    return Arrays.copyOfRange(
+        answers[shardOfRow[row]].bytes(), start, start + textLength(row, column));
+  }
+
+  int textLength(int row, int column) {
+    return (int) bits(row, column);
   }
 
   ColumnType type(int column) {
     return types[column];
   }
 
-  long bits(int row, int column) {
-    return answers[row].getLong(offsets[row] + PRESENT + types.length + column * Long.BYTES);
+  int nulls(int column) {
+    int nulls = 0;
+    for (Answer answer : answers) {
+      byte[] bytes = answer.bytes();
+      for (int at = answer.flagAt(0, column), end = answer.bitsAt(0, column); at < end; at++) {
+        nulls += bytes[at];
+      }
+    }
+    return nulls;
   }
 
-  public byte[] utf8(int row, int column) {
-    long place = bits(row, column);
-    int start = (int) (place >>> Integer.SIZE);
-    return Arrays.copyOfRange(answers[row].array(), start, start + (int) place);
+  /** Fills a buffer on the heap with a bit for each row, which is set unless it is null. */
+  void copyValidity(int column, ByteBuffer target) {
+    byte[] bitmap = target.array();
+    int start = target.arrayOffset();
+    Arrays.fill(bitmap, start, start + target.capacity(), (byte) -1);
+    for (Answer answer : answers) {
+      int[] labels = answer.labels();
+      for (int index = 0, at = answer.flagAt(0, column); index < labels.length; index++) {
+        if (answer.bytes()[at + index] != 0) {
+          bitmap[start + (labels[index] >> 3)] &= (byte) ~(1 << (labels[index] & 7));
+        }
+      }
+    }
   }
 
-  private static int width(int columns) {
-    return PRESENT + columns * (1 + Long.BYTES);
+  /** Fills a buffer on the heap with eight bytes for each row. */
+  void copyNumbers(int column, ByteBuffer target) {
+    byte[] numbers = target.array();
+    int start = target.arrayOffset();
+    for (Answer answer : answers) {
+      int[] labels = answer.labels();
+      for (int index = 0, at = answer.bitsAt(0, column); index < labels.length; index++) {
+        long bits = (long) LONGS.get(answer.bytes(), at + index * Long.BYTES);
+        LONGS.set(numbers, start + labels[index] * Long.BYTES, bits);
+      }
+    }
+  }
+
+  private boolean flag(int row, int column) {
+    Answer answer = answers[shardOfRow[row]];
+    return answer.bytes()[answer.flagAt(indexOfRow[row], column)] != 0;
+  }
+
+  private long bits(int row, int column) {
+    Answer answer = answers[shardOfRow[row]];
+    return (long) LONGS.get(answer.bytes(), answer.bitsAt(indexOfRow[row], column));
   }
 
   private static ColumnType[] typesOf(Plan plan) {
@@ -106,27 +168,26 @@ public final class TrainingRows {
   static final class Writer {
     private final Plan plan;
     private final ColumnType[] types;
-    private final ByteBuffer rows;
+    private final Answer answer;
     private final Bytes.Writer texts = new Bytes.Writer();
 
     Writer(Plan plan, int rowCount) {
       this.plan = plan;
       types = typesOf(plan);
-      rows = ByteBuffer.allocate(rowCount * width(types.length)).order(ByteOrder.LITTLE_ENDIAN);
+      answer = new Answer(new byte[rowCount * (types.length + 1) * CELL_BYTES], new int[rowCount]);
     }
 
-    void add(Values values, boolean stale) {
-      int start = rows.position();
-      int simulated = 0;
+    void set(int row, Values values, boolean stale) {
+      byte[] bytes = answer.bytes();
       for (int column = 0; column < types.length; column++) {
-        simulated += values.isSimulated(column) ? 1 : 0;
         if (values.isPresent(column)) {
-          rows.put(start + PRESENT + column, (byte) 1);
-          rows.putLong(start + PRESENT + types.length + column * Long.BYTES, bits(values, column));
+          LONGS.set(bytes, answer.bitsAt(row, column), bits(values, column));
+        } else {
+          bytes[answer.flagAt(row, column)] = 1;
         }
       }
-      rows.putInt(start, simulated).put(start + STALE, (byte) (stale ? 1 : 0));
-      rows.position(start + width(types.length));
+      LONGS.set(bytes, answer.bitsAt(row, types.length), (long) values.simulatedCount());
+      bytes[answer.flagAt(row, types.length)] = (byte) (stale ? 1 : 0);
     }
 
     private long bits(Values values, int column) {
@@ -143,7 +204,7 @@ public final class TrainingRows {
         }
         case STRING -> {
           byte[] text = values.text(column).getBytes(UTF_8);
-          long start = (long) rows.capacity() + texts.size();
+          long start = (long) answer.bytes().length + texts.size();
           if (texts.size() + text.length > MAX_TEXT_BYTES) {
             throw new FurrowException(
                 ErrorCode.TOO_LARGE,
@@ -157,10 +218,10 @@ public final class TrainingRows {
 
     byte[] finish() {
       if (texts.size() == 0) {
-        return rows.array();
+        return answer.bytes();
       }
-      return ByteBuffer.allocate(rows.capacity() + texts.size())
-          .put(rows.array())
+      return ByteBuffer.allocate(answer.bytes().length + texts.size())
+          .put(answer.bytes())
           .put(texts.toArray())
           .array();
     }
