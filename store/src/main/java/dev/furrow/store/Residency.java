@@ -8,7 +8,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -16,18 +16,27 @@ import org.slf4j.LoggerFactory;
  * Knows, cheaply and nearly always rightly, which pages of a mapping are in memory. The kernel is
  * asked, and a yes is trusted for a while. A wrong guess costs one page fault.
  *
- * <p>A chunk that is in memory whole is likely to stay, and is trusted for long. A page among
- * absent ones shows that memory is short, and may be gone in seconds.
+ * <p>While nothing is missing, one question settles a chunk of 64 pages for long. Once reads go to
+ * the disk, memory is short and any page may be gone in seconds, so the trust is short too.
  */
 public final class Residency {
   private static final int PAGE_BITS = 12;
   private static final int CHUNK_BITS = PAGE_BITS + 6;
-  private static final int CHUNK_TRUST_SECONDS = 30;
-  private static final int PAGE_TRUST_SECONDS = 1;
+  private static final int LONG_TRUST_SECONDS = 30;
+  private static final int SHORT_TRUST_SECONDS = 2;
+
+  /** So many reads from disk in a second show that memory is short. */
+  private static final int MANY_MISSES = 200;
+
   private static final int RANDOM = 1;
   private static final int WILL_NEED = 3;
   private static final @Nullable MethodHandle MADVISE = findMadvise();
-  private static final AtomicInteger SECONDS = new AtomicInteger();
+  private static final LongAdder MISSES = new LongAdder();
+
+  /** The second that it is, and the first whose answers still hold. */
+  private record Clock(int second, int trustedFrom, boolean isMemoryShort) {}
+
+  private static volatile Clock clock = new Clock(0, 0, false);
 
   static {
     countSeconds();
@@ -39,8 +48,8 @@ public final class Residency {
   private final long[] wholeChunks;
   private final long[] askedChunks;
   private long[] pages = {};
-  private int chunksExpire;
-  private int pagesExpire;
+  private int chunksSince = -1;
+  private int pagesSince = -1;
 
   /** Also tells the kernel that reads of the mapping are random. */
   public Residency(MemorySegment mapping) {
@@ -70,7 +79,7 @@ public final class Residency {
   boolean isResident(long offset, int length) {
     long first = offset >>> CHUNK_BITS;
     boolean isTrusted =
-        SECONDS.get() < chunksExpire
+        chunksSince >= clock.trustedFrom()
             && first == (offset + length - 1) >>> CHUNK_BITS
             && has(wholeChunks, first);
     return isTrusted || hasPages(offset, Math.min(offset + length, mapping.byteSize()));
@@ -88,20 +97,25 @@ public final class Residency {
   }
 
   private void forgetExpired() {
-    int now = SECONDS.get();
-    if (now >= chunksExpire) {
+    Clock now = clock;
+    if (chunksSince < now.trustedFrom()) {
       Arrays.fill(wholeChunks, 0);
       Arrays.fill(askedChunks, 0);
-      chunksExpire = now + CHUNK_TRUST_SECONDS;
+      chunksSince = now.second();
     }
-    if (now >= pagesExpire) {
+    if (pagesSince < now.second()) {
       Arrays.fill(pages, 0);
-      pagesExpire = now + PAGE_TRUST_SECONDS;
+      pagesSince = now.second();
     }
   }
 
   private boolean ask(long start, long end) {
+    long chunk = start >>> CHUNK_BITS;
+    if (!clock.isMemoryShort() && chunk == (end - 1) >>> CHUNK_BITS && isWhole(chunk)) {
+      return true;
+    }
     if (!mapping.asSlice(start, end - start).isLoaded()) {
+      MISSES.increment();
       return false;
     }
     for (long at = start; at < end; at += 1 << PAGE_BITS) {
@@ -175,7 +189,10 @@ public final class Residency {
   }
 
   private static void countSeconds() {
-    SECONDS.incrementAndGet();
+    int second = clock.second() + 1;
+    boolean isMemoryShort = MISSES.sumThenReset() >= MANY_MISSES;
+    int trusted = isMemoryShort ? SHORT_TRUST_SECONDS : LONG_TRUST_SECONDS;
+    clock = new Clock(second, Math.max(clock.trustedFrom(), second - trusted), isMemoryShort);
     CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(Residency::countSeconds);
   }
 }

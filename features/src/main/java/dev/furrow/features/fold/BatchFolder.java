@@ -15,6 +15,7 @@ final class BatchFolder {
   private final Batch batch;
   private final Comparer comparer = new Comparer();
   private final Wires wires = new Wires();
+  private final Selection present = new Selection();
   private final Selection selected = new Selection();
 
   BatchFolder(Fold fold, Batch batch) {
@@ -32,11 +33,19 @@ final class BatchFolder {
         batch.dropDead(rows);
         Steps steps = plan.steps(window);
         for (int run = 0; run < steps.end(); run = steps.end(run)) {
-          foldRun(steps, run, rows, fold.cells());
+          foldRun(steps, run, withoutNulls(rows, steps.column(run)), fold.cells());
         }
         rows.clear();
       }
     }
+  }
+
+  private Selection withoutNulls(Selection rows, int column) {
+    if (column == Slot.NO_COLUMN || !batch.column(column).hasNulls()) {
+      return rows;
+    }
+    present.keepPresent(rows, batch.column(column));
+    return present;
   }
 
   private void foldRun(Steps steps, int run, Selection rows, long[] cells) {

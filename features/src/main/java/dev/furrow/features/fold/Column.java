@@ -109,6 +109,10 @@ final class Column {
     return longs;
   }
 
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
   long present(int word) {
     return ~nulls[word];
   }

@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.features.expr.Condition;
+import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.CheckpointLayout.Reading;
 import java.util.LinkedHashMap;
@@ -130,10 +132,23 @@ public final class FoldPlan {
     private Slot newSlot(Measure measure) {
       int cell = cellCount;
       cellCount += measure.kind().cells;
+      // A filter mostly ends by asking that the aggregated field is not null. That is the same for
+      // a
+      // whole run of steps, and left to the circuit it would take a gate for each.
+      Condition rows = measure.rows();
+      int column = measure.kind().readsValues() ? columns.use(measure.column()) : Slot.NO_COLUMN;
+      if (rows instanceof Condition.All(List<Condition> parts)
+          && parts.size() == 2
+          && parts.getLast() instanceof Condition.Present(Expr.Variable field)
+          && field.slot() >= 0
+          && (column == Slot.NO_COLUMN || field.equals(measure.column()))) {
+        rows = parts.getFirst();
+        column = columns.use(field);
+      }
       return new Slot(
           measure.kind(),
-          circuit.filter(measure.rows()),
-          measure.kind().readsValues() ? columns.use(measure.column()) : 0,
+          circuit.filter(rows),
+          column,
           cell,
           Types.orderMask(measure.column().type()),
           measure);

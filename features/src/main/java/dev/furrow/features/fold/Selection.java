@@ -36,6 +36,14 @@ final class Selection {
     return !isEmpty();
   }
 
+  /** Becomes those of some rows that are not null in a column. */
+  void keepPresent(Selection rows, Column column) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] = rows.words[word] & column.present(word);
+    }
+    used = rows.used;
+  }
+
   /** The first row from the given one on, or -1. */
   int next(int row) {
     return first(row, (Integer.SIZE - Integer.numberOfLeadingZeros(used)) << 6);
