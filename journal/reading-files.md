@@ -35,3 +35,7 @@ The Parquet row was a surprise: typed columns are no faster, presumably because 
 - Finding the separator by counting characters can be misled by a title row. We know the required columns, so the
   header is the first row that names them, under whichever separator does.
 - Accepting `12,5` cell by cell would leave `1.200` in the same file read as 1.2. The decimal mark is settled once a file.
+- The JDK's `GZIPInputStream` takes a bad header after a complete stream for the end of the file. Files from `bgzip`, or joined with
+  `cat`, are many streams, so one damaged byte silently dropped all later rows. Commons Compress reads them now, and refuses.
+- DuckDB's `epoch_us` rounds nanoseconds, where streams drop them, so an event that came both ways had two identities. It does not
+  take nanoseconds with a zone at all, and gives null for an infinite time.

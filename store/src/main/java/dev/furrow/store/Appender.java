@@ -8,6 +8,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.Texts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,25 +69,34 @@ final class Appender {
   }
 
   private void convertKeys(RowBatch batch, int from, long acceptedAt, MemTable memory) {
+    long[] cells = run.cells();
+    int size = run.size();
     long earliest = Long.MAX_VALUE;
     long latest = Long.MIN_VALUE;
-    for (int i = 0, row = from; i < run.size(); i++, row++) {
-      long time = batch.eventTime(row);
+    for (int i = 0, at = run.start(Columns.TIME); i < size; i++) {
+      long time = batch.eventTime(from + i);
       earliest = Math.min(earliest, time);
       latest = Math.max(latest, time);
+      cells[at + i] = time;
+    }
+    memory.cover(earliest, latest);
+    Arrays.fill(cells, run.start(Columns.ACCEPTED), run.start(Columns.ACCEPTED) + size, acceptedAt);
+    for (int i = 0, at = run.start(Columns.ID); i < size; i++) {
+      cells[at + i] = batch.numericId(from + i);
+    }
+    for (int i = 0, row = from; i < size; i++, row++) {
       boolean textId = batch.hasTextId(row);
-      run.set(Columns.TIME, i, time);
-      run.set(Columns.ACCEPTED, i, acceptedAt);
-      run.set(
-          Columns.KIND,
-          i,
-          (textId ? Columns.TEXT_ID : 0) | (batch.isRetraction(row) ? Columns.RETRACTION : 0));
-      run.set(Columns.ID, i, textId ? addText(batch.textIds(), row, memory) : batch.numericId(row));
+      if (textId || batch.isRetraction(row)) {
+        int retraction = batch.isRetraction(row) ? Columns.RETRACTION : 0;
+        run.set(Columns.KIND, i, retraction | (textId ? Columns.TEXT_ID : 0));
+      }
+      if (textId) {
+        run.set(Columns.ID, i, addText(batch.textIds(), row, memory));
+      }
       if (batch.availableAt(row) != Times.NEVER) {
         run.setPresent(Columns.AVAILABLE, i, batch.availableAt(row));
       }
     }
-    memory.cover(earliest, latest);
   }
 
   private void convertField(RowBatch batch, int field, int from, Table table, MemTable memory) {
@@ -126,10 +136,13 @@ final class Appender {
 
   /** Gives each row of the run, whose first is at an address, to its entity. */
   private void index(RowBatch batch, int from, int address, MemTable memory) {
-    for (int i = 0; i < run.size(); i++) {
-      hashes[i] = batch.entityHash(from + i);
+    int distinct = 0;
+    for (int row = from; row < from + run.size(); row++) {
+      hashes[distinct] = batch.entityHash(row);
+      // A file often has an entity's rows together.
+      distinct += row > from && batch.entityHash(row - 1) == hashes[distinct] ? 0 : 1;
     }
-    memory.prefetch(hashes, run.size());
+    memory.prefetch(hashes, distinct);
     Texts keys = batch.entities();
     int words = memory.arrivals().rowWords();
     for (int i = 0, row = from; i < run.size(); i++, row++) {

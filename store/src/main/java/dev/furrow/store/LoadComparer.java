@@ -7,6 +7,7 @@ import dev.furrow.store.LoadComparison.FieldDifference;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Tallies, entity by entity, how a staged load differs from what is visible. */
@@ -18,7 +19,7 @@ final class LoadComparer {
   private final EntityWalk walk;
   private final Versions versions;
   private final Visibility visibility;
-  private final List<FieldTally> fields = new ArrayList<>();
+  private final FieldTally[] fields;
   private final LongSet hiddenPatches = new LongAVLTreeSet();
   private long added;
   private long changed;
@@ -49,6 +50,8 @@ final class LoadComparer {
     this.walk = walk;
     this.versions = versions;
     this.visibility = visibility;
+    fields = new FieldTally[versions.width() - Columns.FIRST_FIELD];
+    Arrays.setAll(fields, _ -> new FieldTally());
   }
 
   void compareEntity() {
@@ -110,12 +113,11 @@ final class LoadComparer {
       streamedRemoved += streamed ? 1 : 0;
     } else {
       streamedCompared += streamed ? 1 : 0;
-      if (sameContent(before, after)) {
-        unchanged++;
-      } else {
+      if (tallyFields(before, after, streamed)) {
         changed++;
         streamedChanged += streamed ? 1 : 0;
-        tallyFields(before, after, streamed);
+      } else {
+        unchanged++;
       }
     }
   }
@@ -134,36 +136,37 @@ final class LoadComparer {
     return rows.isRetraction(row) == rows.isRetraction(other);
   }
 
-  private void tallyFields(int before, int after, boolean streamed) {
-    for (int column = Columns.FIRST_FIELD; column < versions.rows().width(); column++) {
-      if (!versions.rows().sameCell(column, before, after)) {
-        FieldTally tally = tally(column - Columns.FIRST_FIELD);
-        tally.changed++;
+  /** Returns whether any field differs. */
+  private boolean tallyFields(int before, int after, boolean streamed) {
+    Rows rows = versions.rows();
+    boolean differs = false;
+    for (int field = 0; field < fields.length; field++) {
+      int column = Columns.FIRST_FIELD + field;
+      if (!rows.sameCell(column, before, after)) {
+        differs = true;
+        FieldTally tally = fields[field];
         tally.streamedChanged += streamed ? 1 : 0;
-        if (tally.examples.size() < EXAMPLES_PER_FIELD) {
-          tally.examples.add(
-              new Example(
-                  EntityWalk.toEntity(walk.key()).text(),
-                  versions.time(),
-                  versions.id(),
-                  versions.value(column, before),
-                  versions.value(column, after)));
+        if (++tally.changed <= EXAMPLES_PER_FIELD) {
+          tally.examples.add(example(column, before, after));
         }
       }
     }
+    return differs;
   }
 
-  private FieldTally tally(int field) {
-    while (fields.size() <= field) {
-      fields.add(new FieldTally());
-    }
-    return fields.get(field);
+  private Example example(int column, int before, int after) {
+    return new Example(
+        EntityWalk.toEntity(walk.key()).text(),
+        versions.time(),
+        versions.id(),
+        versions.value(column, before),
+        versions.value(column, after));
   }
 
   LoadComparison result() {
     List<FieldDifference> differences = new ArrayList<>();
-    for (int field = 0; field < fields.size(); field++) {
-      FieldTally tally = fields.get(field);
+    for (int field = 0; field < fields.length; field++) {
+      FieldTally tally = fields[field];
       if (tally.changed > 0) {
         differences.add(
             new FieldDifference(

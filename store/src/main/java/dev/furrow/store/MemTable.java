@@ -86,8 +86,9 @@ final class MemTable implements Part {
     for (int i = 0; i < count; i++) {
       int slot = home(hashes[i], table);
       long entry = table[slot];
-      if (((entry ^ hashes[i]) & HIGH_HALF) != 0) {
-        entry = table[(slot + 1) & (table.length - 1)];
+      while (entry != 0 && ((entry ^ hashes[i]) & HIGH_HALF) != 0) {
+        slot = (slot + 1) & (table.length - 1);
+        entry = table[slot];
       }
       hashes[i] = (int) entry;
     }

@@ -81,6 +81,10 @@ final class RowMerge {
     return nextInput == inputs.size();
   }
 
+  int width() {
+    return width;
+  }
+
   Rows rows() {
     return rows;
   }

@@ -21,21 +21,20 @@ final class RowRun {
     return Math.clamp(MAX_CELLS / Rows.strideOf(width), 1, MAX_ROWS);
   }
 
-  /** Starts over with rows whose first {@code present} columns are present and hold 0. */
+  /**
+   * Starts over with rows of zeros. Their first so many columns are present, bar the availability.
+   */
   void reset(int newWidth, int rows, int present) {
     width = newWidth;
     size = rows;
     if (cells.length < start(stride())) {
       cells = new long[Math.max(MAX_CELLS, start(stride()))];
     }
-    Arrays.fill(cells, 0, start(stride()), 0);
+    Arrays.fill(cells, 0, start(width), 0);
     Arrays.fill(textBytes, 0, rows, 0);
-    for (int word = 0; Long.SIZE * word < present; word++) {
-      int from = start(width + word);
-      Arrays.fill(cells, from, from + rows, Columns.rowBits(present, word));
-    }
-    for (int row = 0; row < rows; row++) {
-      clear(Columns.AVAILABLE, row);
+    for (int word = 0; word < stride() - width; word++) {
+      long bits = Columns.rowBits(present, word) & ~(word == 0 ? 1L << Columns.AVAILABLE : 0);
+      Arrays.fill(cells, start(width + word), start(width + word + 1), bits);
     }
   }
 

@@ -59,6 +59,10 @@ final class Versions {
     return merge.rows();
   }
 
+  int width() {
+    return merge.width();
+  }
+
   int from() {
     return from;
   }
