@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * does, and each is timed from when it was due. Those kept for checking look like all the others.
  */
 final class Traffic {
+  private static final double REQUESTS_PER_SENDER = 40_000;
+
   final Latencies latencies = new Latencies();
   final Latencies hotLatencies = new Latencies();
 
@@ -73,8 +75,21 @@ final class Traffic {
 
   /** Returns once every request has an answer or has timed out. */
   void run(long start) {
-    SplittableRandom random = Dice.REQUESTS.roll(data.seed(), stream.driver(), 0);
-    double meanGap = Times.SECOND / (options.rate / options.drivers);
+    double rate = options.rate / options.drivers;
+    int senders = (int) Math.ceil(rate / REQUESTS_PER_SENDER);
+    Tasks.forEach(
+        senders,
+        senders,
+        sender ->
+            sendAll(
+                start, rate / senders, Dice.REQUESTS.roll(data.seed(), stream.driver(), sender)));
+    while (unanswered.get() > 0) {
+      Clock.sleep(Times.MILLISECOND);
+    }
+  }
+
+  private void sendAll(long start, double rate, SplittableRandom random) {
+    double meanGap = Times.SECOND / rate;
     long ramp = Times.of(options.ramp);
     long measuredSoFar = 0;
     for (double elapsed = 0;
@@ -97,9 +112,6 @@ final class Traffic {
         sendDelays.record(Clock.now() - due);
       }
       send(borrower, model, due, keep);
-    }
-    while (unanswered.get() > 0) {
-      Clock.sleep(Times.MILLISECOND);
     }
   }
 

@@ -109,7 +109,7 @@ public final class NodeJvm {
     boolean optimizes =
         !smallest && overrides.stream().noneMatch(option -> option.contains("TieredStopAtLevel"));
     if (optimizes && cores >= 2) {
-      // Vectors crawl until the optimizing compiler gets to them, which takes a core to spare.
+      // Getting the vector kernels compiled takes a core for half a second.
       options.add("--add-modules=jdk.incubator.vector");
       // Compiled apart, the vector code stays fast while one of its callers is being recompiled.
       options.add("-XX:CompileCommand=quiet");
@@ -131,10 +131,13 @@ public final class NodeJvm {
     return heapMib;
   }
 
-  /** G1's pauses are a few milliseconds. The collectors without pauses cost a sixth more CPU. */
+  /**
+   * G1's pauses are a few milliseconds, and the collectors without pauses cost a sixth more CPU. In
+   * its smallest regions, G1 never copies a memory table's slabs.
+   */
   private static List<String> collector(long heapMib) {
     return heapMib <= SMALL_HEAP_MIB
         ? List.of("-XX:+UseSerialGC")
-        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5");
+        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:G1HeapRegionSize=1m");
   }
 }
