@@ -88,6 +88,31 @@ class RecoveryTest {
   }
 
   @Test
+  void anOldDiskCatchesUpThoughItEndsInEntriesThatWereOverwritten() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode deposed = cluster.leader();
+      TestNode other = cluster.nodesBut(deposed).getFirst();
+      cluster.isolate(deposed.name);
+      await().atMost(PATIENCE).until(() -> !deposed.timeline.isLeader());
+      cluster.stop(deposed.name);
+      Path old = cluster.backUp(deposed.name);
+      cluster.heal();
+      for (int i = 0; i < 5; i++) {
+        other.note("later " + i);
+      }
+      cluster.start(deposed.name).awaitCurrent();
+      cluster.awaitOpenGates();
+
+      cluster.stop(deposed.name);
+      cluster.restore(deposed.name, old);
+      cluster.start(deposed.name).awaitCurrent();
+      cluster.awaitOpenGates();
+      assertThat(cluster.node(deposed.name).timeline.fillsItsSeat()).isTrue();
+    }
+  }
+
+  @Test
   void anOldDiskCatchesUpUnderALeaderThatRemembersItAsCurrent() throws Exception {
     try (var cluster = new TestCluster(root, 3, (_, s) -> s.withSnapshotEvery(20)).startAll()) {
       cluster.awaitOpenGates();

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -32,7 +31,10 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +52,12 @@ final class GatedRpc implements RaftServerRpc {
   /** The last leader to get through the gate, and when. */
   record Contact(Voter leader, long nanos) {}
 
+  /** What Ratis keeps of a follower while this member leads. */
+  private record Following(LeaderState leader, FollowerInfo follower) {}
+
   private final Voter self;
   private final RaftLink link;
-  private final Map<RaftPeerId, LongConsumer> rejections = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, Following> followers = new ConcurrentHashMap<>();
   private volatile @Nullable RecoveryGate gate;
   private volatile @Nullable Contact lastContact;
 
@@ -66,9 +71,8 @@ final class GatedRpc implements RaftServerRpc {
     this.gate = gate;
   }
 
-  /** Names who is told the follower's term when it rejects this member as its leader. */
-  void onRejection(RaftPeerId follower, LongConsumer listener) {
-    rejections.put(follower, listener);
+  void onLeading(LeaderState leader, FollowerInfo follower) {
+    followers.put(follower.getId(), new Following(leader, follower));
   }
 
   @Nullable Contact lastContact() {
@@ -166,7 +170,22 @@ final class GatedRpc implements RaftServerRpc {
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       throw rejected(request.getServerRequest(), reply.getTerm());
     }
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+      forgetLostEntries(request.getServerRequest(), reply.getNextIndex());
+    }
     return reply;
+  }
+
+  /**
+   * Ratis trusts that a follower keeps what it confirmed, and will not search further back than one
+   * step for where their logs agree. One on an old disk can need more, and would never catch up.
+   */
+  private void forgetLostEntries(RaftRpcRequestProto header, long wanted) {
+    Following following = followers.get(RaftPeerId.valueOf(header.getReplyId()));
+    if (following != null && wanted <= following.follower().getMatchIndex()) {
+      // The only call that lowers the match index.
+      following.follower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
   }
 
   @Override
@@ -192,7 +211,10 @@ final class GatedRpc implements RaftServerRpc {
    */
   private IOException rejected(RaftRpcRequestProto header, long laterTerm) {
     RaftPeerId follower = RaftPeerId.valueOf(header.getReplyId());
-    rejections.getOrDefault(follower, _ -> {}).accept(laterTerm);
+    Following following = followers.get(follower);
+    if (following != null) {
+      following.leader().onFollowerTerm(following.follower(), laterTerm);
+    }
     return new IOException(follower + " follows a later leader");
   }
 

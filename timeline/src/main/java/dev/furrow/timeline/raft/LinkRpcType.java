@@ -37,7 +37,7 @@ public final class LinkRpcType implements RpcType {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        rpc.onRejection(follower.getId(), term -> leader.onFollowerTerm(follower, term));
+        rpc.onLeading(leader, follower);
         return LogAppender.newLogAppenderDefault(server, leader, follower);
       }
 
