@@ -66,7 +66,7 @@ bootstrap, decoder and flush handler.
 |---|---|---|
 | **A follower holds what it confirms.** | While it syncs an append, it takes any other that starts at the same index for a repeat, whatever its term, and confirms it. A new leader could commit an entry that only it held. `RaftGroupTest` reproduces this. | That mode is off, and a member handles one message at a time. |
 | A vote sees every confirmed entry. | Entries are added after the lock is released, so a vote can come in between. Not reproduced. | The same. |
-| A member on an old disk catches up. | Not if that disk ends in entries that were since overwritten, and the leader remembers it as current. The leader goes back one step, returns to what it remembers, and so on for ever. The checker met this once, in seed 12052. | The leader forgets what such a member had confirmed. `RecoveryTest` reproduces it. |
+| A member on an old disk catches up. | Not if that disk ends in entries that were since overwritten, and the leader remembers it as current. The leader goes back one step, returns to what it remembers, and so on for ever. The checker met this once, in seed 12052. | The leader forgets what such a member had confirmed. `RecoveryTest` reproduces it. Against stalls that we have not met, a member whose log stands still while the registry works is replaced. |
 | A failed call is retried after a pause. | A failed snapshot is sent again in a tight loop, and a rejected one takes the lock that a leader holds while it steps down. | Both are treated like appends. |
 | A stuck leader has committed entries to apply. | An exception ends the thread that commits and steps down, and heartbeats go on. That fits the one 8-minute stall too, which remains unexplained. | A leader that applies none of its log for five checks is restarted. No test provokes this. |
 | Connecting does not block. | Netty looks names up on the event loop. | They are looked up on another thread. |

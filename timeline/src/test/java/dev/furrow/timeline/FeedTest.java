@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -133,15 +134,15 @@ class FeedTest {
       String killed = cluster.nodesBut(leader).getLast().name;
       Set<String> running = new HashSet<>(leader.timeline.liveNodes());
       running.remove(killed);
+      List<Set<String>> seen = new CopyOnWriteArrayList<>();
+      leader.timeline.subscribe(_ -> seen.add(leader.timeline.liveNodes()));
       cluster.isolate(silent);
       // By silence alone, the first would now be given up on first.
       Thread.sleep(300);
       cluster.stop(killed);
 
-      await()
-          .atMost(PATIENCE)
-          .pollInterval(Duration.ofMillis(10))
-          .until(leader.timeline::liveNodes, running::equals);
+      await().atMost(PATIENCE).until(() -> !leader.timeline.liveNodes().contains(silent));
+      assertThat(seen).contains(running);
     }
   }
 

@@ -7,8 +7,11 @@ import static org.awaitility.Awaitility.await;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
+import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +61,23 @@ class MembershipTest {
       cluster.stopAll();
       cluster.startAll().awaitVoters("n1", "n3", "n4");
       assertThat(cluster.node("n2").notes()).containsExactly("without n2");
+    }
+  }
+
+  @Test
+  void aMemberThatGetsNoEntriesGivesUpItsSeatAndIsEnlistedAnew() throws Exception {
+    try (var cluster =
+        new TestCluster(root, 3, (_, s) -> s.withReplaceAfter(Duration.ofSeconds(2))).startAll()) {
+      cluster.awaitOpenGates();
+      List<Voter> before = cluster.awaitVoters("n1", "n2", "n3");
+      TestNode stuck = cluster.nodesBut(cluster.leader()).getFirst();
+      cluster.filter((_, to, type) -> !to.equals(stuck.name) || !type.equals(Messages.RAFT));
+      await().atMost(PATIENCE).until(() -> !stuck.timeline.fillsItsSeat());
+
+      cluster.heal();
+      assertThat(cluster.awaitVoters("n1", "n2", "n3"))
+          .doesNotContainAnyElementsOf(
+              before.stream().filter(voter -> voter.node().equals(stuck.name)).toList());
     }
   }
 

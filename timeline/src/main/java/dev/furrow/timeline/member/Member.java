@@ -5,6 +5,7 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
 import dev.furrow.timeline.TimelineSettings;
+import dev.furrow.timeline.gate.LogPosition;
 import dev.furrow.timeline.gate.RecoveryGate;
 import dev.furrow.timeline.gate.Standing;
 import dev.furrow.timeline.gate.Voter;
@@ -72,6 +73,8 @@ public final class Member implements AutoCloseable {
   private volatile boolean unreadable;
   private long stuckAt = -1;
   private int stuckSteps;
+  private LogPosition logEnd = LogPosition.START;
+  private int idleSteps;
   private long takingPartAt = System.nanoTime();
   private long complainedAt = System.nanoTime() - COMPLAINT_NANOS + PATIENCE_NANOS;
 
@@ -166,7 +169,11 @@ public final class Member implements AutoCloseable {
     } else if (running != null && passGate(running.group().gate(), seat)) {
       takingPartAt = System.nanoTime();
       auditOverride();
-      restartIfStuck(running.group());
+      if (isLeftBehind(running.group())) {
+        giveUpSeat("it gets no entries, and the other members carry on");
+      } else {
+        restartIfStuck(running.group());
+      }
       return RESTING_STEP;
     }
     if (System.nanoTime() - takingPartAt > PATIENCE_NANOS && host.registryIsWorking()) {
@@ -261,6 +268,15 @@ public final class Member implements AutoCloseable {
     }
   }
 
+  /** The log of a working registry grows several times a second, so the others do without it. */
+  private boolean isLeftBehind(RaftGroup group) {
+    LogPosition last = group.standing().last();
+    boolean idle = last.equals(logEnd) && host.registryIsWorking();
+    idleSteps = idle ? idleSteps + 1 : 0;
+    logEnd = last;
+    return RESTING_STEP.multipliedBy(idleSteps).compareTo(settings.replaceAfter()) > 0;
+  }
+
   /** If not, a restarted member would wait at its gate, and a follower does more good as it is. */
   private boolean everyVoterAnswers(RaftGroup group) {
     List<String> nodes = group.voters().stream().map(Voter::node).distinct().toList();
@@ -322,6 +338,7 @@ public final class Member implements AutoCloseable {
     stop();
     disk.erase();
     unreadable = false;
+    idleSteps = 0;
   }
 
   private void complain(String message) {
