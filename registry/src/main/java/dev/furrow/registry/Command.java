@@ -83,6 +83,9 @@ public sealed interface Command {
   /** Says that a node on trial keeps up with its partitions of a table's topic. */
   record ReportTrialPassed(int tableId, String node, long processId) implements Internal {}
 
+  /** Says how much of a core, in percent, a node spends on reading a table's topic. */
+  record ReportReaderLoad(int tableId, String node, int load) implements Internal {}
+
   /** Replaces the readers of a table's partitions. */
   record AssignPartitions(
       int tableId,

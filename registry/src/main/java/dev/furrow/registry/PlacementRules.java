@@ -123,6 +123,11 @@ final class PlacementRules {
         topic -> topic.withTrialPassedBy(command.node(), command.processId()));
   }
 
+  static Result report(Decision decision, Command.ReportReaderLoad command) {
+    return changeReaders(
+        decision, command.tableId(), topic -> topic.withLoad(command.node(), command.load()));
+  }
+
   static Result assign(Decision decision, Command.AssignPartitions command) {
     return changeReaders(
         decision,

@@ -7,6 +7,7 @@ import dev.furrow.core.Times;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -26,29 +27,39 @@ public record Partitions(
     Map<Integer, String> owners,
     Map<Integer, String> trials,
     Map<String, Long> proven,
+    Demand demand,
     @Micros long misKeyedAt) {
   public Partitions {
     owners = Collections.unmodifiableMap(new TreeMap<>(owners));
-    // Older records have neither.
+    // Older records have none of these.
     trials = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(trials, Map.of())));
     proven = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(proven, Map.of())));
+    demand = requireNonNullElse(demand, Demand.UNLIMITED);
   }
 
   public static Partitions unowned(int tableId, int count) {
-    return new Partitions(tableId, count, Map.of(), Map.of(), Map.of(), Times.NEVER);
+    return new Partitions(
+        tableId, count, Map.of(), Map.of(), Map.of(), Demand.UNLIMITED, Times.NEVER);
   }
 
   public Partitions withCount(int count) {
-    return new Partitions(tableId, count, owners, trials, proven, misKeyedAt);
+    return new Partitions(tableId, count, owners, trials, proven, demand, misKeyedAt);
   }
 
   public Partitions withReaders(
       Map<Integer, String> owners, Map<Integer, String> trials, Map<String, Long> proven) {
-    return new Partitions(tableId, count, owners, trials, proven, misKeyedAt);
+    Demand next = owners.equals(this.owners) ? demand : demand.withoutLoads();
+    return new Partitions(tableId, count, owners, trials, proven, next, misKeyedAt);
+  }
+
+  /** Takes in how much of a core, in percent, an owner spends on reading. */
+  public Partitions withLoad(String node, int load) {
+    Demand next = demand.with(node, load, Set.copyOf(owners.values()));
+    return new Partitions(tableId, count, owners, trials, proven, next, misKeyedAt);
   }
 
   public Partitions withMisKeyedAt(long time) {
-    return new Partitions(tableId, count, owners, trials, proven, time);
+    return new Partitions(tableId, count, owners, trials, proven, demand, time);
   }
 
   /** Forgets the nodes that fail the test, and any partition that the topic does not have. */

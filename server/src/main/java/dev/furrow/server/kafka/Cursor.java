@@ -107,6 +107,14 @@ final class Cursor implements AutoCloseable {
     feeds.removeIf(ShardFeed::isBroken);
   }
 
+  /** How many records the broker had beyond this cursor, when it last said. */
+  long backlog() {
+    return topic.own().stream()
+        .filter(partition -> !halted.get(partition))
+        .mapToLong(p -> consumer.currentLag(context.assignment().topicPartition(p)).orElse(0))
+        .sum();
+  }
+
   boolean hasRoom() {
     return feeds.stream().noneMatch(ShardFeed::isFull);
   }

@@ -25,8 +25,8 @@ final class Session implements AutoCloseable {
   /** A round writes to every shard, so with many shards it takes longer to fill those writes. */
   private static final long ROUND_NANOS_PER_SHARD = 500_000;
 
-  /** A round begins this long before the copies sync, for its rows to reach them just in time. */
-  private static final long HEAD_START_NANOS = Duration.ofMillis(6).toNanos();
+  /** A round should end this long before the copies sync, for its rows to reach them in time. */
+  private static final long DELIVERY_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final Duration IDLE_WAIT = Duration.ofMillis(100);
   private static final Duration FETCH_WAIT = Duration.ofMillis(2);
@@ -45,6 +45,9 @@ final class Session implements AutoCloseable {
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
+
+  /** How long the last few rounds took. */
+  private long usualNanos;
 
   Session(NodeContext node, Cursor.Context context, Clients clients, TopicWatch watch) {
     this.node = node;
@@ -76,12 +79,19 @@ final class Session implements AutoCloseable {
       cursor.pump(this::open);
     }
     context.status().undeclared(context.decoder().undeclared());
+    rest(start);
+    return true;
+  }
+
+  private void rest(long start) {
     long pause = context.topic().own().isEmpty() ? IDLE_WAIT.toNanos() : roundNanos;
-    if (System.nanoTime() - start < pause) {
-      long next = node.shards().syncAfter(start + pause) - HEAD_START_NANOS;
+    long took = System.nanoTime() - start;
+    if (took < pause) {
+      usualNanos += (took - usualNanos) / 8;
+      long headStart = usualNanos + DELIVERY_NANOS;
+      long next = node.shards().syncAfter(start + pause + usualNanos) - headStart;
       LockSupport.parkNanos(next - System.nanoTime());
     }
-    return true;
   }
 
   /**
@@ -90,8 +100,10 @@ final class Session implements AutoCloseable {
    */
   private boolean takeUpToNow(Cursor cursor, ConsumerRecords<ByteBuffer, ByteBuffer> first) {
     long deadline = System.nanoTime() + roundNanos;
+    // If the second is missed, its records wait a whole round.
+    Duration wait = Duration.ofNanos(roundNanos / 3);
     int fetches = 0;
-    for (var records = first; take(cursor, records); records = cursor.poll(FETCH_WAIT)) {
+    for (var records = first; take(cursor, records); records = cursor.poll(wait)) {
       boolean fetchEnded = records.count() < Clients.POLL_RECORDS;
       fetches += fetchEnded ? 1 : 0;
       if (records.isEmpty() || fetches == 2 || System.nanoTime() - deadline > 0) {
@@ -99,6 +111,11 @@ final class Session implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /** Whether even the foremost cursor has much left to read. */
+  boolean isBehind() {
+    return cursors.stream().mapToLong(Cursor::backlog).min().orElse(0) > NEAR;
   }
 
   /** An old schema would drop a new field from events that are meant to have it. */

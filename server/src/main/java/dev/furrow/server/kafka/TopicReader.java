@@ -7,16 +7,21 @@ import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.server.node.NodeContext;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /** The thread that reads one table's topic on one node, for as long as it has an assignment. */
 final class TopicReader {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final NodeContext node;
+  private final String self;
   private final int tableId;
   private final FeedOpener opener;
   private final Quarantine quarantine;
@@ -27,6 +32,7 @@ final class TopicReader {
 
   TopicReader(NodeContext node, Table table, FeedOpener opener, Quarantine quarantine) {
     this.node = node;
+    this.self = node.self().name();
     this.tableId = table.id();
     this.opener = opener;
     this.quarantine = quarantine;
@@ -94,23 +100,39 @@ final class TopicReader {
         trial != null ? trial : new Storing(node, assignment.table(), watch, opener, quarantine);
     Cursor.Context context =
         new Cursor.Context(assignment, watch.topic(), decoder, destination, status);
+    LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
     try (Session session = new Session(node, context, clients, watch)) {
       while (!stopped
           && assignment.equals(Assignment.of(node, tableId))
           && watch.advance()
           && session.round()) {
         relayedBySlot.forEach((slot, time) -> watch.relay(new Heartbeat(slot, time)));
-        if (trial != null && trial.isPassed()) {
-          submit(
-              new Command.ReportTrialPassed(
-                  tableId, node.self().name(), node.timeline().processId()));
-        }
-        if (trial == null
-            && status.sawMisKeying()
-            && node.catalog().isKeyedByEntity(assignment.table(), node.timeline().time())) {
-          submit(new Command.ReportMisKeying(tableId));
+        if (trial == null) {
+          reportLoad(meter, session.isBehind());
+          reportMisKeying(assignment.table());
+        } else if (trial.isPassed()) {
+          submit(new Command.ReportTrialPassed(tableId, self, node.timeline().processId()));
         }
       }
+    }
+  }
+
+  private void reportLoad(LoadMeter meter, boolean behind) {
+    Partitions topic = node.catalog().findPartitions(tableId);
+    if (topic == null || !topic.owners().containsValue(self)) {
+      return;
+    }
+    OptionalInt load = meter.afterRound(System.nanoTime(), behind, topic.demand());
+    if (load.isPresent()) {
+      // Reading does not wait for it: the meter repeats a report that the catalog lacks.
+      Command report = new Command.ReportReaderLoad(tableId, self, load.getAsInt());
+      var _ = node.timeline().submit(Actor.CLUSTER, null, report);
+    }
+  }
+
+  private void reportMisKeying(Table table) {
+    if (status.sawMisKeying() && node.catalog().isKeyedByEntity(table, node.timeline().time())) {
+      submit(new Command.ReportMisKeying(tableId));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingInt;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,11 +14,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * One round's assignment of Kafka partitions: each topic evenly, and moving as few as it can.
+ * One round's assignment of Kafka partitions: each topic evenly over as many nodes as it needs, and
+ * moving as few as it can.
  *
  * <p>A node that is new to a topic takes seconds to connect and to compile its code, and scores
  * would be refused meanwhile. So a partition goes only to a proven node: one that reads the topic
@@ -70,6 +73,9 @@ final class Consumers {
     private final Map<Integer, String> trials = new TreeMap<>();
     private final Set<String> proven = new HashSet<>();
 
+    /** The nodes that will read the topic once the trials are over. */
+    private final Set<String> readers = new TreeSet<>();
+
     /** Counts a partition that is on trial as if it had moved. */
     private final Tally ofTopic = new Tally();
 
@@ -89,11 +95,16 @@ final class Consumers {
       } else {
         proven.removeIf(this::hasRestarted);
       }
+      owners.values().stream().filter(proven::contains).forEach(readers::add);
     }
 
     Partitions make() {
+      while (readers.size() > topic.demand().readers() && willing.containsAll(readers)) {
+        readers.remove(Collections.max(readers, comparingInt(total::of)));
+      }
+      Set<String> staying = new HashSet<>(readers);
       for (int partition = 0; partition < topic.count(); partition++) {
-        if (!proven.contains(owners.get(partition))) {
+        if (!staying.contains(owners.get(partition))) {
           give(partition, ablest());
         }
       }
@@ -101,7 +112,7 @@ final class Consumers {
           .owners()
           .forEach(
               (partition, owner) -> {
-                if (proven.contains(owner)) {
+                if (staying.contains(owner)) {
                   lighterThan(owner).ifPresent(node -> give(partition, node));
                 }
               });
@@ -138,6 +149,7 @@ final class Consumers {
       }
       boolean moves = owner == null || isGone(owner) || proven.contains(node);
       (moves ? owners : trials).put(partition, node);
+      readers.add(node);
       ofTopic.add(node);
       total.add(node);
       if (owner != null) {
@@ -146,9 +158,17 @@ final class Consumers {
       }
     }
 
+    private boolean mayRead(String node) {
+      return readers.contains(node) || readers.size() < topic.demand().readers();
+    }
+
     private String ablest() {
       return willing.stream()
-          .min(provenFirst.thenComparing(node -> !keepsUp.test(node)).thenComparing(byLoad))
+          .min(
+              provenFirst
+                  .thenComparing(node -> !mayRead(node))
+                  .thenComparing(node -> !keepsUp.test(node))
+                  .thenComparing(byLoad))
           .orElseThrow();
     }
 
@@ -156,7 +176,7 @@ final class Consumers {
       int load = ofTopic.of(owner);
       return load <= 1
           ? Optional.empty()
-          : rested().filter(node -> ofTopic.of(node) + 1 < load).min(byLoad);
+          : rested().filter(node -> ofTopic.of(node) + 1 < load && mayRead(node)).min(byLoad);
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.shards.Demand;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import java.util.HashSet;
@@ -87,6 +88,33 @@ class ConsumersTest {
 
     restarted.addAll(List.of("a", "b"));
     assertThat(after(first, "a", "b", "c").owners()).isEqualTo(first.owners());
+  }
+
+  @Test
+  void aTopicHasAsManyReadersAsItsLoadNeeds() {
+    String[] all = {"a", "b", "c", "d", "e", "f"};
+    Partitions wide = start(12, all);
+    assertThat(after(wide.withLoad("a", 1), all).owners()).isEqualTo(wide.owners());
+    assertThat(after(loaded(wide, 12), all).owners()).isEqualTo(wide.owners());
+
+    Partitions narrow = after(loaded(wide, 5), all);
+    assertThat(shares(narrow.owners(), all)).containsExactlyInAnyOrder(6, 6, 0, 0, 0, 0);
+    assertThat(shares(after(loaded(narrow, 30), all).owners(), all))
+        .containsExactlyInAnyOrder(4, 4, 4, 0, 0, 0);
+    String reader = narrow.owners().values().iterator().next();
+    assertThat(shares(after(narrow.withLoad(reader, Demand.SATURATED), all).owners(), all))
+        .containsOnly(2);
+
+    String[] rest = Stream.of(all).filter(name -> !name.equals(reader)).toArray(String[]::new);
+    assertThat(shares(after(narrow, rest).owners(), rest)).containsExactlyInAnyOrder(6, 6, 0, 0, 0);
+  }
+
+  private static Partitions loaded(Partitions topic, int percentEach) {
+    Partitions told = topic;
+    for (String owner : topic.owners().values()) {
+      told = told.withLoad(owner, percentEach);
+    }
+    return told;
   }
 
   private Partitions start(int partitions, String... nodes) {

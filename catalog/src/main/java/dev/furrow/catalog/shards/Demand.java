@@ -1,0 +1,49 @@
+package dev.furrow.catalog.shards;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * How many nodes a topic needs. Every reader writes to every shard in each round, so one too many
+ * costs the whole cluster messages, and one too few only costs the readers some of their slack.
+ *
+ * @param readers the most nodes that should read the topic
+ * @param loads what each reader has said since the partitions last moved, in percent of a core
+ */
+public record Demand(int readers, Map<String, Integer> loads) {
+  public static final Demand UNLIMITED = new Demand(Integer.MAX_VALUE, Map.of());
+
+  /** The load of a reader that is falling behind, or soon could. */
+  public static final int SATURATED = 100;
+
+  /** A reader must be able to take a dead one's partitions, and their backlog, as well. */
+  private static final int LOAD_PER_READER = 20;
+
+  private static final int LEAST_READERS = 2;
+
+  public Demand {
+    loads = Collections.unmodifiableMap(new TreeMap<>(loads));
+  }
+
+  /** Grows at once. It shrinks only by half or more, since each move delays some events. */
+  Demand with(String node, int load, Set<String> owners) {
+    if (!owners.contains(node)) {
+      return this;
+    }
+    if (load >= SATURATED) {
+      return UNLIMITED;
+    }
+    Map<String, Integer> all = new TreeMap<>(loads);
+    all.put(node, load);
+    int total = all.values().stream().mapToInt(Integer::intValue).sum();
+    int needed = Math.max(LEAST_READERS, Math.ceilDiv(total, LOAD_PER_READER));
+    boolean shrinks = all.keySet().containsAll(owners) && 2 * needed <= owners.size();
+    return new Demand(shrinks ? needed : Math.max(readers, needed), all);
+  }
+
+  Demand withoutLoads() {
+    return new Demand(readers, Map.of());
+  }
+}
