@@ -18,8 +18,25 @@ was built.
 
 The alias is treated likewise: acceptance times claim an order, and the checker tests only that one. The price is that a cluster that
 never recovers gives no witness. Its run fails, but its values go unchecked; that happened in one run, and with the planted missing sync.
+The audit now records which entity it asked for in vain, and that entity's acknowledged rows count against P1. It stops at the first,
+since each takes three minutes to give up on.
 
 Staleness is judged by the recorder's monotonic clock and the broker's acknowledgements, never by `lag_ms`. That found the only wrong answers.
+
+## Widening it
+
+The first workload had whole numbers, `caught_up` watermarks and one protocol. Each addition had to reuse the oracle and stay exact.
+
+| Promise | How it is judged | What was turned down |
+|---|---|---|
+| Watermarks | A watermark can't be past the least of what its lanes were sent, which bounds the lag from below. Event times rise in each partition, so the claimed lag also names events that must be there. | Predicting the lag: faults add to it at will, so only too little is an error. |
+| Doubles and decimals | They are functions of the row's one amount, so corrections, loads and the witness work unchanged. Values are compared as bits. | Tables of their own, with a second oracle. |
+| Imports | With one delay for all, a simulated row is a read at the label's time less the delay, as of the snapshot. | An `available_at` for each row. |
+| Feast | It names no instant. A count that only grows gives the last instant that fits, which must be recent. | A model with windows, whose instant can't be recovered. |
+| Rollback targets | The docs don't say whether holders that `--to` jumped over still count as previous, so both readings pass. In the three cases that we looked at, the server skipped them. | |
+| Backups | The restored cluster's reads go into the same history, so the oracle and the earlier answers both judge them. | |
+
+It is a second workload, so that the short mix still sends what it did.
 
 ## What it found
 
@@ -35,6 +52,8 @@ Runs of `furrow faults local`, mostly on 8-core virtual machines. "One node" mea
 | `b5e494a`, new seeds | 23 | 18 | 1,104 | 480 | 1.6 s, 4.2 s | 3 | 2 of 198,102 |
 | `b5e494a`, earlier seeds, half of them saturated | 8 | 2 | 265 | 114 | 1.6 s, 16.3 s | 6 | 792 of 74,628 |
 | `515c72d`, new seeds | 23 | 19 | 1,012 | 440 | 1.6 s, 21.6 s | 5 | 40 of 195,843 |
+| `13dbd3b`, wide, a few kinds a run | 4 | 4 | 120 | 30 | 0.3 s, 1.9 s | 0 | 0 of 6,561 |
+| `4a46169`, wide | 24 | 18 | 1,075 | 433 | 0.3 s, 2.0 s | 0 | 0 of 140,142 |
 
 | Finding | Seeds | Outcome |
 |---|---|---|
@@ -44,14 +63,18 @@ Runs of `furrow faults local`, mostly on 8-core virtual machines. "One node" mea
 | Scores were refused when a node came back: it got Kafka partitions while still catching up. | 114 and most saturated runs | Fixed in `fa98f32` |
 | No registry leader, with all three members up. | 252 | Not seen since `ae964d5`, on the same faults either. The cause is a guess. |
 | A flipped bit in a snapshot's `.md5` left a node unready. | 117 | Fixed in `ae964d5`. The rerun recovered, but a seed does not fix which file is hit. |
-| A learner still restoring, on a saturated machine. | 113 | Open; see below |
+| A learner still restoring, on a saturated machine. | 113 | The checker's mistake. It gave a rebalancing move 5 s, where the docs give recovery 2 minutes; now it waits for those. |
 | **Stale scores (P4) again.** Two fast clocks of four had left cluster time 141 s ahead. With every clock right again, a 5 s outage of all nodes moved it by 1 s. | 7192 | Fixed in `515c72d`. Of runs with only `WRONG_CLOCK` and `KILL_ALL`, 3 of 11 failed before and 0 of 9 after, those three seeds included. Seed 7192 had no stale score in two reruns. |
+| Write pauses over 3 s, and scores refused, when one node failed. | See below | Fixed; see [failover](failover.md) |
+| `furrow backup` hung for minutes on a whole cluster. | 11023, 11024 and five runs of `4a46169` | Fixed in `f431a8a`. No hang in 48 such faults since, but only 8 of them came between moves of shards, which the hang needed. |
+| A member that had led, and came back on a copy of its disk from then, never caught up. Nothing was logged. | 12052 | Fixed in `d015f62`. A `watch` would have missed it, so the audit now asks every node for `/ready`. |
 
 Twelve runs of `watch` on separate machines, with 52 faults, passed on the early builds, and six more on `b5e494a`.
 
-### The failed runs of the last builds
+### The failed runs of `b5e494a` and `515c72d`
 
-Seeds 420 and 500 passed again. A run has 3 + seed % 3 nodes, and every kind of fault that so many nodes allow.
+Seeds 420 and 500 passed again. A run has 3 + seed % 3 nodes, and every kind of fault that so many nodes allow. To draw the same
+faults today, pass `--narrow` and leave `JOIN_AND_LEAVE` and `BACKUP` out of `--kinds`.
 
 | Build | Seed | Failure |
 |---|---|---|
@@ -85,7 +108,7 @@ they pass. Runs passed on idle virtual machines, at `bb58f76`:
 Without a fault, two cores keep the limits but have nothing to spare: they are 100% busy at the full workload, where a write takes up
 to 1.4 s, and over 90% at a fifth. With faults, writes pause for over 3 s, and readers take over 3 s to resume after the broker returns,
 which runs into the next fault. No value was wrong, and one run did not recover in time. Turning the compiler off in the broker and the
-checker too passed 2 runs of 8. The limits stay, so the test fails there.
+checker too passed 2 runs of 8. The limits stayed, and the test failed there until [failover](failover.md) was mended.
 
 ## Wrong guesses
 
@@ -93,3 +116,5 @@ checker too passed 2 runs of 8. The limits stay, so the test fails there.
   The runs from `b8582c2` to `caa764e` had it off, which flatters those rows. It is on again with eight cores or more, and was in 11 of
   the 23 new seeds of `b5e494a` and 16 of `515c72d`'s. All four of those that failed on `515c72d` had it on.
 - The planted missing sync was expected to show as lost rows. The registry remembers what was accepted, so the shards refuse for good.
+  To be sure that the plant was the cause, three-node clusters without it then took 13 power cuts of all machines, and lost nothing.
+- We expected the new checks to find wrong answers, in code that had never met a fault. Both new findings were waits without an end.

@@ -147,6 +147,11 @@ final class Audit {
 
   /** Reads every entity as of {@code end}, and repeats reads of instants up to that. */
   void askAgain(URI node, long end, Lookups lookups) {
+    Request ready = Request.get("/ready").onlyTo(node);
+    Fact call = new Fact.Call("ready");
+    if (!Waiting.until(() -> session.call(ready, _ -> call, call).succeeded(), NODE_LIMIT)) {
+      session.recorder.note(new Fact.Incident(node + " is not ready after the last fault"));
+    }
     for (int next = 0; next < Session.ENTITIES; next++) {
       int entity = next;
       if (!Waiting.until(
