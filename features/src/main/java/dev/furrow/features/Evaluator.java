@@ -6,6 +6,7 @@ import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Frame;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Fold;
+import dev.furrow.features.fold.Recall;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
@@ -27,6 +28,7 @@ public final class Evaluator {
   private final StoreReader reader;
   private final MappedCheckpoint checkpoints;
   private final Fold fold = new Fold();
+  private final Recall recall = new Recall();
   private final Values values = new Values();
   private byte[] modes = {};
 
@@ -138,7 +140,8 @@ public final class Evaluator {
     for (Plan.Scan scan : plan.scans) {
       if (count(scan.indexes(), mode) > 0) {
         long start = scan.fold().start(time);
-        int slices = reader.events(store, scan.tableId(), entity, start, time + 1, sight);
+        int slices =
+            reader.eventsInWholeBlocks(store, scan.tableId(), entity, start, time + 1, sight);
         aggregate(scan, slices, time, mode);
         if (plan.hasTimes) {
           findTimes(scan, slices, time, mode);
@@ -184,7 +187,7 @@ public final class Evaluator {
     for (int i = slices - 1; i >= 0; i--) {
       fold.add(reader.slice(i));
     }
-    fold.finish(checkpoints);
+    fold.finish(checkpoints, recall);
     AggregateResults results = scan.results();
     for (int result = 0; result < results.size(); result++) {
       if (modes[results.index(result)] == mode) {

@@ -143,6 +143,36 @@ class CheckpointsTest {
     assertThat(verify().wrong()).isZero();
   }
 
+  @Test
+  void whatIsRememberedOfAWindowEndsAsItsStartPassesARow() {
+    shard.define(
+        view(
+            "recent", "n: {agg: count, window: 2d}, oldest: {agg: first, of: amount, window: 2d}"));
+    int perDay = 600;
+    long gap = DAY / perDay;
+    long origin = START - 5 * DAY;
+    shard.stream(
+        "events",
+        IntStream.range(0, 3 * perDay)
+            .mapToObj(
+                i ->
+                    "{\"borrower\": 3, \"id\": %d, \"time\": \"%s\", \"amount\": %d}"
+                        .formatted(i, Times.format(origin + i * gap), i))
+            .collect(joining("\n")));
+    shard.flush();
+    Plan recent = shard.plan("recent@v1:n", "recent@v1:oldest");
+
+    // Back and forth over rows inside a block, and over the ends of blocks.
+    for (int row : new int[] {1300, 1301, 1300, 1202, 1201, 1200, 1199, 1200, 1201}) {
+      for (int nudge : new int[] {-1, -1, -1, -1, 0, 0, 0, 0, 1, -1, 0}) {
+        int oldest = nudge < 0 ? row : row + 1;
+        long time = origin + row * gap + 2 * DAY + nudge;
+        assertThat(Shard.shown(shard.read(recent, 3, time, shard.now())))
+            .containsExactly("" + (3 * perDay - oldest), oldest + ".00");
+      }
+    }
+  }
+
   private void streamDays(int borrower) {
     streamDays(borrower, DAYS);
   }
@@ -162,8 +192,10 @@ class CheckpointsTest {
             .collect(joining("\n")));
   }
 
+  /** With a new plan, of which nothing is remembered, so that it needs the checkpoints. */
   private List<String> read() {
-    return Shard.shown(shard.read(plan, 1, shard.now(), shard.now()));
+    Plan fresh = Plan.compile(shard.catalog(), plan.refs());
+    return Shard.shown(shard.read(fresh, 1, shard.now(), shard.now()));
   }
 
   private Checkpoints.Verification verify() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,6 +33,7 @@ class EvaluatorModelTest {
 
   private final List<Write> writes = new ArrayList<>();
   private final List<NaiveAggregate> aggregates = new ArrayList<>();
+  private final Map<Integer, Plan> plans = new HashMap<>();
   private final List<FeatureRef> refs = new ArrayList<>();
   private final List<Long> publishedAt = new ArrayList<>();
   private Random random;
@@ -214,10 +216,14 @@ class EvaluatorModelTest {
 
   private void check(long entity, long time, long asOf) {
     List<Event> visible = visible(entity, asOf);
-    List<String> scored =
-        Shard.shown(shard.read(Plan.compile(shard.catalog(), refs), entity, time, asOf));
+    Plan lasting = plans.computeIfAbsent(refs.size(), _ -> Plan.compile(shard.catalog(), refs));
+    // The third read remembers what it misses, and the fourth uses that.
+    List<List<String>> scored =
+        Stream.generate(() -> Shard.shown(shard.read(lasting, entity, time, asOf)))
+            .limit(4)
+            .toList();
     Values values = shard.read(Plan.compileWithTimes(shard.catalog(), refs), entity, time, asOf);
-    assertThat(scored).as("with checkpoints").isEqualTo(Shard.shown(values));
+    assertThat(scored).as("read again and again").containsOnly(Shard.shown(values));
     for (int i = 0; i < refs.size(); i++) {
       NaiveAggregate aggregate = aggregates.get(i);
       if (publishedAt.get(i) > asOf) {

@@ -1,6 +1,7 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -18,7 +19,8 @@ final class EventFinder {
     blocks = new BlockSet(residentOnly, null);
   }
 
-  int find(Table table, EntityKey entity, long from, long to, Sight sight) {
+  int find(
+      Table table, EntityKey entity, long from, long to, Sight sight, boolean cutsLargeBlocks) {
     count = 0;
     if (from >= to) {
       return 0;
@@ -30,7 +32,7 @@ final class EventFinder {
         part.find(entity, blocks);
       }
     }
-    int selected = select(from, to);
+    int selected = select(from, to, cutsLargeBlocks);
     overlaps.settle(slices, selected);
     for (int i = 0; i < selected; i++) {
       slices[i].dropRetractions();
@@ -45,7 +47,7 @@ final class EventFinder {
     return slices[visible[Objects.checkIndex(index, count)]];
   }
 
-  private int select(long from, long to) {
+  private int select(long from, long to, boolean cutsLargeBlocks) {
     if (slices.length < blocks.size()) {
       slices = Arrays.copyOf(slices, 2 * blocks.size());
       visible = new int[slices.length];
@@ -55,7 +57,9 @@ final class EventFinder {
       if (slices[selected] == null) {
         slices[selected] = new BlockSlice(visibility, blocks.get(i));
       }
-      selected += slices[selected].select(blocks.get(i), from, to) ? 1 : 0;
+      BlockView block = blocks.get(i);
+      long start = cutsLargeBlocks || block.ordinal() < 0 ? from : Times.BEGINNING;
+      selected += slices[selected].select(block, start, to) ? 1 : 0;
     }
     return selected;
   }

@@ -33,6 +33,13 @@ public interface StoreReader {
   int events(ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight);
 
   /**
+   * Like {@link #events}, but a large block that straddles {@code from} is not read to find where
+   * to cut it. The caller must ignore its rows before that time, which may not be visible.
+   */
+  int eventsInWholeBlocks(
+      ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight);
+
+  /**
    * Optional, before one entity is read in several tables: fetches what those reads will need, from
    * memory and from disk, all at once.
    *

@@ -132,7 +132,7 @@ public final class CheckpointLayout {
     return pages.get(place.page()).reach();
   }
 
-  /** See {@link CheckpointWriter} for what the bytes are. */
+  /** See {@link PageWriter} for what the bytes are. */
   static int width(Kind kind) {
     return switch (kind) {
       case COUNT -> Integer.BYTES;

@@ -21,7 +21,9 @@ final class CheckpointMerger {
   private final PageBuffer buffer = new PageBuffer();
 
   /** Where each page that is being merged starts in the buffer. */
-  private int[] starts = {};
+  private int[] starts = new int[1];
+
+  private byte[] bytes = {};
 
   CheckpointMerger(Fold fold) {
     this.fold = fold;
@@ -41,11 +43,21 @@ final class CheckpointMerger {
         return false;
       }
     }
-    Steps steps = reading.steps();
+    mergeAll(reading.steps(), buffer.bytes(), firstPlace);
+    return pages.length > 0;
+  }
+
+  /** Adds a page that has a window's own measures, in the order of its steps. */
+  void merge(byte[] page, int window, long firstPlace) {
+    starts[0] = 0;
+    mergeAll(fold.plan().pageSteps(window), page, firstPlace);
+  }
+
+  private void mergeAll(Steps steps, byte[] pages, long firstPlace) {
+    bytes = pages;
     for (int run = 0; run < steps.end(); run = steps.end(run)) {
       mergeRun(steps, run, firstPlace);
     }
-    return pages.length > 0;
   }
 
   private void mergeRun(Steps steps, int run, long firstPlace) {
@@ -106,14 +118,14 @@ final class CheckpointMerger {
   }
 
   private int uint8(int at) {
-    return Byte.toUnsignedInt(buffer.bytes()[at]);
+    return Byte.toUnsignedInt(bytes[at]);
   }
 
   private int int32(int at) {
-    return (int) INT.get(buffer.bytes(), at);
+    return (int) INT.get(bytes, at);
   }
 
   private long int64(int at) {
-    return (long) LONG.get(buffer.bytes(), at);
+    return (long) LONG.get(bytes, at);
   }
 }

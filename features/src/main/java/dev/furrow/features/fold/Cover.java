@@ -15,6 +15,8 @@ final class Cover {
     void rows(int slice);
   }
 
+  static final int MAX_SETTLED_WINDOWS = Long.SIZE;
+
   private Slice[] slices = {};
   private long[] minTimes = {};
   private long[] maxTimes = {};
@@ -22,8 +24,11 @@ final class Cover {
   /** How many whole large blocks follow each other from a slice on, counting its own. */
   private int[] runLengths = {};
 
+  /** For each slice, a bit for each window that has it already. */
+  private long[] settled = {};
+
+  private long[] rowsBefore = new long[1];
   private int size;
-  private long rowCount;
   private int windows;
   private long[] starts = {};
 
@@ -37,7 +42,6 @@ final class Cover {
       uncovered = new int[windows];
     }
     size = 0;
-    rowCount = 0;
   }
 
   void setStart(int window, long time) {
@@ -50,11 +54,15 @@ final class Cover {
       minTimes = Arrays.copyOf(minTimes, slices.length);
       maxTimes = Arrays.copyOf(maxTimes, slices.length);
       runLengths = new int[slices.length];
+      settled = new long[slices.length];
+      rowsBefore = Arrays.copyOf(rowsBefore, slices.length + 1);
     }
     slices[size] = slice;
     minTimes[size] = slice.block().minTime();
-    maxTimes[size++] = slice.block().maxTime();
-    rowCount += slice.to() - slice.from();
+    maxTimes[size] = slice.block().maxTime();
+    settled[size] = 0;
+    rowsBefore[size + 1] = rowsBefore[size] + slice.to() - slice.from();
+    size++;
   }
 
   /** Call it after the last slice. Returns whether any may have a checkpoint. */
@@ -88,7 +96,7 @@ final class Cover {
   private boolean cover(int index, Checkpoint.Source checkpoints, Visitor visitor) {
     Checkpoint checkpoint = null;
     for (int window = 0; window < windows; window++) {
-      if (uncovered[window] <= index && starts[window] <= minTimes[index]) {
+      if (needsRows(window, index) && starts[window] <= minTimes[index]) {
         checkpoint = checkpoint != null ? checkpoint : checkpoints.startingWith(block(index));
         if (checkpoint == null || checkpoint.span() > runLengths[index]) {
           return false;
@@ -112,7 +120,9 @@ final class Cover {
 
   /** During a walk: whether a window reaches a slice, and has not taken it from a checkpoint. */
   boolean needsRows(int window, int index) {
-    return uncovered[window] <= index && starts[window] <= maxTimes[index];
+    return uncovered[window] <= index
+        && starts[window] <= maxTimes[index]
+        && !Bits.has(settled[index], window);
   }
 
   long start(int window) {
@@ -128,6 +138,43 @@ final class Cover {
   }
 
   long rowCount() {
-    return rowCount;
+    return rowsBefore[size];
+  }
+
+  long rowsIn(int from, int to) {
+    return rowsBefore[to] - rowsBefore[from];
+  }
+
+  int size() {
+    return size;
+  }
+
+  int runLength(int index) {
+    return runLengths[index];
+  }
+
+  /** The first of the slices {@code [from, to)} that a window reaches, or {@code to}. */
+  int firstReached(int window, int from, int to) {
+    int index = from;
+    while (index < to && maxTimes[index] < starts[window]) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Whether each of the slices {@code [from, to)} ends by the time that the next starts. */
+  boolean isInOrder(int from, int to) {
+    int index = from + 1;
+    while (index < to && maxTimes[index - 1] <= minTimes[index]) {
+      index++;
+    }
+    return index >= to;
+  }
+
+  /** Notes that a window has the slices {@code [from, to)}, which must end a run. */
+  void settle(int window, int from, int to) {
+    for (int index = from; index < to; index++) {
+      settled[index] |= 1L << window;
+    }
   }
 }

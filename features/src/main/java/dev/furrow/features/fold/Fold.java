@@ -6,7 +6,7 @@ import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +38,11 @@ public final class Fold {
     }
   }
 
-  /** Starts a fold in which some windows take every row, and the others none. */
-  void beginWhole(FoldPlan next, Predicate<Window> wanted) {
+  /** Starts a fold in which each window, known by its number, takes the rows from some time on. */
+  void begin(FoldPlan next, IntToLongFunction starts) {
     reset(next);
     for (int window = 0; window < plan.windows().length; window++) {
-      cover.setStart(window, wanted.test(plan.windows()[window]) ? Long.MIN_VALUE : Long.MAX_VALUE);
+      cover.setStart(window, starts.applyAsLong(window));
     }
   }
 
@@ -56,11 +56,19 @@ public final class Fold {
 
   /** Folds what was added. The results hold for as long as the slices do. */
   public void finish(Checkpoint.Source checkpoints) {
+    finish(checkpoints, null);
+  }
+
+  /** The same, with the help of what is remembered from earlier folds. */
+  public void finish(Checkpoint.Source checkpoints, @Nullable Recall recall) {
     if (cover.rowCount() > Limbs.MAX_ADDITIONS) {
       throw FurrowException.refused(
           "an entity has over " + Limbs.MAX_ADDITIONS + " events in one window");
     }
     if (cover.findRuns() && !checkpoints.equals(Checkpoint.Source.NONE)) {
+      if (recall != null) {
+        recall.settle(this, cover, checkpoints);
+      }
       lookahead.fetch(plan, checkpoints);
     }
     cover.walk(checkpoints, taker);
@@ -88,6 +96,10 @@ public final class Fold {
 
   FoldPlan plan() {
     return plan;
+  }
+
+  CheckpointMerger merger() {
+    return merger;
   }
 
   ValueSet set(int cell) {

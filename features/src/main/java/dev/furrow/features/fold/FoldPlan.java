@@ -8,19 +8,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that one pass over an entity's events computes: measures, by window. */
 public final class FoldPlan {
-  static final FoldPlan EMPTY = new Builder().build();
+  private static final AtomicLong WINDOW_IDS = new AtomicLong();
+
+static final FoldPlan EMPTY = new Builder().build();
 
   private static final int MAX_LAYOUTS = 64;
 
+  
+
+  private final long firstId;
   private final Columns columns;
   private final Circuit circuit;
   private final Window[] windows;
 
   private final Steps[] steps;
+  private final @Nullable Steps[] pageSteps;
   private final long[] emptyCells;
   private final int setCount;
   private final Map<CheckpointLayout, Reading[]> readings = new ConcurrentHashMap<>();
@@ -38,6 +46,8 @@ public final class FoldPlan {
         builder.slots.values().stream()
             .map(group -> Steps.filtering(List.copyOf(group.values())))
             .toArray(Steps[]::new);
+    pageSteps = new Steps[steps.length];
+    firstId = WINDOW_IDS.getAndAdd(windows.length);
     emptyCells = new long[builder.cellCount];
     int sets = 0;
     for (Steps group : steps) {
@@ -96,6 +106,21 @@ public final class FoldPlan {
 
   Steps steps(int window) {
     return steps[window];
+  }
+
+  /** Tells a window's measures from those of every other window and plan in this process. */
+  long idOf(int window) {
+    return firstId + window;
+  }
+
+  /** Steps that merge one page with just a window's measures. Threads may race to make them. */
+  Steps pageSteps(int window) {
+    Steps known = pageSteps[window];
+    if (known == null) {
+      known = Steps.readingInOrder(steps[window].slots());
+      pageSteps[window] = known;
+    }
+    return known;
   }
 
   /** The cells of a fold over no rows. */

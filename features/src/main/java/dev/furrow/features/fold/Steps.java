@@ -1,6 +1,8 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.fold.Measure.Kind;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +49,17 @@ final class Steps {
   /** Steps whose operands are the two wires of their filters. */
   static Steps filtering(List<Slot> slots) {
     return new Steps(slots, slot -> slot.filter().wire(), slot -> slot.filter().otherWire());
+  }
+
+  /** Steps whose operands are 0 and an offset, for a page that has the slots in this order. */
+  static Steps readingInOrder(List<Slot> slots) {
+    Int2IntMap offsets = new Int2IntOpenHashMap();
+    int offset = 0;
+    for (Slot slot : slots) {
+      offsets.put(slot.cell(), offset);
+      offset += CheckpointLayout.width(slot.kind());
+    }
+    return new Steps(slots, _ -> 0, slot -> offsets.get(slot.cell()));
   }
 
   /** The end of the last run. The first starts at 0. */

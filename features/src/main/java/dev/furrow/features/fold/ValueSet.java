@@ -51,6 +51,10 @@ final class ValueSet {
     return small;
   }
 
+  boolean hasLarge() {
+    return largeCount > 0;
+  }
+
   long[] large() {
     if (largeCount == 0) {
       return NO_VALUES;

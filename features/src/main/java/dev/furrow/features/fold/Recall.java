@@ -1,0 +1,129 @@
+package dev.furrow.features.fold;
+
+import dev.furrow.store.Block;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spares a fold the runs of blocks whose share of a window is {@link Remembered}, and remembers
+ * those that are asked for often. For a borrower who is scored often, that is the block where the
+ * window starts and every checkpoint after it. It belongs to one thread.
+ */
+public final class Recall {
+  /** Fewer rows fold about as fast as what is remembered of them merges. */
+  private static final int MIN_ROWS = 512;
+
+  private final Fold inner = new Fold();
+  private final PageWriter pages = new PageWriter(inner);
+
+  // For each window, in the run at hand.
+  private final int[] firstSlices = new int[Cover.MAX_SETTLED_WINDOWS];
+  private final long[] hashes = new long[Cover.MAX_SETTLED_WINDOWS];
+  private final @Nullable Remembered[] found = new Remembered[Cover.MAX_SETTLED_WINDOWS];
+
+  /** Merges what it can into a fold, and takes that out of the fold's cover. */
+  void settle(Fold fold, Cover cover, Checkpoint.Source checkpoints) {
+    for (int first = 0; first < cover.size(); first += Math.max(1, cover.runLength(first))) {
+      int end = first + cover.runLength(first);
+      if (cover.rowsIn(first, end) >= MIN_ROWS) {
+        settleRun(fold, cover, first, end, checkpoints);
+      }
+    }
+  }
+
+  private void settleRun(
+      Fold fold, Cover cover, int first, int end, Checkpoint.Source checkpoints) {
+    FoldPlan plan = fold.plan();
+    long segment = Objects.requireNonNull(cover.block(first).segment()).uid();
+    int ordinalShift = cover.block(first).ordinal() - first;
+    long reaching = lookUp(plan, cover, first, end, segment);
+    long wanted = 0;
+    for (long rest = reaching; rest != 0; rest &= rest - 1) {
+      int window = Long.numberOfTrailingZeros(rest);
+      int slice = firstSlices[window];
+      Remembered held = found[window];
+      boolean isKnown =
+          held != null && held.isOf(segment, slice + ordinalShift, end - slice, plan.idOf(window));
+      if (held != null && isKnown && held.holdsFrom(cover.start(window))) {
+        merge(fold, cover, window, held);
+      } else if (isKnown || Remembered.missesOften(hashes[window])) {
+        wanted |= 1L << window;
+      }
+    }
+    if (wanted != 0) {
+      remember(fold, cover, wanted, end, segment, checkpoints);
+    }
+  }
+
+  /** Returns the windows that reach enough of the run. Their look-ups wait for memory together. */
+  private long lookUp(FoldPlan plan, Cover cover, int first, int end, long segment) {
+    int ordinalShift = cover.block(first).ordinal() - first;
+    long reaching = 0;
+    for (int window = 0; window < Math.min(plan.windows().length, found.length); window++) {
+      int slice = cover.firstReached(window, first, end);
+      firstSlices[window] = slice;
+      hashes[window] = Remembered.hash(segment, slice + ordinalShift, plan.idOf(window));
+      reaching |= cover.rowsIn(slice, end) >= MIN_ROWS ? 1L << window : 0;
+    }
+    for (long rest = reaching; rest != 0; rest &= rest - 1) {
+      int window = Long.numberOfTrailingZeros(rest);
+      found[window] = Remembered.at(hashes[window]);
+    }
+    return reaching;
+  }
+
+  /** Folds the run apart, once for all the wanted windows. */
+  private void remember(
+      Fold fold, Cover cover, long wanted, int end, long segment, Checkpoint.Source checkpoints) {
+    FoldPlan plan = fold.plan();
+    inner.begin(plan, window -> Bits.has(wanted, window) ? cover.start(window) : Long.MAX_VALUE);
+    int oldest = end;
+    for (long rest = wanted; rest != 0; rest &= rest - 1) {
+      oldest = Math.min(oldest, firstSlices[Long.numberOfTrailingZeros(rest)]);
+    }
+    for (int slice = oldest; slice < end; slice++) {
+      inner.add(cover.slice(slice));
+    }
+    inner.finish(checkpoints);
+    for (long rest = wanted; rest != 0; rest &= rest - 1) {
+      int window = Long.numberOfTrailingZeros(rest);
+      int slice = firstSlices[window];
+      Block edge = cover.block(slice);
+      byte[] page = cover.isInOrder(oldest, end) ? smallPage(plan, window) : null;
+      int row = edge.firstRowFrom(cover.start(window));
+      Remembered made =
+          new Remembered(
+              segment,
+              edge.ordinal(),
+              end - slice,
+              plan.idOf(window),
+              page == null || row == 0 ? Long.MIN_VALUE : edge.time(row - 1),
+              page == null ? Long.MAX_VALUE : row == 0 ? edge.minTime() : edge.time(row),
+              oldest - slice,
+              page);
+      made.keep();
+      merge(fold, cover, window, made);
+    }
+  }
+
+  private byte @Nullable [] smallPage(FoldPlan plan, int window) {
+    List<Slot> slots = plan.steps(window).slots();
+    for (Slot slot : slots) {
+      if (slot.kind() == Measure.Kind.DISTINCT && inner.set(slot.cell()).hasLarge()) {
+        return null;
+      }
+    }
+    byte[] page = pages.write(slots, List.of());
+    return page.length <= Remembered.MAX_PAGE_BYTES ? page : null;
+  }
+
+  private void merge(Fold fold, Cover cover, int window, Remembered held) {
+    byte[] page = held.page();
+    if (page != null) {
+      int slice = firstSlices[window];
+      fold.merger().merge(page, window, Fold.place(slice + held.placeShift(), 0));
+      cover.settle(window, slice, slice + held.span());
+    }
+  }
+}
