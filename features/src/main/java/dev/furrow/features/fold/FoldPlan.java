@@ -16,11 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class FoldPlan {
   private static final AtomicLong WINDOW_IDS = new AtomicLong();
 
-static final FoldPlan EMPTY = new Builder().build();
+  static final FoldPlan EMPTY = new Builder().build();
 
   private static final int MAX_LAYOUTS = 64;
-
-  
 
   private final long firstId;
   private final Columns columns;

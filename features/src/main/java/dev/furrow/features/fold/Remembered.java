@@ -48,7 +48,9 @@ record Remembered(
     return TABLE[slot(hash)];
   }
 
-  /** Notes a miss, and returns whether it is one of several lately. Most borrowers are read once. */
+  /**
+   * Notes a miss, and returns whether it is one of several lately. Most borrowers are read once.
+   */
   static boolean missesOften(long hash) {
     int tag = (int) (hash >>> 48) & ~MISS_COUNT;
     int last = Short.toUnsignedInt(MISSED[slot(hash)]);
@@ -57,7 +59,7 @@ record Remembered(
     return misses == OFTEN;
   }
 
-void keep() {
+  void keep() {
     TABLE[slot(hash(segment, ordinal, window))] = this;
   }
 
