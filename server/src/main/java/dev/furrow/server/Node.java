@@ -143,7 +143,7 @@ final class Node implements AutoCloseable {
     KafkaIngest kafka = own(new KafkaIngest(node, routes, visibility));
     IngestRoutes ingest = new IngestRoutes(node, routes, visibility, kafka::relay);
     new LagGauges(node);
-    new LoadRoutes(node, routes, visibility);
+    new LoadRoutes(node, routes, visibility, evaluators::hasServed);
     new TableRoutes(node, routes, kafka);
 
     new DefinitionRoutes(node, routes);

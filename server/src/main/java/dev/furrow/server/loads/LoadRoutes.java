@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,14 @@ public final class LoadRoutes {
   private final NodeContext node;
   private final Visibility visibility;
 
-  public LoadRoutes(NodeContext node, Routes routes, Visibility visibility) {
+  /**
+   * @param hasServed whether the node has evaluated a request since it was last asked
+   */
+  public LoadRoutes(
+      NodeContext node, Routes routes, Visibility visibility, BooleanSupplier hasServed) {
     this.node = node;
     this.visibility = visibility;
-    Stager stager = new Stager(node);
+    Stager stager = new Stager(node, new Pace(new ThisMachine(hasServed)));
     Publisher publisher = new Publisher(node, visibility);
     Access writer = Access.role(Role.WRITER);
     routes.post("/v1/loads", writer, this::begin).bodyLimit(FILE_LIST_LIMIT);

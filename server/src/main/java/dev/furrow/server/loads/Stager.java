@@ -19,7 +19,9 @@ import dev.furrow.server.ingest.RowMemory;
 import dev.furrow.server.ingest.ShardWrites;
 import dev.furrow.server.ingest.WriteReply;
 import dev.furrow.server.node.NodeContext;
-import java.util.Collection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Checks a chunk of a load's rows, and writes it to the shards, where it stays invisible. */
@@ -27,13 +29,18 @@ final class Stager {
   /** A load that is still being fed this close to its expiry gets more time. */
   private static final long RENEWAL_MARGIN = Times.DAY;
 
-  private record Started(RowBodies.Rows rows, Collection<CompletableFuture<Receipt>> writes) {}
+  /** However slow the pace, a chunk is answered well before its sender gives up. */
+  private static final Duration MOST_HELD_BACK = Duration.ofSeconds(10);
+
+  private record Chunk(RowBodies.Rows rows, List<RowBatch> byShard) {}
 
   private final NodeContext node;
+  private final Pace pace;
   private final RowMemory memory = new RowMemory();
 
-  Stager(NodeContext node) {
+  Stager(NodeContext node, Pace pace) {
     this.node = node;
+    this.pace = pace;
   }
 
   WriteReply stage(Request request, Load load) throws InterruptedException {
@@ -48,24 +55,38 @@ final class Stager {
   }
 
   private WriteReply write(Request request, Load load, TableSchema schema) {
-    Started started =
+    Chunk chunk =
         Futures.await(
             CompletableFuture.supplyAsync(
-                () -> start(request, load.state(), schema), node.workers().background()));
-    Receipt receipt = ShardWrites.await(node, started.writes());
+                () -> read(request, load.state(), schema), node.workers().background()));
+    Receipt receipt = ShardWrites.await(node, send(chunk.byShard(), load));
     if (!receipt.applied()) {
       throw FurrowException.refused(
           "load %d was closed while these rows were on their way, so it may hold only some of them"
               .formatted(load.id()));
     }
-    int count = started.rows().batch().size();
+    int count = chunk.rows().batch().size();
     node.metrics()
         .counter("furrow.ingest.rows", "table", schema.name(), "via", "load")
         .increment(count);
-    return new WriteReply(receipt.acceptedAt(), count, started.rows().undeclared());
+    return new WriteReply(receipt.acceptedAt(), count, chunk.rows().undeclared());
   }
 
-  private Started start(Request request, LoadState load, TableSchema schema) {
+  /** One shard after another, so that a paced chunk does not reach all the copies at once. */
+  private List<CompletableFuture<Receipt>> send(List<RowBatch> byShard, Load load) {
+    long deadline = System.nanoTime() + MOST_HELD_BACK.toNanos();
+    List<CompletableFuture<Receipt>> writes = new ArrayList<>();
+    for (int shard = 0; shard < byShard.size(); shard++) {
+      RowBatch rows = byShard.get(shard);
+      if (rows.size() > 0) {
+        pace.admit((long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS), deadline);
+        writes.add(node.shards().write(shard, ShardWrite.staged(load.tableId(), load.id(), rows)));
+      }
+    }
+    return writes;
+  }
+
+  private Chunk read(Request request, LoadState load, TableSchema schema) {
     boolean importing = load.kind() == LoadState.Kind.IMPORT;
     RowBodies.Rows rows =
         RowBodies.read(request, importing ? RowReader.forImport(schema) : new RowReader(schema));
@@ -78,10 +99,7 @@ final class Stager {
           RowChecks.requireNotFuture(schema, batch.eventTime(row), now);
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
         });
-    return new Started(
-        rows,
-        ShardWrites.start(node, batch, part -> ShardWrite.staged(schema.id(), load.id(), part))
-            .values());
+    return new Chunk(rows, batch.splitByShard(node.shardCount()));
   }
 
   private static void requireAvailability(LoadState load, boolean given) {

@@ -12,6 +12,7 @@ public final class Evaluators {
   private final Workers workers;
   private final ThreadLocal<Evaluator> waiting;
   private final ThreadLocal<Evaluator> residentOnly;
+  private volatile boolean served;
 
   public Evaluators(Workers workers) {
     this.workers = workers;
@@ -24,8 +25,18 @@ public final class Evaluators {
     return waiting.get();
   }
 
+  /** Whether a request was evaluated since the last call. */
+  public boolean hasServed() {
+    boolean answer = served;
+    served = false;
+    return answer;
+  }
+
   /** Runs the work on this event loop, and over again on a worker if it needs the disk. */
   <T> CompletableFuture<T> withoutWaiting(Function<Evaluator, T> work) {
+    if (!served) {
+      served = true; // A store for each request would take the cache line from the other loops.
+    }
     try {
       return CompletableFuture.completedFuture(work.apply(residentOnly.get()));
     } catch (NotResidentException _) {
