@@ -89,7 +89,7 @@ final class Session implements AutoCloseable {
     if (took < pause) {
       usualNanos += (took - usualNanos) / 8;
       long headStart = usualNanos + DELIVERY_NANOS;
-      long next = node.shards().syncAfter(start + pause + usualNanos) - headStart;
+      long next = node.shards().syncAfter(start + headStart + pause * 2 / 3) - headStart;
       LockSupport.parkNanos(next - System.nanoTime());
     }
   }
