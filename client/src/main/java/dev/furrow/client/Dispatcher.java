@@ -1,5 +1,6 @@
 package dev.furrow.client;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -53,10 +54,24 @@ final class Dispatcher implements AutoCloseable {
     Duration timeout =
         Objects.requireNonNullElse(
             request.timeout(), request.isLookup() ? config.lookupTimeout() : config.timeout());
-    Loop loop = loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
+    Loop loop = loopFor(request);
     Call call = new Call(this, loop, request, timeout.toNanos());
     loop.submit(call);
     return call.result;
+  }
+
+  /**
+   * Scores for one node can share a write only on one loop, so they keep to it while it has time.
+   */
+  private Loop loopFor(Request request) {
+    EntityKey entity = request.entity();
+    if (entity != null && request.isScore()) {
+      Loop usual = loops.get(router.primaryNumber(entity) % loops.size());
+      if (!usual.isBusy()) {
+        return usual;
+      }
+    }
+    return loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
   }
 
   List<Endpoint> route(Request request) {

@@ -31,6 +31,7 @@ final class Loop {
   private static final double MAX_SAVED_HEDGES = 100;
 
   private static final int MAX_CALLS = 8_192;
+  private static final int BUSY_CALLS = 128;
   private static final long TASK_MILLIS = 1;
 
   final EventLoop thread;
@@ -71,6 +72,11 @@ final class Loop {
       room.release();
       call.result.completeExceptionally(FurrowException.unavailable(Call.CLOSED));
     }
+  }
+
+  /** From any thread. */
+  boolean isBusy() {
+    return MAX_CALLS - room.availablePermits() > BUSY_CALLS;
   }
 
   private void begin(Call call) {

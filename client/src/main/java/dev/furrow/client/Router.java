@@ -31,7 +31,10 @@ final class Router {
   private static final int FEW_NODES = 8;
 
   /** A shard's copies, the primary first, and then the other nodes to try. */
-  private record Route(List<Endpoint> nodes, int copies, AtomicInteger callsToPrimary) {}
+  private record Route(List<Endpoint> nodes, int copies, Primary primary) {}
+
+  /** A node that leads shards, numbered from 0, and the calls that it got since the last update. */
+  private record Primary(int number, AtomicInteger calls) {}
 
   private final Map<URI, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final List<Endpoint> seeds;
@@ -67,11 +70,17 @@ final class Router {
     return rotated;
   }
 
+  /** A small number that entities share if they have the same primary. */
+  int primaryNumber(EntityKey entity) {
+    List<Route> shards = byShard;
+    return shards.isEmpty() ? 0 : shards.get(entity.shard(shards.size())).primary().number();
+  }
+
   /** One popular entity can outweigh a node's whole share of a large cluster's traffic. */
   private List<Endpoint> spread(Route route) {
     double allowed = Math.max(LIGHT_TRAFFIC, calls.incrementAndGet() * fairShare);
-    if (route.copies() < 2 || route.callsToPrimary().get() < allowed) {
-      route.callsToPrimary().incrementAndGet();
+    if (route.copies() < 2 || route.primary().calls().get() < allowed) {
+      route.primary().calls().incrementAndGet();
       return route.nodes();
     }
     List<Endpoint> nodes = new ArrayList<>(route.nodes());
@@ -97,7 +106,7 @@ final class Router {
       }
     }
     everyNode = List.copyOf(all);
-    Map<String, AtomicInteger> callsByPrimary = new HashMap<>();
+    Map<String, Primary> primaries = new HashMap<>();
     List<Route> routes = new ArrayList<>();
     for (List<String> copies : topology.placement()) {
       Set<Endpoint> order = new LinkedHashSet<>();
@@ -110,9 +119,10 @@ final class Router {
           new Route(
               List.copyOf(order),
               known,
-              callsByPrimary.computeIfAbsent(primary, name -> new AtomicInteger())));
+              primaries.computeIfAbsent(
+                  primary, name -> new Primary(primaries.size(), new AtomicInteger()))));
     }
-    fairShare = FAIR_SHARE_SLACK / Math.max(1, callsByPrimary.size());
+    fairShare = FAIR_SHARE_SLACK / Math.max(1, primaries.size());
     calls.set(0);
     byShard = routes;
   }
