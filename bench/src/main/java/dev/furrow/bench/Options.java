@@ -109,6 +109,12 @@ final class Options {
   @Nullable Duration killAt;
 
   @Option(
+      names = "--restart-at",
+      converter = Length.class,
+      description = "Start the killed node again this far into the measured time.")
+  @Nullable Duration restartAt;
+
+  @Option(
       names = "--freeze-at",
       converter = Length.class,
       description = "Freeze that node instead, until the run ends.")
@@ -212,7 +218,10 @@ final class Options {
     require(
         !setUpOnly || dir != null || (url != null && (brokers != null || !shape.hasEvents())),
         "--set-up-only needs --dir, or --url and --brokers");
-    for (Duration moment : Arrays.asList(nightlyAt, trainAt, killAt, freezeAt)) {
+    require(
+        restartAt == null || (killAt != null && killAt.compareTo(restartAt) < 0),
+        "--restart-at needs an earlier --kill-at");
+    for (Duration moment : Arrays.asList(nightlyAt, trainAt, killAt, restartAt, freezeAt)) {
       require(
           moment == null || moment.compareTo(duration) < 0,
           "--nightly-at, --train-at, --kill-at and --freeze-at must be less than --duration");

@@ -111,6 +111,7 @@ final class ServingBenchmark {
     plan(tasks, options.nightlyAt, "the nightly job", () -> client.post("/v1/nightly", Map.of()));
     plan(tasks, options.trainAt, "a training set", this::train);
     plan(tasks, options.killAt, "killing " + victim, () -> testbed.ownCluster().kill(victim));
+    plan(tasks, options.restartAt, "restarting " + victim, () -> testbed.restart(victim));
     plan(tasks, options.freezeAt, "freezing " + victim, () -> testbed.ownCluster().pause(victim));
     tasks.run();
     return usage.join();

@@ -34,6 +34,7 @@ final class Testbed implements AutoCloseable {
   private final Progress progress;
   private final Deque<Runnable> cleanUps = new ArrayDeque<>();
   private @Nullable LocalCluster cluster;
+  private @Nullable Pinning pinning;
   private @Nullable KafkaBroker broker;
   private @Nullable ClientConfig config;
   private @Nullable FurrowClient client;
@@ -56,7 +57,7 @@ final class Testbed implements AutoCloseable {
   }
 
   private synchronized void start() {
-    Pinning pinning =
+    pinning =
         options.nodeCores > 0
             ? new Pinning(options.nodes, options.nodeCores, options.firstCore)
             : null;
@@ -71,7 +72,9 @@ final class Testbed implements AutoCloseable {
         pinning.pinNode(i, nodes.get(i).pid());
       }
       pinning.pinApart(ProcessHandle.current().pid());
-      ownBroker().ifPresent(own -> pinning.pinApart(own.process().pid()));
+      if (broker != null) {
+        pinning.pinApart(broker.process().pid());
+      }
     }
     config = reach;
     client = new FurrowClient(reach.withTimeout(Duration.ofMinutes(10)));
@@ -160,6 +163,15 @@ final class Testbed implements AutoCloseable {
       throw FurrowException.badInput("this needs the benchmark's own cluster");
     }
     return cluster;
+  }
+
+  /** Starts a killed node again, on the cores that it had. */
+  void restart(String name) {
+    ownCluster().launch(name);
+    if (pinning != null) {
+      LocalNode node = ownCluster().node(name);
+      pinning.pinNode(ownNodes().indexOf(node), node.pid());
+    }
   }
 
   List<LocalNode> ownNodes() {
