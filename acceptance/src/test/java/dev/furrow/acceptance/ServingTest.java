@@ -16,6 +16,7 @@ import dev.furrow.client.Rollback;
 import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FeatureNames;
 import dev.furrow.core.Times;
 import java.net.URI;
 import java.time.Duration;
@@ -133,7 +134,7 @@ class ServingTest {
     for (String url : CLUSTER.nodes().urls()) {
       Request replay = Request.score(request.replaying(first.asOf())).onlyTo(URI.create(url));
       Response json = client.send(replay);
-      Response cbor = client.send(replay.acceptingCbor());
+      Response cbor = client.send(replay.accepting("application/cbor"));
       assertThat(json.text())
           .contains(
               "\"score\":null",
@@ -146,6 +147,15 @@ class ServingTest {
           .isEqualTo(json.as(Score.class));
       assertThat(cbor.as(Score.class).features()).isEqualTo(json.as(Score.class).features());
     }
+    String knowing = FeatureNames.of(List.copyOf(first.features().propertyNames())).accept();
+    assertThat(
+            client
+                .send(Request.score(request).accepting(knowing))
+                .as(Score.class)
+                .features()
+                .isArray())
+        .isTrue();
+    assertThat(client.score(request).features()).hasToString(first.features().toString());
     assertThat(first.features().get("e").asString()).isEqualTo("\"Žofie\" 😀");
   }
 

@@ -117,20 +117,20 @@ final class Traffic {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void send(int borrower, Model model, long due, boolean keep) {
-    ScoreRequest request = ScoreRequest.of(model.name(), data.key(borrower));
+    ScoreRequest plain = ScoreRequest.of(model.name(), data.key(borrower));
+    ScoreRequest request = model.isExternal() ? plain.withFeatures() : plain;
     unanswered.incrementAndGet();
-    Request call = Request.score(model.isExternal() ? request.withFeatures() : request);
-    client
-        .sendAsync(options.jsonAnswers ? call : call.acceptingCbor())
+    (options.jsonAnswers
+            ? client.call(Request.score(request), Score.class)
+            : client.scoreAsync(request))
         .thenAccept(
-            response -> {
+            score -> {
               long now = Clock.now();
-              response.orThrow();
               if (now - due > timeout) {
                 throw FurrowException.unavailable("answered too late");
               }
               if (keep) {
-                kept.add(new Answer(borrower, model, response.as(Score.class), now));
+                kept.add(new Answer(borrower, model, score, now));
               }
             })
         .whenComplete(

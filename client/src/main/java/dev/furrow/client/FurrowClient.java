@@ -20,10 +20,12 @@ import tools.jackson.databind.JsonNode;
  */
 public final class FurrowClient implements AutoCloseable {
   private final Dispatcher dispatcher;
+  private final Scores scores;
 
   /** Connects on first use. */
   public FurrowClient(ClientConfig config) {
     this.dispatcher = new Dispatcher(config);
+    this.scores = new Scores(dispatcher);
   }
 
   /** Takes one URL, or several with commas between them. */
@@ -40,7 +42,7 @@ public final class FurrowClient implements AutoCloseable {
   }
 
   public CompletableFuture<Score> scoreAsync(ScoreRequest request) {
-    return call(Request.score(request).acceptingCbor(), Score.class);
+    return scores.ask(request);
   }
 
   public Reading read(ReadRequest request) {

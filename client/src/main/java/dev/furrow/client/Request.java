@@ -50,9 +50,9 @@ public record Request(
     return lookup(modelPath(request.model()) + SCORE, request.entity(), Body.json(request));
   }
 
-  /** {@link Response#as} reads such an answer too. */
-  public Request acceptingCbor() {
-    return new Request(method, path, body, Response.CBOR, idempotencyKey, entity, node, timeout);
+  /** {@link Response#as} reads JSON and CBOR. */
+  public Request accepting(String mediaType) {
+    return new Request(method, path, body, mediaType, idempotencyKey, entity, node, timeout);
   }
 
   public Request withIdempotencyKey(String key) {

@@ -3,6 +3,7 @@ package dev.furrow.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureNames;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.net.URI;
@@ -24,8 +25,6 @@ import tools.jackson.dataformat.cbor.CBORFactory;
  * @param node who answered
  */
 public record Response(URI node, int status, List<Map.Entry<String, String>> headers, byte[] body) {
-  static final String CBOR = "application/cbor";
-
   private static final CBORFactory CBOR_PARSERS = new CBORFactory();
 
   /** Newer servers may add fields; decimals keep their scale. */
@@ -70,7 +69,7 @@ public record Response(URI node, int status, List<Map.Entry<String, String>> hea
 
   public <T> T as(Class<T> type) {
     ObjectReader reader = READERS.get(type);
-    if (!CBOR.equals(header("content-type"))) {
+    if (!FeatureNames.CBOR.equals(header("content-type"))) {
       return reader.readValue(body);
     }
     try (JsonParser parser = CBOR_PARSERS.createParser(ObjectReadContext.empty(), body)) {

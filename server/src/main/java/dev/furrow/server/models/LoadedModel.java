@@ -2,6 +2,7 @@ package dev.furrow.server.models;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.core.FeatureNames;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Scorer;
 import java.util.List;
@@ -14,22 +15,26 @@ import tools.jackson.core.io.SerializedString;
  * A model version, ready to answer.
  *
  * @param scorer null for an external model
- * @param labels the features' names in an answer, encoded once
+ * @param labels the same names, encoded once
  */
 public record LoadedModel(
-    Plan plan, @Nullable Scorer scorer, Feeds feeds, List<SerializableString> labels)
+    Plan plan,
+    @Nullable Scorer scorer,
+    Feeds feeds,
+    FeatureNames names,
+    List<SerializableString> labels)
     implements AutoCloseable {
 
   /** Refuses a model that does not fit its manifest. */
   static LoadedModel load(Catalog catalog, ModelSpec spec, Function<String, byte[]> artifacts) {
     Plan plan = Plan.compile(catalog, spec.refs());
+    List<String> names = spec.features().stream().map(input -> input.label()).toList();
     return new LoadedModel(
         plan,
         Scorer.load(spec.model(), plan, artifacts),
         Feeds.of(catalog, spec.refs()),
-        spec.features().stream()
-            .<SerializableString>map(input -> new SerializedString(input.label()))
-            .toList());
+        FeatureNames.of(names),
+        names.stream().<SerializableString>map(SerializedString::new).toList());
   }
 
   @Override

@@ -47,17 +47,7 @@ record Assessment(
             ? Decision.Outcome.REPLAYED
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
     Decision decision = question.answered(asOf, outcome, version, score, lag / Times.MILLISECOND);
-    boolean withFeatures = request.includeFeatures() || model.scorer() == null;
-    return new Answer(
-        decision,
-        question
-            .format()
-            .write(
-                decision,
-                version.version(),
-                degraded,
-                withFeatures ? model.labels() : null,
-                values));
+    return new Answer(decision, ScoreWriter.write(question, decision, degraded, model, values));
   }
 
   /** The lag in microseconds. A replay is never refused: it only reports its streams' lag then. */

@@ -8,8 +8,8 @@ import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import org.jspecify.annotations.Nullable;
 
-/** A scoring request with the model, token and wish for an encoding that it came with. */
-record Question(String model, String caller, ScoreRequest request, ScoreFormat format) {
+/** A scoring request with the model, token and Accept header that it came with. */
+record Question(String model, String caller, ScoreRequest request, @Nullable String accept) {
   private static final int MAX_REFUSAL_LENGTH = 1_000;
 
   ModelVersion resolve(Catalog catalog, long asOf) {

@@ -54,14 +54,14 @@ public final class Scoring {
 
   /** Completes with the answer in JSON. Never blocks. */
   public CompletableFuture<byte[]> score(String model, String caller, ScoreRequest request) {
-    return score(new Question(model, caller, request, ScoreFormat.JSON));
+    return score(new Question(model, caller, request, null));
   }
 
   private CompletableFuture<Response> respond(Request request) {
-    ScoreFormat format = ScoreFormat.accepted(request.header("accept"));
+    String accept = request.header("accept");
     ScoreRequest body = ScoreRequest.read(request.body());
-    return score(new Question(request.parameter("name"), request.actor().name(), body, format))
-        .thenApply(answer -> Response.of(format.mediaType, answer));
+    return score(new Question(request.parameter("name"), request.actor().name(), body, accept))
+        .thenApply(answer -> Response.of(ScoreWriter.mediaType(accept), answer));
   }
 
   private CompletableFuture<byte[]> score(Question question) {

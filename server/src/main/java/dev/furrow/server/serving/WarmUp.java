@@ -1,10 +1,13 @@
 package dev.furrow.server.serving;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FeatureNames;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
@@ -17,11 +20,12 @@ import dev.furrow.server.models.Models;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,13 +36,14 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class WarmUp implements AutoCloseable {
   private static final int REHEARSALS = 20_000;
-  private static final Duration LONGEST = Duration.ofSeconds(3);
+  private static final Duration LONGEST_ROUND = Duration.ofSeconds(3);
+  private static final Duration LONGEST = Duration.ofSeconds(15);
   private static final int SUBJECTS = 1_000;
   private static final int ROWS_SCANNED = 20_000;
   private static final int ROWS_PER_SUBJECT = 100;
 
-  /** After so many, the compiler has nothing left to learn. */
-  private static final int LIFETIME_REHEARSALS = 3 * REHEARSALS;
+  /** A round in which the compilers worked for less than this share of the time is the last. */
+  private static final double QUIET_COMPILERS = 0.5;
 
   private record Subject(ShardStore store, EntityKey entity) {}
 
@@ -46,7 +51,7 @@ public final class WarmUp implements AutoCloseable {
   private final Models models;
   private final Evaluators evaluators;
   private final Periodic watch;
-  private final AtomicInteger rehearsed = new AtomicInteger();
+  private volatile boolean compiled;
   private volatile int modelsSeen;
   private @Nullable CompletableFuture<Void> rehearsal;
 
@@ -67,7 +72,7 @@ public final class WarmUp implements AutoCloseable {
 
   /** A node with few rows has no traffic that a cold start would hurt. */
   private void rehearseNewModels() {
-    if (rehearsed.get() < LIFETIME_REHEARSALS && served().size() > modelsSeen && isDone()) {
+    if (!compiled && served().size() > modelsSeen && isDone()) {
       Futures.await(
           CompletableFuture.runAsync(() -> rehearse(SUBJECTS), node.workers().background()));
     }
@@ -81,16 +86,32 @@ public final class WarmUp implements AutoCloseable {
     List<Model> served = served();
     modelsSeen = served.size();
     List<Subject> subjects = served.isEmpty() ? List.of() : subjects(node.catalog());
+    if (subjects.size() >= SUBJECTS) {
+      rehearseUntilCompiled(served, subjects);
+    } else if (subjects.size() >= leastSubjects) {
+      rehearseOneRound(served, subjects);
+    }
+  }
+
+  private void rehearseUntilCompiled(List<Model> served, List<Subject> subjects) {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     long deadline = System.nanoTime() + LONGEST.toNanos();
-    for (int i = 0;
-        i < REHEARSALS && subjects.size() >= leastSubjects && System.nanoTime() - deadline < 0;
-        i++) {
+    while (!compiled) {
+      long began = System.nanoTime();
+      long compilingBefore = compilers.getTotalCompilationTime();
+      rehearseOneRound(served, subjects);
+      long compiling = MILLISECONDS.toNanos(compilers.getTotalCompilationTime() - compilingBefore);
+      long now = System.nanoTime();
+      compiled = compiling < QUIET_COMPILERS * (now - began) || now - deadline > 0;
+    }
+  }
+
+  private void rehearseOneRound(List<Model> served, List<Subject> subjects) {
+    long deadline = System.nanoTime() + LONGEST_ROUND.toNanos();
+    for (int i = 0; i < REHEARSALS && System.nanoTime() - deadline < 0; i++) {
       try {
-        rehearsed.incrementAndGet();
-        rehearse(
-            served.get(i % served.size()),
-            subjects.get(i % subjects.size()),
-            i % 2 == 0 ? ScoreFormat.JSON : ScoreFormat.CBOR);
+        String accept = i % 2 == 0 ? null : FeatureNames.CBOR;
+        rehearse(served.get(i % served.size()), subjects.get(i % subjects.size()), accept);
       } catch (FurrowException _) {
         // A refusal has run the same code.
       }
@@ -98,7 +119,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody wants the answer.
-  private void rehearse(Model model, Subject subject, ScoreFormat format) {
+  private void rehearse(Model model, Subject subject, @Nullable String accept) {
     ModelVersion version = model.version(model.moves().getLast().version());
     LoadedModel loaded = Futures.await(models.get(version));
     ObjectNode body = Json.MAPPER.createObjectNode().put("entity", subject.entity().text());
@@ -106,7 +127,7 @@ public final class WarmUp implements AutoCloseable {
         .plan()
         .inputs()
         .forEach(input -> body.withObjectProperty("inputs").putNull(input.name()));
-    Question question = new Question(model.name(), "", ScoreRequest.read(Json.bytes(body)), format);
+    Question question = new Question(model.name(), "", ScoreRequest.read(Json.bytes(body)), accept);
     long asOf = subject.store().readableAt();
     Assessment assessment =
         new Assessment(

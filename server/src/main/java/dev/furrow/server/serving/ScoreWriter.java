@@ -1,0 +1,125 @@
+package dev.furrow.server.serving;
+
+import dev.furrow.core.FeatureNames;
+import dev.furrow.core.Json;
+import dev.furrow.core.Times;
+import dev.furrow.features.Values;
+import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.http.Response;
+import dev.furrow.server.models.LoadedModel;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.io.SerializedString;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.dataformat.cbor.CBORFactory;
+
+/** Writes a score as JSON, or as CBOR if the request's Accept header asks for that. */
+final class ScoreWriter {
+  private static final TokenStreamFactory JSON =
+      Json.MAPPER
+          .tokenStreamFactory()
+          .rebuild()
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .build();
+  private static final TokenStreamFactory CBOR =
+      CBORFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+
+  private static final SerializableString MODEL = new SerializedString("model");
+  private static final SerializableString VERSION = new SerializedString("version");
+  private static final SerializableString SCORE = new SerializedString("score");
+  private static final SerializableString AS_OF = new SerializedString("as_of");
+  private static final SerializableString LAG_MS = new SerializedString("lag_ms");
+  private static final SerializableString DECISION_ID = new SerializedString("decision_id");
+
+  private record Instant(long micros, SerializableString text) {
+    Instant(long micros) {
+      this(micros, new SerializedString(Times.format(micros)));
+    }
+  }
+
+  /** Every answer of one tick has the same {@code as_of}. */
+  private static volatile Instant newest = new Instant(0);
+
+  private ScoreWriter() {}
+
+  static String mediaType(@Nullable String accept) {
+    return asksForCbor(accept) ? FeatureNames.CBOR : Response.JSON;
+  }
+
+  static byte[] write(
+      Question question, Decision decision, boolean degraded, LoadedModel model, Values values) {
+    // A generator writes once, when it is closed, unless the answer outgrows its buffer.
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+    TokenStreamFactory format = asksForCbor(question.accept()) ? CBOR : JSON;
+    try (JsonGenerator out = format.createGenerator(ObjectWriteContext.empty(), bytes)) {
+      out.writeStartObject();
+      writeDecision(decision, degraded, out);
+      if (question.request().includeFeatures() || model.scorer() == null) {
+        out.writeName("features");
+        if (model.names().accept().equals(question.accept())) {
+          writeValues(values, out);
+        } else {
+          writeNamed(model.labels(), values, out);
+        }
+      }
+      out.writeEndObject();
+    }
+    return bytes.toByteArray();
+  }
+
+  private static boolean asksForCbor(@Nullable String accept) {
+    return accept != null && accept.startsWith(FeatureNames.CBOR);
+  }
+
+  private static void writeDecision(Decision decision, boolean degraded, JsonGenerator out) {
+    out.writeName(MODEL).writeString(decision.model());
+    out.writeName(VERSION).writeNumber(Objects.requireNonNull(decision.version()));
+    out.writeName(SCORE);
+    if (decision.score() instanceof Double score) {
+      out.writeNumber(score);
+    } else {
+      out.writeNull();
+    }
+    out.writeName(AS_OF).writeString(format(decision.asOf()));
+    out.writeName(LAG_MS).writeNumber(decision.lagMs());
+    if (degraded) {
+      out.writeBooleanProperty("degraded", true);
+    }
+    out.writeName(DECISION_ID).writeString(decision.id().toString());
+  }
+
+  private static void writeValues(Values values, JsonGenerator out) {
+    out.writeStartArray();
+    for (int i = 0; i < values.size(); i++) {
+      values.write(i, out);
+    }
+    out.writeEndArray();
+  }
+
+  private static void writeNamed(
+      List<SerializableString> labels, Values values, JsonGenerator out) {
+    out.writeStartObject();
+    for (int i = 0; i < values.size(); i++) {
+      values.write(i, out.writeName(labels.get(i)));
+    }
+    out.writeEndObject();
+  }
+
+  private static SerializableString format(long micros) {
+    Instant known = newest;
+    if (known.micros() == micros) {
+      return known.text();
+    }
+    Instant other = new Instant(micros);
+    if (micros > known.micros()) {
+      newest = other;
+    }
+    return other.text();
+  }
+}
