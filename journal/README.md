@@ -25,6 +25,8 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | Speed | [baseline](baseline.md) | The first figures |
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while events are in flight |
 | | [read-speed](read-speed.md) | Cheaper reads |
+| | [reads-in-a-node](reads-in-a-node.md) | Overlapping cache misses, remembered windows, and no generated code |
+| | [cold-reads](cold-reads.md) | Mapped files, with a request's disk reads started together |
 | | [write-path](write-path.md) | What a node spends besides evaluating |
 | | [beat](beat.md) | One sync for each cut |
 | | [other-calls](other-calls.md) | Timing every other call |

@@ -88,7 +88,9 @@ commits in turn. The later commit also has other work, so only the first column 
   and every merge would have to transpose, so we did not build them.
 - We expected a loop in one process to predict a node. The same code costs two to three times as much in a node as in a loop.
 
-## What is left
+## What was left
+
+[A later entry](reads-in-a-node.md) takes this up.
 
 Of the 89 µs, filters and folds take 24, the five stored views 14, finding blocks 13, merging checkpoints 12, and reading and
 unpacking blocks about 13. All but the first are chains of cache misses that wait on each other.
@@ -102,4 +104,4 @@ edge need not be copied whole. The last two would also cut disk reads, which thi
 On two cores shared by three cold nodes, `TrainingEqualsServingTest` timed out in its first rounds. Stack samples showed the event
 loops inside the Vector API's Java fallback, which is what runs until the optimizing compiler has got to a kernel. With vectors off
 the unchanged test passes there, so a node with under two cores of its own now uses the scalar loops. Larger nodes still pay this
-for a while after they start; using the scalar loops until the rehearsal has compiled the kernels was not tried.
+for a while after they start; [a later change](reads-in-a-node.md) keeps them on the scalar loops until the kernels are compiled.
