@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +170,34 @@ class CheckpointsTest {
         long time = origin + row * gap + 2 * DAY + nudge;
         assertThat(Shard.shown(shard.read(recent, 3, time, shard.now())))
             .containsExactly("" + (3 * perDay - oldest), oldest + ".00");
+      }
+    }
+  }
+
+  @Test
+  void whatIsRememberedOfBlocksInMemoryYieldsToNewRowsAndRetractions() {
+    streamDays(4);
+    shard.flush();
+    String event = "{\"borrower\": 4, \"id\": %d, \"time\": \"%s\", %s}";
+    IntFunction<String> time = id -> Times.format(START - DAY / 2 + (id ^ 0xFF));
+    int count = DAYS * PER_DAY;
+    long total = DAYS * 44_850;
+    for (int burst = 0, id = 10_000; burst < 6; burst++, id += 3_000) {
+      shard.stream(
+          "events",
+          IntStream.range(id, id + 3_000)
+              .mapToObj(i -> event.formatted(i, time.apply(i), "\"amount\": " + i))
+              .collect(joining("\n")));
+      count += 3_000;
+      total += IntStream.range(id, id + 3_000).asLongStream().sum();
+      if (burst == 4) {
+        shard.stream("events", event.formatted(11_000, time.apply(11_000), "\"_deleted\": true"));
+        count--;
+        total -= 11_000;
+      }
+      for (int again = 0; again < 4; again++) {
+        assertThat(Shard.shown(shard.read(plan, 4, shard.now(), shard.now())))
+            .containsExactly("" + count, total + ".00");
       }
     }
   }

@@ -6,14 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A pooled slice. It starts as a range of a block, and loses rows as the rules are applied. */
 final class BlockSlice implements Slice {
+  private static final long[] NO_MASK = {};
+
   private final Visibility visibility;
-  private final long[] live = new long[Block.MAX_ROWS / Long.SIZE];
+
   private BlockView block;
   private @Nullable LoadState load;
   private long precedence;
   private int from;
   private int to;
   private boolean masked;
+
+  /** Made when first needed, so that the slices of a long history lie close together. */
+  private long[] live = NO_MASK;
 
   BlockSlice(Visibility visibility, BlockView block) {
     this.visibility = visibility;
@@ -26,13 +31,19 @@ final class BlockSlice implements Slice {
    *
    * @return false if it is already clear that there are none
    */
+  @SuppressWarnings("ReferenceEquality")
   boolean select(BlockView source, long fromTime, long toTime) {
-    block = source;
+    // These are mostly the same as last time, and the collector charges for storing a reference.
+    if (block != source) {
+      block = source;
+    }
     precedence = visibility.precedence(source.loadId);
     if (precedence == Visibility.UNSEEN) {
       return false;
     }
-    load = visibility.load(source.loadId);
+    if (load != visibility.load(source.loadId)) {
+      load = visibility.load(source.loadId);
+    }
     masked = false;
     long first = Math.max(fromTime, source.minTime);
     long last = Math.min(toTime - 1, source.maxTime);
@@ -137,6 +148,7 @@ final class BlockSlice implements Slice {
   void drop(int row) {
     if (!masked) {
       masked = true;
+      live = live.length == 0 ? new long[Block.MAX_ROWS / Long.SIZE] : live;
       for (int word = 0; word < live.length; word++) {
         live[word] = Columns.rowBits(to, word) & ~Columns.rowBits(from, word);
       }

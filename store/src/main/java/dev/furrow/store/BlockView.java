@@ -14,6 +14,7 @@ final class BlockView extends BlockHeader implements Block {
   private final BlockSet set;
   private @Nullable Part part;
   private int ordinal;
+  private long serial;
 
   // The body is in one of three places: unpacked, packed in an array, or packed in the segment.
   private @Nullable Rows unpacked;
@@ -39,6 +40,11 @@ final class BlockView extends BlockHeader implements Block {
     locate(owner, bytes, start, bodyLength);
   }
 
+  void ofSealed(Part owner, SealedBlock block) {
+    locate(owner, block.body, 0, block.length());
+    serial = block.serial;
+  }
+
   void ofFile(SegmentFile owner, long start, int bodyLength, int bodyChecksum, int largeOrdinal) {
     locate(owner, null, start, bodyLength);
     checksum = bodyChecksum;
@@ -51,6 +57,7 @@ final class BlockView extends BlockHeader implements Block {
     offset = start;
     length = bodyLength;
     ordinal = -1;
+    serial = 0;
     unpacked = null;
     loaded = null;
   }
@@ -144,6 +151,11 @@ final class BlockView extends BlockHeader implements Block {
   @Override
   public int ordinal() {
     return ordinal;
+  }
+
+  @Override
+  public long serial() {
+    return serial;
   }
 
   @Override

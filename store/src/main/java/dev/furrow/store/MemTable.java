@@ -277,7 +277,7 @@ final class MemTable implements Part {
     for (; block != null; block = block.previous) {
       view = blocks.draft();
       view.copyFrom(block);
-      view.ofArray(this, block.body, 0, block.length());
+      view.ofSealed(this, block);
       blocks.offer();
     }
   }

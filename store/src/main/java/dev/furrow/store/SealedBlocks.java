@@ -60,10 +60,11 @@ final class SealedBlocks {
     if (!readOften || (identities != null && hasAnyOf(identities))) {
       header.flags |= BlockHeader.CONTINUES;
     }
-    if (readOften && isFinished(rows.size(), body.size())) {
+    boolean lasts = readOften && isFinished(rows.size(), body.size());
+    if (lasts) {
       identities = addTo(identities == null ? new LongOpenHashSet(rows.size()) : identities);
     }
-    return number(new SealedBlock(header, body.toPaddedArray(), previous, identities));
+    return number(new SealedBlock(header, body.toPaddedArray(), previous, identities, lasts));
   }
 
   private boolean isFinished(int rowCount, int length) {

@@ -162,16 +162,16 @@ final class Cover {
     return index;
   }
 
-  /** Whether each of the slices {@code [from, to)} ends by the time that the next starts. */
-  boolean isInOrder(int from, int to) {
-    int index = from + 1;
-    while (index < to && maxTimes[index - 1] <= minTimes[index]) {
-      index++;
+  /** The earliest time in the slices {@code [from, to)}. */
+  long minTime(int from, int to) {
+    long min = Long.MAX_VALUE;
+    for (int index = from; index < to; index++) {
+      min = Math.min(min, minTimes[index]);
     }
-    return index >= to;
+    return min;
   }
 
-  /** Notes that a window has the slices {@code [from, to)}, which must end a run. */
+  /** Notes that a window has the slices {@code [from, to)}, which no checkpoint may then span. */
   void settle(int window, int from, int to) {
     for (int index = from; index < to; index++) {
       settled[index] |= 1L << window;

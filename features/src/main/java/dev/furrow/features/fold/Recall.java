@@ -14,10 +14,17 @@ public final class Recall {
   /** Fewer rows fold about as fast as what is remembered of them merges. */
   private static final int MIN_ROWS = 512;
 
+  /** Blocks in memory are remembered in groups, which stay the same as their chain grows. */
+  private static final int GROUP = 16;
+
   private final Fold inner = new Fold();
   private final PageWriter pages = new PageWriter(inner);
 
-  // For each window, in the run at hand.
+  // The run at hand: what it lies in, and what turns a slice's index into its block's ordinal.
+  private long source;
+  private int ordinalShift;
+
+  // For each window, in that run.
   private final int[] firstSlices = new int[Cover.MAX_SETTLED_WINDOWS];
   private final long[] hashes = new long[Cover.MAX_SETTLED_WINDOWS];
   private final @Nullable Remembered[] found = new Remembered[Cover.MAX_SETTLED_WINDOWS];
@@ -26,25 +33,40 @@ public final class Recall {
   void settle(Fold fold, Cover cover, Checkpoint.Source checkpoints) {
     for (int first = 0; first < cover.size(); first += Math.max(1, cover.runLength(first))) {
       int end = first + cover.runLength(first);
+      Block block = cover.block(first);
       if (cover.rowsIn(first, end) >= MIN_ROWS) {
+        source = Objects.requireNonNull(block.segment()).uid();
+        ordinalShift = block.ordinal() - first;
         settleRun(fold, cover, first, end, checkpoints);
+      } else if (startsGroup(cover, first)) {
+        source = block.serial();
+        ordinalShift = -first - GROUP; // negative ordinals, which no segment has
+        settleRun(fold, cover, first, first + GROUP, checkpoints);
       }
     }
+  }
+
+  private static boolean startsGroup(Cover cover, int first) {
+    long serial = cover.block(first).serial();
+    boolean starts = serial != 0 && serial % GROUP == 0 && first + GROUP <= cover.size();
+    for (int i = 0; starts && i < GROUP; i++) {
+      starts = cover.slice(first + i).isWhole() && cover.block(first + i).serial() == serial + i;
+    }
+    return starts;
   }
 
   private void settleRun(
       Fold fold, Cover cover, int first, int end, Checkpoint.Source checkpoints) {
     FoldPlan plan = fold.plan();
-    long segment = Objects.requireNonNull(cover.block(first).segment()).uid();
-    int ordinalShift = cover.block(first).ordinal() - first;
-    long reaching = lookUp(plan, cover, first, end, segment);
+
+    long reaching = lookUp(plan, cover, first, end);
     long wanted = 0;
     for (long rest = reaching; rest != 0; rest &= rest - 1) {
       int window = Long.numberOfTrailingZeros(rest);
       int slice = firstSlices[window];
       Remembered held = found[window];
       boolean isKnown =
-          held != null && held.isOf(segment, slice + ordinalShift, end - slice, plan.idOf(window));
+          held != null && held.isOf(source, slice + ordinalShift, end - slice, plan.idOf(window));
       if (held != null && isKnown && held.holdsFrom(cover.start(window))) {
         merge(fold, cover, window, held);
       } else if (isKnown || Remembered.missesOften(hashes[window])) {
@@ -52,18 +74,17 @@ public final class Recall {
       }
     }
     if (wanted != 0) {
-      remember(fold, cover, wanted, end, segment, checkpoints);
+      remember(fold, cover, wanted, end, checkpoints);
     }
   }
 
   /** Returns the windows that reach enough of the run. Their look-ups wait for memory together. */
-  private long lookUp(FoldPlan plan, Cover cover, int first, int end, long segment) {
-    int ordinalShift = cover.block(first).ordinal() - first;
+  private long lookUp(FoldPlan plan, Cover cover, int first, int end) {
     long reaching = 0;
     for (int window = 0; window < Math.min(plan.windows().length, found.length); window++) {
       int slice = cover.firstReached(window, first, end);
       firstSlices[window] = slice;
-      hashes[window] = Remembered.hash(segment, slice + ordinalShift, plan.idOf(window));
+      hashes[window] = Remembered.hash(source, slice + ordinalShift, plan.idOf(window));
       reaching |= cover.rowsIn(slice, end) >= MIN_ROWS ? 1L << window : 0;
     }
     for (long rest = reaching; rest != 0; rest &= rest - 1) {
@@ -75,7 +96,7 @@ public final class Recall {
 
   /** Folds the run apart, once for all the wanted windows. */
   private void remember(
-      Fold fold, Cover cover, long wanted, int end, long segment, Checkpoint.Source checkpoints) {
+      Fold fold, Cover cover, long wanted, int end, Checkpoint.Source checkpoints) {
     FoldPlan plan = fold.plan();
     inner.begin(plan, window -> Bits.has(wanted, window) ? cover.start(window) : Long.MAX_VALUE);
     int oldest = end;
@@ -90,16 +111,18 @@ public final class Recall {
       int window = Long.numberOfTrailingZeros(rest);
       int slice = firstSlices[window];
       Block edge = cover.block(slice);
-      byte[] page = cover.isInOrder(oldest, end) ? smallPage(plan, window) : null;
       int row = edge.firstRowFrom(cover.start(window));
+      long startsBy =
+          Math.min(row == 0 ? edge.minTime() : edge.time(row), cover.minTime(slice + 1, end));
+      byte[] page = cover.start(window) <= startsBy ? smallPage(plan, window) : null;
       Remembered made =
           new Remembered(
-              segment,
-              edge.ordinal(),
+              source,
+              slice + ordinalShift,
               end - slice,
               plan.idOf(window),
               page == null || row == 0 ? Long.MIN_VALUE : edge.time(row - 1),
-              page == null ? Long.MAX_VALUE : row == 0 ? edge.minTime() : edge.time(row),
+              page == null ? Long.MAX_VALUE : startsBy,
               oldest - slice,
               page);
       made.keep();

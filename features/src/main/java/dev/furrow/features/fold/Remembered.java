@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A process keeps a bounded number in one table. Threads race on it, which costs only time.
  *
+ * @param source the blocks' segment, or for blocks in memory the serial of the first
  * @param ordinal of the first block, the only one that the window may cover in part
  * @param startsAfter with {@code startsBy}, the starts of the window for which it holds
  * @param placeShift from the first block to where the page's places count from
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Remembered(
-    long segment,
+    long source,
     int ordinal,
     int span,
     long window,
@@ -39,8 +40,8 @@ record Remembered(
   /** For each slot, some bits of the hash that last missed it, and how often that has in a row. */
   private static final short[] MISSED = new short[SLOTS];
 
-  static long hash(long segment, int ordinal, long window) {
-    return HashCommon.mix(HashCommon.mix(segment + ordinal) + window);
+  static long hash(long source, int ordinal, long window) {
+    return HashCommon.mix(HashCommon.mix(source + ordinal) + window);
   }
 
   /** Whatever holds the slot of a hash. */
@@ -60,11 +61,11 @@ record Remembered(
   }
 
   void keep() {
-    TABLE[slot(hash(segment, ordinal, window))] = this;
+    TABLE[slot(hash(source, ordinal, window))] = this;
   }
 
-  boolean isOf(long otherSegment, int otherOrdinal, int otherSpan, long otherWindow) {
-    return segment == otherSegment
+  boolean isOf(long otherSource, int otherOrdinal, int otherSpan, long otherWindow) {
+    return source == otherSource
         && ordinal == otherOrdinal
         && span == otherSpan
         && window == otherWindow;
