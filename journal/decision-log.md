@@ -37,6 +37,19 @@ The newest cost the same at every size. A reference alone costs the whole log, a
 twenty minutes for one day at full load. This log was written in under a minute; months of it, in large segments, have
 not been tried. Exporting the 2,000,400 decisions to Parquet took 80 s on a very busy machine, and gave each once.
 
+## What it costs
+
+On the `stored` shape at 40,000 requests/s, all event loops added to one batch for each shard. That took 1.2 µs a decision, nearly all
+of it in cache lines that passed between cores. Each thread now fills a batch of its own, for about 0.3 µs, and the writer sorts the rows by shard.
+The store also stopped keeping identities of decisions for reads that never come.
+
+The goal was 3 µs a request, and is missed. In three runs, summed over three nodes: the write-ahead log 1.5-1.6 µs, applying 1.1 (1.8-2.0
+before), peers 0.7, the writer 0.3-0.4, and the registry 2.1-2.2, of which about a third would be spent on an idle cluster too. With flushes and
+the event loops that is about 6.5 µs. Two cuts were not made:
+
+- Leaving out the digest, which the model and version imply, would save two fifths of the bytes. But it is the record's own evidence of what ran.
+- Writing every 200 ms would halve the cuts, and double what a crash can lose.
+
 ## What went wrong
 
 - **We expected one record a request.** 800 requests to a cold cluster left 817, because the client races a second copy

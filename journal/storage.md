@@ -25,7 +25,7 @@ rows are contiguous. An event took 23 bytes in blocks of 648 and 38 in blocks of
 
 - **Rows in memory, columns on disk.** The first design had columns in memory too. An append would then touch a cache line per
   field. An entity's newest rows are instead kept whole in runs that double in size, and packed into columns at 255. Not built
-  both ways.
+  both ways. [Later](memory-tables.md) the rows were packed, and only their addresses kept in such runs.
 - **On the heap, in arrays of longs.** Memory off the heap must be freed while readers may be in it. Arrays need no such care,
   and have nothing for the collector to trace. See below for what this cost at first.
 - **Copy and verify on every read.** Verifying a page once misses one that is evicted and comes back wrong. Copying also gives
