@@ -11,7 +11,7 @@ before a tick gets a write accepted. Each cut then woke a thread for each shard,
 ## What was kept
 
 - A busy log syncs once for each cut, 12 ms after the last one arrived. A quiet log still syncs at once, and so does a backlog of 2 MiB.
-- Kafka rounds start 6 ms before that sync, so their rows don't wait twice.
+- Kafka rounds end just before that sync, so their rows don't wait twice.
 - The leader waits up to 6 ms for a shard that had a cut last time. Without that, a late sync cost a whole tick.
 - The small apply jobs of a cut share a thread, and read their entries from memory.
 - Ratis's metrics are discarded.
@@ -34,6 +34,18 @@ of freshness, so its p99 is rough.
 
 On the other six machines, which were slower or busier, the kept design saved 1 to 3 µs on peers and the log and up to 1 µs on the tick.
 Both versions missed the limit on freshness there.
+
+On a quiet 32-core machine, at `--borrowers 100000 --rate 40000 --ramp 25s --node-cores 4 --node-memory 8`, three runs each in turn.
+The nodes were 70 to 85% busy.
+
+| | Peers and log | Tick | Applying | Requests per CPU-second | Freshness p50, ms | p99 |
+|---|---|---|---|---|---|---|
+| Before (`ecc0e6b`) | 22.9, 19.1, 18.0 | 8.6, 8.4, 7.9 | 19.8, 19.5, 18.7 | 3,798, 4,319, 4,653 | 60, 49, 44 | 1,536, 78, 81 |
+| After (`d8f47ca`) | 13.3, 13.8, 14.1 | 6.7, 7.0, 6.9 | 15.1, 15.0, 15.6 | 4,840, 4,699, 4,774 | 44, 45, 46 | 93, 105, 88 |
+
+**So on busy nodes the p99 of freshness is 10 to 25 ms worse,** and both versions miss 75 ms. We take it that a thread that runs late
+misses the one sync and waits a whole tick. Rounds have since come to start earlier by the time that they take. Trials of wider margins
+drowned in the noise of their machines.
 
 ## What is left
 

@@ -79,5 +79,7 @@ No mismatch was found between the shard protocol and its [rules](../docs/replica
 - **A learner "still restoring"** was the checker's doing. It saw the cluster whole, then allowed a move that began afterwards only 5 s.
 - **A backup could hang** for two minutes, in 2 of 2 runs of backups among moves. When the members had missed its instant, it asked a retiring
   copy, which gets no more entries. That now refuses, and any copy gives up after 10 s.
-- **A killed node's ports stayed in use.** We could not make it happen. An outgoing socket that is given a dead node's port, as can
-  happen if that lies in the system's range for outgoing connections, blocks it for the minute that was seen. Such sockets now allow reuse.
+- **A killed node's ports stayed in use.** Local clusters took ports from 15,000 to 32,000, believing those below the system's range for
+  outgoing connections. Some machines use 16,384 to 32,767, and there a broker once lost its port while it started. A socket that is given a
+  dead node's port blocks it for a minute, which fits what was seen, though we did not catch one doing so. Ports are now chosen
+  outside the real range, and outgoing sockets allow reuse.

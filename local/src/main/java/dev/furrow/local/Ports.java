@@ -4,28 +4,49 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Finds unused loopback ports. */
 public final class Ports {
-  // Below the range that the kernel gives to outgoing connections, which would otherwise take the
-  // ports of a node while it restarts.
+  private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int LOWEST = 15_000;
-  private static final int HIGHEST = 32_000;
-  private static final int ATTEMPTS = 200;
+  private static final int HIGHEST = 60_000;
+  private static final int ATTEMPTS = 400;
 
   private Ports() {}
 
   /** Returns the first of {@code count} consecutive ports that are free now. */
   public static int freeRange(int count) {
+    return freeRange(count, outgoingRange());
+  }
+
+  /**
+   * Keeps out of the range for outgoing connections if it can. One of those would take a node's
+   * port while it is down, and hold it for a minute after closing.
+   */
+  static int freeRange(int count, String outgoingRange) {
+    int[] outgoing =
+        Pattern.compile("\\s+").splitAsStream(outgoingRange).mapToInt(Integer::parseInt).toArray();
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count);
-      if (areFree(first, count)) {
+      boolean apart = first + count <= outgoing[0] || first > outgoing[1];
+      if ((apart || attempt >= ATTEMPTS / 2) && areFree(first, count)) {
         return first;
       }
     }
     throw new IllegalStateException("found no " + count + " consecutive free ports");
+  }
+
+  private static String outgoingRange() {
+    try {
+      return Files.readAllLines(OUTGOING_RANGE).getFirst().strip();
+    } catch (IOException notLinux) {
+      return "32768 65535";
+    }
   }
 
   public static boolean areFree(int first, int count) {
