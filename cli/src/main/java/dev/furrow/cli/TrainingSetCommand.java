@@ -1,5 +1,8 @@
 package dev.furrow.cli;
 
+import static dev.furrow.core.TrainingColumns.SIMULATED;
+import static dev.furrow.core.TrainingColumns.STALE;
+
 import dev.furrow.client.Body;
 import dev.furrow.client.Request;
 import dev.furrow.core.Field;
@@ -9,7 +12,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TimeRules;
 import dev.furrow.files.LabelFile;
-import dev.furrow.files.ResultFile;
+import dev.furrow.files.TrainingFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,8 +44,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class TrainingSetCommand extends Subcommand implements Runnable {
   private static final int PIECES_IN_FLIGHT = 6;
   private static final Duration PATIENCE = Duration.ofMinutes(10);
-  private static final String SIMULATED = "_simulated";
-  private static final String STALE = "_stale";
 
   private record Outline(
       String snapshot, String entityColumn, List<Field> inputs, List<Field> columns, int maxRows) {}
@@ -97,14 +98,14 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
     added.addAll(
         List.of(new Field(SIMULATED, FieldType.LONG), new Field(STALE, FieldType.BOOLEAN)));
 
-    try (ResultFile result = ResultFile.beside(labelFile, out, added);
+    try (TrainingFile result = new TrainingFile(labelFile, out, added);
         Progress progress = output().progress("Training set", result.labelCount())) {
       BlockingQueue<CompletableFuture<byte @Nullable []>> asked =
           new ArrayBlockingQueue<>(PIECES_IN_FLIGHT);
       Thread.ofPlatform().daemon().start(() -> askForAll(order, outline, labelFile, asked));
       Totals totals = new Totals();
       long rows =
-          result.finish(
+          result.write(
               () -> Futures.await(uninterrupted(asked::take)),
               batch -> progress.update(totals.add(batch)));
       output()

@@ -51,13 +51,16 @@ final class ArrowPieces extends ArrowReader {
 
   @Override
   public boolean loadNextBatch() throws IOException {
-    byte[] next;
     try {
-      next = first != null ? first : pieces.get();
+      return loadNextPiece();
     } catch (RuntimeException e) {
       failure = e;
       return false;
     }
+  }
+
+  private boolean loadNextPiece() throws IOException {
+    byte[] next = first != null ? first : pieces.get();
     first = null;
     if (next == null) {
       return false;

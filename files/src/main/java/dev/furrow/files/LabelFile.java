@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * The rows to build a training set for: an entity and an {@code event_time} each, and any other
- * columns, which {@link ResultFile#beside} carries over. It may be a folder.
+ * columns, which a {@link TrainingFile} carries over. It may be a folder.
  */
 public final class LabelFile {
   private static final long MAX_BATCH_BYTES = 4 << 20;

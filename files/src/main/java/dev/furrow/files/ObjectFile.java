@@ -2,7 +2,6 @@ package dev.furrow.files;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.io.BufferedWriter;
@@ -48,13 +47,8 @@ public final class ObjectFile implements AutoCloseable {
   public void add(ObjectNode row) throws IOException {
     for (Map.Entry<String, JsonNode> cell : row.properties()) {
       types.put(cell.getKey(), widen(types.get(cell.getKey()), cell.getValue()));
-      if (csv
-          && cell.getValue().isString()
-          && ResultFile.looksLikeFormula(cell.getValue().stringValue())) {
-        throw FurrowException.badInput(
-            "a value of "
-                + cell.getKey()
-                + " starts like a spreadsheet's formula, so CSV would change it; write .parquet or .jsonl");
+      if (csv && cell.getValue().isString()) {
+        Output.requireNoFormula(cell.getKey(), cell.getValue().stringValue());
       }
     }
     out.write(row.toString());

@@ -96,13 +96,13 @@ public final class TableWriter {
     }
   }
 
-  private static String sqlType(FieldType type) {
+  static String sqlType(FieldType type) {
     return switch (type.kind()) {
       case STRING -> "VARCHAR";
       case LONG -> "BIGINT";
       case DOUBLE -> "DOUBLE";
       case BOOLEAN -> "BOOLEAN";
-      case TIMESTAMP -> "TIMESTAMPTZ";
+      case TIMESTAMP -> "TIMESTAMP WITH TIME ZONE";
       case DECIMAL -> "DECIMAL(38, " + type.scale() + ")";
     };
   }

@@ -1,15 +1,27 @@
 package dev.furrow.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TimeRules;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,21 +109,66 @@ class ResultFileTest {
     assertThat(dir).isEmptyDirectory();
   }
 
+  @Test
+  void csvNeverChangesAFeature() throws IOException {
+    Path labels =
+        Files.writeString(
+            dir.resolve("labels.csv"), "borrower_id,event_time\n9,2026-03-01T00:00:00Z\n");
+    assertThat(withGrade(labels, "-B", "out.jsonl")).content().contains("\"-B\"");
+    assertThat(withGrade(labels, "B-", "out.csv")).content().endsWith(",B-\n");
+    assertThatThrownBy(() -> withGrade(labels, "-B", "refused.csv"))
+        .hasMessageContaining("write .parquet or .jsonl");
+    assertThat(dir.resolve("refused.csv")).doesNotExist();
+  }
+
   /** Adds a column that is each row's key and a half. */
   private Path extend(Path path, String name) {
-    var labels =
-        new LabelFile(path, "borrower_id", List.of(), TimeRules.STRICT, CsvOptions.DEFAULTS);
-    try (ResultFile file = ResultFile.beside(labels, dir.resolve(name), ADDED)) {
-      labels.read(
-          1 << 20,
-          batch -> {
-            for (int row = 0; row < batch.size(); row++) {
-              file.rows().add(Long.parseLong(batch.entity(row).text()) + 0.5);
-            }
-          });
-      file.finish();
+    List<byte[]> pieces = new ArrayList<>();
+    try (RootAllocator memory = new RootAllocator()) {
+      labelsIn(path)
+          .read(
+              1 << 20,
+              batch -> {
+                var values = new Float8Vector(ADDED.getFirst().name(), memory);
+                for (int row = 0; row < batch.size(); row++) {
+                  values.setSafe(row, Long.parseLong(batch.entity(row).text()) + 0.5);
+                }
+                pieces.add(piece(values, batch.size()));
+              });
+    }
+    return write(path, name, ADDED, pieces);
+  }
+
+  private Path withGrade(Path path, String grade, String name) {
+    try (RootAllocator memory = new RootAllocator()) {
+      var grades = new VarCharVector("grade", memory);
+      grades.setSafe(0, grade.getBytes(UTF_8));
+      return write(
+          path, name, List.of(new Field("grade", FieldType.STRING)), List.of(piece(grades, 1)));
+    }
+  }
+
+  private Path write(Path labels, String name, List<Field> added, List<byte[]> pieces) {
+    try (var file = new TrainingFile(labelsIn(labels), dir.resolve(name), added)) {
+      file.write(new ArrayDeque<>(pieces)::poll, _ -> {});
     }
     return dir.resolve(name);
+  }
+
+  private static LabelFile labelsIn(Path path) {
+    return new LabelFile(path, "borrower_id", List.of(), TimeRules.STRICT, CsvOptions.DEFAULTS);
+  }
+
+  private static byte[] piece(FieldVector column, int rows) {
+    column.setValueCount(rows);
+    var bytes = new ByteArrayOutputStream();
+    try (var batch = VectorSchemaRoot.of(column);
+        var writer = new ArrowStreamWriter(batch, null, bytes)) {
+      writer.writeBatch();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 
   private static void addEvent(

@@ -1,5 +1,8 @@
 package dev.furrow.server.training;
 
+import static dev.furrow.core.TrainingColumns.SIMULATED;
+import static dev.furrow.core.TrainingColumns.STALE;
+
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.furrow.core.Times;
 import java.io.ByteArrayOutputStream;
@@ -30,8 +33,6 @@ import org.apache.arrow.vector.types.pojo.Schema;
  */
 final class ArrowRows {
   static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
-  static final String SIMULATED = "_simulated";
-  static final String STALE = "_stale";
 
   private final TrainingRows rows;
   private final int width;

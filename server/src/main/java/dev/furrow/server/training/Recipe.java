@@ -1,5 +1,8 @@
 package dev.furrow.server.training;
 
+import static dev.furrow.core.TrainingColumns.SIMULATED;
+import static dev.furrow.core.TrainingColumns.STALE;
+
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.core.FeatureRef;
@@ -28,7 +31,7 @@ public record Recipe(
   /** Each feature is written {@code REF} or {@code NAME=REF}. */
   static Recipe ofFeatures(List<String> features, long snapshot) {
     List<ModelSpec.Input> columns = features.stream().map(Recipe::column).toList();
-    Set<String> names = new HashSet<>(List.of(ArrowRows.SIMULATED, ArrowRows.STALE));
+    Set<String> names = new HashSet<>(List.of(SIMULATED, STALE));
     for (ModelSpec.Input column : columns) {
       if (!names.add(column.label())) {
         throw FurrowException.badInput("two columns would be named " + column.label());

@@ -1,0 +1,12 @@
+package dev.furrow.core;
+
+/** The columns that follow the features in a training set. */
+public final class TrainingColumns {
+  /** How many of a row's values are what serving would have seen, not what it saw. */
+  public static final String SIMULATED = "_simulated";
+
+  /** Whether serving would have refused the row. */
+  public static final String STALE = "_stale";
+
+  private TrainingColumns() {}
+}

@@ -1,0 +1,93 @@
+package dev.furrow.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.furrow.core.Field;
+import dev.furrow.core.FurrowException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.arrow.c.ArrowArrayStream;
+import org.apache.arrow.c.Data;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a label file's columns and then some more, which pass through and are never stored. */
+public final class TrainingFile implements AutoCloseable {
+  private final Output output;
+  private final Duck duck;
+  private final List<Duck.Column> columns;
+
+  public TrainingFile(LabelFile labels, Path target, List<Field> added) {
+    output = new Output(target);
+    duck = new Duck();
+    try {
+      labels.copyInto(duck, "labels");
+      columns = new ArrayList<>(duck.columns("labels"));
+      added.forEach(
+          field -> columns.add(new Duck.Column(field.name(), TableWriter.sqlType(field.type()))));
+      Output.requireDistinct(columns.stream().map(Duck.Column::name));
+    } catch (RuntimeException e) {
+      duck.close();
+      throw e;
+    }
+  }
+
+  public long labelCount() {
+    return duck.count("labels");
+  }
+
+  /**
+   * Writes the file, replacing any of that name, and returns how many rows it has.
+   *
+   * @param pieces gives a row for each label, in order, in Arrow IPC streams of one batch each: at
+   *     least one, then null
+   * @param observer sees each batch
+   */
+  public long write(Supplier<byte @Nullable []> pieces, Consumer<VectorSchemaRoot> observer) {
+    try (BufferAllocator memory = new RootAllocator();
+        ArrowPieces arriving =
+            new ArrowPieces(memory, pieces, observer.andThen(this::requireExact));
+        ArrowArrayStream stream = ArrowArrayStream.allocateNew(memory)) {
+      Data.exportArrayStream(memory, arriving, stream);
+      duck.register("arriving", stream);
+      return output.write(
+          duck, columns, "labels POSITIONAL JOIN arriving", () -> checked(arriving.finish()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A feature must read back as serving saw it. */
+  private void requireExact(VectorSchemaRoot batch) {
+    for (FieldVector vector : batch.getFieldVectors()) {
+      if (output.isCsv() && vector instanceof VarCharVector texts) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          if (!texts.isNull(row)) {
+            Output.requireNoFormula(texts.getName(), new String(texts.get(row), UTF_8));
+          }
+        }
+      }
+    }
+  }
+
+  private long checked(long rows) {
+    if (rows != labelCount()) {
+      throw FurrowException.badInput("the labels changed while they were read; try again");
+    }
+    return rows;
+  }
+
+  @Override
+  public void close() {
+    duck.close();
+  }
+}
