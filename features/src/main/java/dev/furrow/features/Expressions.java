@@ -1,13 +1,18 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Definitions;
+import dev.furrow.catalog.definitions.DerivedView;
+import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import dev.furrow.features.expr.ExprCompiler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Checks the expressions and types of definitions before they are applied. */
 public final class Expressions {
@@ -28,6 +33,7 @@ public final class Expressions {
         FeatureRef ref = new FeatureRef(view.id(), names.get(index));
         try {
           Plan.compile(catalog, List.of(ref));
+          ExprCompiler.requireUnambiguous(textOf(view, index));
         } catch (FurrowException e) {
           problems.add(definitions.locate(ref, e.getMessage()));
         }
@@ -36,5 +42,14 @@ public final class Expressions {
     if (!problems.isEmpty()) {
       throw new FurrowException(ErrorCode.BAD_INPUT, String.join("\n", problems), problems);
     }
+  }
+
+  private static String textOf(ViewDefinition view, int feature) {
+    return switch (view) {
+      case AggregatedView aggregated ->
+          Objects.requireNonNullElse(aggregated.features().get(feature).where(), "");
+      case DerivedView derived -> derived.features().get(feature).expr();
+      case StoredView _ -> "";
+    };
   }
 }

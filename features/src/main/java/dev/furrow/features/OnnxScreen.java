@@ -7,6 +7,7 @@ import com.google.protobuf.WireFormat;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Refuses graphs that ONNX Runtime would run, but a node must not. The numbers are the fields of
@@ -16,7 +17,9 @@ final class OnnxScreen {
   private static final int MAX_DEPTH = 32;
   private static final int NODE_OPERATOR = 4;
   private static final int TENSOR_EXTERNAL_DATA = 13;
-  private static final ByteString LOOP = ByteString.copyFromUtf8("Loop");
+
+  private static final Pattern RANDOM =
+      Pattern.compile("Random(Normal|Uniform)(Like)?|Bernoulli|Multinomial");
 
   /** Marks the runtime's own format, which it would detect and load unchecked. */
   private static final ByteString RUNTIME_FORMAT = ByteString.copyFromUtf8("ORTM");
@@ -78,12 +81,21 @@ final class OnnxScreen {
         // They would be files on the node, which the version's digest does not cover.
         throw refusal("it keeps weights in other files; export it as one file");
       }
-      if (kind == Message.NODE && field == NODE_OPERATOR && value.equals(LOOP)) {
-        throw refusal("it has a Loop, which could hold a scoring thread forever");
+      if (kind == Message.NODE && field == NODE_OPERATOR) {
+        checkOperator(value.toStringUtf8());
       }
       if (parts.get(field) instanceof Message part) {
         check(part, value, depth + 1);
       }
+    }
+  }
+
+  private static void checkOperator(String name) {
+    if (name.equals("Loop")) {
+      throw refusal("it has a Loop, which could hold a scoring thread forever");
+    }
+    if (RANDOM.matcher(name).matches()) {
+      throw refusal("it has a " + name + ", whose random numbers no replay could repeat");
     }
   }
 

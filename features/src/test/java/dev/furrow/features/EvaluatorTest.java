@@ -228,6 +228,15 @@ class EvaluatorTest {
         .hasMessageContaining("max can't be taken of 'kind'");
   }
 
+  @Test
+  void applyRefusesACommentThatReadsAsADivision() {
+    String count = "n: {agg: count, window: 1d, where: \"%s\"}";
+    shard.apply(view("link", count.formatted("kind == 'http://a'")));
+    shard.apply(view("noted", count.formatted("amount > 1 // the large ones")));
+    assertThatThrownBy(() -> shard.apply(view("bad", count.formatted("1 < amount // 100"))))
+        .hasMessageContaining("floor(a / b)");
+  }
+
   private void importEvents(String json) {
     shard.load(
         "events", Kind.IMPORT, new TimeRange(START - 9 * DAY, START), Duration.ofHours(2), json);

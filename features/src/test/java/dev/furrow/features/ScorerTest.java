@@ -126,6 +126,7 @@ class ScorerTest {
     Map.of(
             field(5, outside), "other files",
             field(1, branch), "other files",
+            field(1, text(4, "RandomUniformLike")), "replay",
             field(1, text(4, "Loop")), "Loop")
         .forEach(
             (graph, why) ->

@@ -35,6 +35,14 @@ public final class ExprCompiler {
     return asCondition(value(text, scope));
   }
 
+  /** Refuses what compiles, but seldom means what its author meant. For new definitions only. */
+  public static void requireUnambiguous(String text) {
+    if (Syntax.hasCommentLikeDivision(text)) {
+      throw FurrowException.badInput(
+          "'//' starts a comment; to divide and round down, write floor(a / b)");
+    }
+  }
+
   private static Condition asCondition(Expr expr) {
     Types.require(expr, expr.type().equals(FieldType.BOOLEAN), "a condition must be a boolean");
     return expr instanceof Condition condition ? condition : new Condition.Between(expr, 1, 1);

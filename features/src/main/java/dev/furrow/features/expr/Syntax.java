@@ -54,6 +54,14 @@ record Syntax(String text, CelAbstractSyntaxTree tree) {
     }
   }
 
+  /** Whether a comment would also make sense as a divisor, as in Python's {@code a // 100}. */
+  static boolean hasCommentLikeDivision(String text) {
+    // Two slashes apart still parse inside a string, and nowhere else.
+    return text.contains("//")
+        && PARSER.parse(text.replace("//", "/ /")).hasError()
+        && !PARSER.parse(text.replace("//", "/")).hasError();
+  }
+
   CelExpr root() {
     return tree.getExpr();
   }
