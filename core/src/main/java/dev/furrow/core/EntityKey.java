@@ -34,6 +34,12 @@ public final class EntityKey {
     if (bytes.length == 0 || bytes.length > MAX_BYTES) {
       throw FurrowException.badInput("an entity key takes 1 to " + MAX_BYTES + " bytes");
     }
+    for (byte next : bytes) {
+      // That is what half of a surrogate pair becomes, which would name another entity.
+      if (next == '?' && !UTF_8.newEncoder().canEncode(text)) {
+        throw FurrowException.badInput("the entity key is not valid Unicode");
+      }
+    }
     return new EntityKey(Arrays.copyOf(bytes, canonicalLength(bytes, 0, bytes.length)));
   }
 

@@ -12,20 +12,36 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Reads JSON request bodies strictly: a misspelt {@code dry_run} must not be ignored. */
 public final class Bodies {
   private static final byte[] NOTHING = "{}".getBytes(UTF_8);
+
+  /**
+   * By default 0 is an enum's first constant, and an unset shell variable's "" is null or false.
+   */
+  private static final JsonMapper STRICT =
+      Json.MAPPER
+          .rebuild()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .withCoercionConfigDefaults(
+              all ->
+                  all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)
+                      .setAcceptBlankAsEmpty(true))
+          .build();
+
   private static final ClassValue<ObjectReader> READERS =
       new ClassValue<>() {
         @Override
         protected ObjectReader computeValue(Class<?> type) {
-          return Json.MAPPER
-              .readerFor(type)
-              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+          return STRICT.readerFor(type).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
         }
       };
 

@@ -26,8 +26,12 @@ public record Request(
   }
 
   public @Nullable String query(String name) {
-    List<String> values = new QueryStringDecoder(uri).parameters().get(name);
-    return values == null ? null : values.getLast();
+    try {
+      List<String> values = new QueryStringDecoder(uri).parameters().get(name);
+      return values == null ? null : values.getLast();
+    } catch (IllegalArgumentException e) {
+      throw FurrowException.badInput("the query has a malformed % escape");
+    }
   }
 
   public int intQuery(String name, int fallback) {

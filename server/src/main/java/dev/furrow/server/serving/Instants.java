@@ -47,7 +47,9 @@ public final class Instants {
     if (!Currency.isFresh(timeline, asOf)) {
       throw new FurrowException(
           ErrorCode.STALE,
-          "no copy within reach has been in touch with the registry for 5s; see `furrow status`");
+          Currency.isInTouch(timeline)
+              ? "no copy within reach has the shard's writes up to 5s ago; see `furrow status`"
+              : "no copy within reach has been in touch with the registry for 5s; see `furrow status`");
     }
   }
 }

@@ -43,6 +43,7 @@ public final class Reading {
         throw FurrowException.badInput("features must name at least one feature");
       }
       features.forEach(feature -> Bodies.required(feature, "features"));
+      inputs = ScoreRequest.checked(inputs);
       if (eventTime == Times.BEGINNING) {
         throw FurrowException.badInput("event_time must be an instant");
       }

@@ -7,6 +7,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.server.http.Bodies;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,8 +28,11 @@ public record ScoreRequest(
     boolean durable) {
   private static final int MAX_TEXT_LENGTH = 256;
 
-  /** Beyond any double's. Numbers are written without exponents, so 1e99999 could not be. */
-  private static final int MAX_EXPONENT = 400;
+  /**
+   * Of a number's digits, and of its exponent: beyond any double's. Nodes pass numbers on without
+   * exponents, and Jackson reads none of over 1,000 digits.
+   */
+  private static final int MAX_DIGITS = 400;
 
   private static final ThreadLocal<FlatJson> FLAT =
       ThreadLocal.withInitial(
@@ -37,12 +41,7 @@ public record ScoreRequest(
   public ScoreRequest {
     Bodies.required(entity, "entity");
     alias = alias == null ? Alias.CHAMPION : alias;
-    inputs = inputs == null || inputs.isNull() ? null : inputs;
-    if (inputs != null
-        && !(inputs.isObject() && inputs.valueStream().allMatch(ScoreRequest::fitsTheLog))) {
-      throw FurrowException.badInput(
-          "inputs must be an object of single values: texts, booleans, nulls, and numbers within a double's range");
-    }
+    inputs = checked(inputs);
     if (alias.length() > MAX_TEXT_LENGTH
         || (reference != null && reference.length() > MAX_TEXT_LENGTH)) {
       throw FurrowException.badInput(
@@ -87,10 +86,24 @@ public record ScoreRequest(
             EntityKey.of(entity), alias, null, reference, includeFeatures, Times.NEVER, false);
   }
 
-  /** Even an input that no model reads is logged, and must not make the log unreadable. */
-  private static boolean fitsTheLog(JsonNode value) {
-    return value.isValueNode()
-        && !(value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) > MAX_EXPONENT);
+  /** Even an input that no model reads is passed on and logged, and must be readable there. */
+  static @Nullable JsonNode checked(@Nullable JsonNode inputs) {
+    if (inputs == null || inputs.isNull() || inputs.isMissingNode()) {
+      return null;
+    }
+    if (!inputs.isObject() || !inputs.valueStream().allMatch(ScoreRequest::isReadable)) {
+      throw FurrowException.badInput(
+          "inputs must be an object of single values: texts, booleans, nulls, and numbers within a double's range");
+    }
+    return inputs;
+  }
+
+  private static boolean isReadable(JsonNode value) {
+    if (!value.isBigDecimal()) {
+      return value.isValueNode();
+    }
+    BigDecimal number = value.decimalValue();
+    return number.precision() <= MAX_DIGITS && Math.abs((long) number.scale()) <= MAX_DIGITS;
   }
 
   boolean isReplay() {

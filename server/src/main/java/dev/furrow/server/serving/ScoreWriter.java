@@ -48,8 +48,9 @@ final class ScoreWriter {
 
   private ScoreWriter() {}
 
-  static String mediaType(@Nullable String accept) {
-    return asksForCbor(accept) ? FeatureNames.CBOR : Response.JSON;
+  /** Not by what was asked for: a copy on an earlier release answers in JSON regardless. */
+  static String mediaTypeOf(byte[] answer) {
+    return answer[0] == '{' ? Response.JSON : FeatureNames.CBOR;
   }
 
   static byte[] write(

@@ -61,7 +61,7 @@ public final class Scoring {
     String accept = request.header("accept");
     ScoreRequest body = ScoreRequest.read(request.body());
     return score(new Question(request.parameter("name"), request.actor().name(), body, accept))
-        .thenApply(answer -> Response.of(ScoreWriter.mediaType(accept), answer));
+        .thenApply(answer -> Response.of(ScoreWriter.mediaTypeOf(answer), answer));
   }
 
   private CompletableFuture<byte[]> score(Question question) {
