@@ -29,6 +29,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [cold-reads](cold-reads.md) | Mapped files, with a request's disk reads started together |
 | | [write-path](write-path.md) | What a node spends besides evaluating |
 | | [beat](beat.md) | One sync for each cut |
+| | [stream-readers](stream-readers.md) | Who reads a topic, and what reading costs |
 | | [memory-tables](memory-tables.md) | Packed rows, so that flushes are fewer and larger |
 | | [pacing-loaders](pacing-loaders.md) | Holding loaders back while a node scores |
 | | [other-calls](other-calls.md) | Timing every other call |

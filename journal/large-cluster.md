@@ -54,7 +54,7 @@ Four changes came before run 1, from reading the code, so **no run shows that ea
 
 When a node that reads a Kafka partition dies, the partition goes to a node that reads none. That node has to load the Kafka client, connect to
 about 300 others and open 1,200 feeds. In run 4 the stream was over 5 s behind for about 2 s. We blamed the rarer marks, and tried 400 ms in run 5.
-It was worse, so we dropped that. The likely cure is to give the partition to a node that reads the topic already, which we have not tried.
+It was worse, so we dropped that. The likely cure is to give the partition to a node that reads the topic already, which [was done later](stream-readers.md).
 
 Cheaper handshakes would help too. In a trial on one machine, BoringSSL brought a connection from 13 to 18 ms down to 6 to 9 ms, and offering only
 X25519 to 11 or 12 ms. We took neither: the first would also replace the TLS that clients meet, with no time left to test it.

@@ -128,7 +128,7 @@ on the disk that drops unsynced writes.
 | CPU | 1,564 requests per CPU-second, the backfill included | |
 
 - The power loss itself cost one driver 269 misses in 10 s.
-- **The node's return cost an outage, and this is not fixed.** It copied some shards anew from its peers. At 7:00 it began reading
+- **The node's return cost an outage, which led to [trials](stream-readers.md).** It copied some shards anew from its peers. At 7:00 it began reading
   Kafka again, with a cold client on a busy machine, and logged for 5 s that the brokers did not answer. The stream fell 15 s behind, and
   nearly every score was refused as stale for 25 s. The old reader should keep a partition until the new one is ready.
 - While the backfill ran, p99 was mostly 100-500 ms in each 5 s, with the machines 70-85% busy. Batch threads yield to scoring,
