@@ -45,6 +45,7 @@ class ReleasedFormatsTest {
   private static final List<String> FEATURES =
       List.of(
           "spend@v1:total",
+          "spend@v1:decade",
           "spend@v1:fees",
           "spend@v1:spread",
           "spend@v1:shop",
@@ -62,6 +63,7 @@ class ReleasedFormatsTest {
           source: payments
           features:
             total: {agg: sum, of: amount}
+            decade: {agg: sum, of: amount, window: 3650d}
             fees: {agg: count, where: "shop == 's1' && amount > 20"}
             spread: {agg: stddev, of: rate}
             shop: {agg: last, of: shop}

@@ -23,17 +23,20 @@ public final class Expressions {
   /**
    * Refuses as bad input, with a reason and a place for each, features that can't be computed.
    *
-   * @param catalog as it would be with the definitions applied
+   * @param after the catalog as it would be with the definitions applied
    */
-  public static void check(Catalog catalog, Definitions definitions) {
+  public static void check(Catalog before, Catalog after, Definitions definitions) {
     List<String> problems = new ArrayList<>();
     for (ViewDefinition view : definitions.views()) {
       List<String> names = view.featureNames();
       for (int index = 0; index < names.size() && problems.size() < MAX_PROBLEMS; index++) {
         FeatureRef ref = new FeatureRef(view.id(), names.get(index));
         try {
-          Plan.compile(catalog, List.of(ref));
-          ExprCompiler.requireUnambiguous(textOf(view, index));
+          Plan.compile(after, List.of(ref));
+          // A feature's text can't change, so one that was accepted must stay acceptable.
+          if (before.findFeature(ref) == null) {
+            ExprCompiler.requireUnambiguous(textOf(view, index));
+          }
         } catch (FurrowException e) {
           problems.add(definitions.locate(ref, e.getMessage()));
         }

@@ -233,8 +233,10 @@ class EvaluatorTest {
     String count = "n: {agg: count, window: 1d, where: \"%s\"}";
     shard.apply(view("link", count.formatted("kind == 'http://a'")));
     shard.apply(view("noted", count.formatted("amount > 1 // the large ones")));
-    assertThatThrownBy(() -> shard.apply(view("bad", count.formatted("1 < amount // 100"))))
-        .hasMessageContaining("floor(a / b)");
+    String bad = view("bad", count.formatted("1 < amount // 100"));
+    assertThatThrownBy(() -> shard.apply(bad)).hasMessageContaining("floor(a / b)");
+    // This shard checks after it applies, so it now has the feature, as an earlier release might.
+    shard.apply(bad);
   }
 
   private void importEvents(String json) {

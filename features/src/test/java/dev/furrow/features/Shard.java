@@ -85,8 +85,9 @@ final class Shard implements AutoCloseable {
   /** Applies definitions, and returns the views that wait for a backfill. */
   List<ViewId> apply(String yaml) {
     Definitions definitions = DefinitionParser.parse(List.of(new SourceFile("test.yaml", yaml)));
+    Catalog before = catalog;
     Result result = submit(new Command.Apply(definitions, null));
-    Expressions.check(catalog, definitions);
+    Expressions.check(before, catalog, definitions);
     return result.as(Result.Applied.class).backfilling();
   }
 

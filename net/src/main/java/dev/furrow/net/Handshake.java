@@ -22,7 +22,9 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
     LISTENER
   }
 
-  private static final int PROTOCOL_VERSION = 1;
+  /** Raise it whenever an earlier release would misread a message, or decide an entry otherwise. */
+  private static final int PROTOCOL_VERSION = 2;
+
   private static final int TIMEOUT_SECONDS = 5;
 
   private final LocalNode self;
@@ -56,7 +58,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     if (peer == null) {
       Bytes.Reader hello = new Bytes.Reader(frame.body());
-      peer = hello.expectVersion(PROTOCOL_VERSION, "the peer's protocol").string();
+      requireSameProtocol(hello.int8());
+      peer = hello.string();
       peerChallenge = hello.string();
       send(context, signature(side, self.name(), challenge, peerChallenge));
       return;
@@ -68,6 +71,14 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
     context.pipeline().get(Frame.Codec.class).trustPeer();
     context.pipeline().remove(this);
     onTrusted.accept(peer);
+  }
+
+  private static void requireSameProtocol(int version) {
+    if (version != PROTOCOL_VERSION) {
+      throw FurrowException.refused(
+          "the peer speaks protocol %d and this release %d; stop every node, then start them all on one release"
+              .formatted(version, PROTOCOL_VERSION));
+    }
   }
 
   private byte[] signature(Side signer, String name, String own, String other) {

@@ -2,11 +2,14 @@ package dev.furrow.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -57,6 +60,19 @@ class NettyTransportTest {
       assertThat(failure(stranger, callee, ECHO, PATIENCE).code()).isEqualTo(ErrorCode.UNAVAILABLE);
       assertThat(handled).hasValue(0);
     }
+  }
+
+  @Test
+  void aNodeOfTheFirstReleaseIsTurnedAway() throws IOException {
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            new Handshake(node(cluster(false), "b"), Handshake.Side.LISTENER, _ -> {}));
+    byte[] hello = new Bytes.Writer().int8(1).string("a").string("challenge").toArray();
+
+    assertThatThrownBy(
+            () -> channel.writeInbound(new Frame(Frame.HANDSHAKE, Frame.NO_REPLY, hello)))
+        .hasMessageContaining("start them all on one release");
+    assertThat(channel.outboundMessages()).as("its hello, and no signature").hasSize(1);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
@@ -137,11 +138,7 @@ class CutsTest {
 
   @Test
   void partitionsOnlyGrowAndBelongToKnownNodes() {
-    cluster.apply(
-        Harness.LENDING.replace(
-            "watermark: event_time",
-            "watermark: event_time\n    kafka: {brokers: 'localhost:1', topic: t}"));
-    int table = cluster.catalog().table("events").id();
+    int table = applyATopic();
     cluster.internal(new Command.ReportPartitions(table, 3));
     cluster.internal(
         new Command.AssignPartitions(
@@ -156,5 +153,30 @@ class CutsTest {
     assertThat(cluster.catalog().findPartitions(table))
         .isEqualTo(
             Partitions.unowned(table, 3).withReaders(Map.of(0, "a"), Map.of(), Map.of("b", 7L)));
+  }
+
+  @Test
+  void readsTheFirstReleasesRecordsOfPartitions() {
+    Partitions assigned = Partitions.unowned(17, 2).withReaders(Map.of(0, "a"), Map.of(), Map.of());
+    String record = "{'table_id': 17, 'count': 2, 'owners': {'0': 'a'}, 'mis_keyed_at': null}";
+    assertThat(read(record, Partitions.class)).isEqualTo(assigned);
+
+    int table = applyATopic();
+    cluster.internal(new Command.ReportPartitions(table, 2));
+    String entry = "{'type': 'AssignPartitions', 'table_id': %d, 'owners': {'0': 'a'}}";
+    cluster.internal(read(entry.formatted(table), Command.AssignPartitions.class));
+    assertThat(cluster.catalog().findPartitions(table).ownedBy("a")).containsExactly(0);
+  }
+
+  private static <T> T read(String json, Class<T> type) {
+    return Json.MAPPER.readValue(json.replace('\'', '"'), type);
+  }
+
+  private int applyATopic() {
+    cluster.apply(
+        Harness.LENDING.replace(
+            "watermark: event_time",
+            "watermark: event_time\n    kafka: {brokers: 'localhost:1', topic: t}"));
+    return cluster.catalog().table("events").id();
   }
 }

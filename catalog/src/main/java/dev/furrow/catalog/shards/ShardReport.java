@@ -18,9 +18,4 @@ public record ShardReport(
     long timesSyncedThrough,
     long heldThrough,
     long lagMillis,
-    boolean healthy) {
-  public ShardReport withLag(long millis) {
-    return new ShardReport(
-        shard, epoch, durablePosition, timesSyncedThrough, heldThrough, millis, healthy);
-  }
-}
+    boolean healthy) {}

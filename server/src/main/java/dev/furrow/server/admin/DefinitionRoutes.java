@@ -70,7 +70,7 @@ public final class DefinitionRoutes {
     Outcome preview = Registry.preview(catalog, node.timeline().now(), request.actor(), command);
     Result.Applied plan = preview.result(Result.Applied.class);
     Catalog after = catalog.with(preview.changes());
-    Expressions.check(after, definitions);
+    Expressions.check(catalog, after, definitions);
     return body.dryRun()
         ? plan
         : node.submit(

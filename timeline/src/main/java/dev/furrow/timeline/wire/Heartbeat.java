@@ -39,10 +39,8 @@ public record Heartbeat(
     for (ShardReport report : reports) {
       out.varint(report.shard()).varint(report.epoch()).varint(report.durablePosition());
       out.varint(report.timesSyncedThrough()).varint(report.heldThrough());
-      out.int8(report.healthy() ? 1 : 0);
+      out.varint(report.lagMillis()).int8(report.healthy() ? 1 : 0);
     }
-    // Last, because a node of an earlier release neither sends nor reads them.
-    reports.forEach(report -> out.varint(report.lagMillis()));
     return out.toArray();
   }
 
@@ -67,10 +65,13 @@ public record Heartbeat(
     for (int left = in.count(); left > 0; left--) {
       reports.add(
           new ShardReport(
-              in.count(), in.count(), in.varint(), in.varint(), in.varint(), 0, in.int8() == 1));
-    }
-    if (in.remaining() > 0) {
-      reports.replaceAll(report -> report.withLag(in.varint()));
+              in.count(),
+              in.count(),
+              in.varint(),
+              in.varint(),
+              in.varint(),
+              in.varint(),
+              in.int8() == 1));
     }
     return reports;
   }
