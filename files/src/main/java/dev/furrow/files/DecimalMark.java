@@ -14,7 +14,9 @@ public enum DecimalMark {
 
   DecimalMark(char mark, char thousands) {
     this.mark = mark;
-    String grouped = "[1-9]\\d{0,2}([%c' \\u00A0\\u202F])\\d{3}(?:\\1\\d{3})*".formatted(thousands);
+    // Nobody groups thousands before an exponent, so 5.000E+03 is not ambiguous.
+    String grouped =
+        "[1-9]\\d{0,2}([%c' \\u00A0\\u202F])\\d{3}(?:\\1\\d{3})*(?![eE])".formatted(thousands);
     spelling =
         Pattern.compile("[-+]?(?:%s|\\d*)(?:[%c]\\d+)?(?:[eE][-+]?\\d+)?".formatted(grouped, mark));
   }

@@ -49,6 +49,7 @@ class TextFilesTest {
         CSV.replace("1,7,", "1.0,7.0,"),
         CSV.replace("2026-03-14T09:30:00Z", "2026/03/14 15:00+0530"),
         CSV.replace("1234.50", "\"1,234.50\""),
+        CSV.replace("1234.50", "123.450E+01").replace("3.10", "3.100E+00"),
         SEMICOLONS.replace('.', ','),
         SEMICOLONS.replace("1234.50", "1.234,50").replace("3.10", "3,10"),
         SEMICOLONS.replace("1234.50", "1\u00A0234,5").replace("3.10", "3,1"));
