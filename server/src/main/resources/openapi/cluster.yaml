@@ -327,7 +327,7 @@ components:
       properties:
         shard: {type: integer}
         role: {enum: [primary, follower, learner, retiring]}
-        state: {enum: [opening, catching_up, restoring, current, failing]}
+        state: {enum: [opening, catching_up, stranded, restoring, current, failing]}
         epoch: {type: integer}
         accepted: {type: integer}
         applied: {type: integer}

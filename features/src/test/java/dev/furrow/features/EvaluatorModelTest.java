@@ -13,7 +13,9 @@ import dev.furrow.features.NaiveAggregate.Event;
 import dev.furrow.registry.Command;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,13 +27,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories read through the real store, against a model that shares no code with it. */
 class EvaluatorModelTest {
-  private static final int STEPS = 40;
   private static final int ENTITIES = 3;
 
   /** What was written at one instant. A load has a range; a retraction has no fields. */
   private record Write(long acceptedAt, boolean batch, TimeRange owned, List<Event> events) {}
 
   private final List<Write> writes = new ArrayList<>();
+  private final Map<Write, Long> revertedAt = new IdentityHashMap<>();
   private final List<NaiveAggregate> aggregates = new ArrayList<>();
   private final Map<Integer, Plan> plans = new HashMap<>();
   private final List<FeatureRef> refs = new ArrayList<>();
@@ -40,8 +42,15 @@ class EvaluatorModelTest {
   private RandomLending lending;
   private Shard shard;
 
+  /** Whether entity 0 gets so many events, mostly in order, that its windows are remembered. */
+  private boolean busy;
+
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("furrow.seeds", 6));
+  }
+
+  static IntStream fewSeeds() {
+    return seeds().filter(seed -> seed % 3 == 1);
   }
 
   @ParameterizedTest
@@ -60,18 +69,30 @@ class EvaluatorModelTest {
     run(folder);
   }
 
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void everyReadOfABusyBorrowerEqualsTheModel(int seed, @TempDir Path folder) {
+    random = new Random(seed);
+    lending = new RandomLending(random).mostlyNarrow();
+    busy = true;
+    run(folder);
+  }
+
   private void run(Path folder) {
     try (Shard opened = new Shard(folder)) {
       shard = opened;
       shard.define(RandomLending.SOURCE);
       addView();
-      for (int step = 0; step < STEPS; step++) {
+      for (int step = 0; step < (busy ? 14 : 40); step++) {
         shard.advanceTo(shard.now() + random.nextLong(6 * Times.HOUR));
         stream();
         disturb();
         check(0, shard.now(), shard.now());
         long asOf = writes.get(random.nextInt(writes.size())).acceptedAt() - random.nextInt(2);
         check(random.nextInt(ENTITIES), edgeTime(), asOf);
+      }
+      if (!isFirstViewComputing()) {
+        toggleFirstView(); // A stopped view gets no checkpoints.
       }
       shard.flush();
       shard.compact();
@@ -92,6 +113,7 @@ class EvaluatorModelTest {
       case 8 -> patch();
       case 9 -> load();
       case 10 -> toggleFirstView();
+      case 11 -> revertLastBatch();
       default -> {}
     }
   }
@@ -114,14 +136,39 @@ class EvaluatorModelTest {
 
   private void toggleFirstView() {
     ViewId view = refs.getFirst().view();
-    boolean computing = shard.catalog().view(view).computing();
     shard.submit(
-        computing ? new Command.StopView(view, true, null) : new Command.ResumeView(view, null));
+        isFirstViewComputing()
+            ? new Command.StopView(view, true, null)
+            : new Command.ResumeView(view, null));
+  }
+
+  private boolean isFirstViewComputing() {
+    return shard.catalog().view(refs.getFirst().view()).computing();
+  }
+
+  private void revertLastBatch() {
+    for (Write write : writes.reversed()) {
+      if (write.batch() && !revertedAt.containsKey(write)) {
+        long id =
+            shard.catalog().loadStates(shard.catalog().table("events").id()).stream()
+                .filter(load -> load.publishedAt() == write.acceptedAt())
+                .findFirst()
+                .orElseThrow()
+                .id();
+        shard.submit(new Command.RevertLoad(id, null));
+        revertedAt.put(write, shard.now());
+        return;
+      }
+    }
   }
 
   private void stream() {
     long recent = shard.now() - 2 * Times.HOUR;
-    List<Event> events = fresh(random.nextInt(8) == 0 ? 600 : random.nextInt(120), recent);
+    int count = busy ? random.nextInt(6_000) : random.nextInt(8) == 0 ? 600 : random.nextInt(120);
+    List<Event> events = fresh(count, recent);
+    if (busy && random.nextInt(4) > 0) {
+      events.sort(Comparator.comparingLong(Event::time));
+    }
     if (random.nextInt(4) == 0) {
       events.addAll(fresh(3, shard.now() - 3 * Times.DAY));
       events.addAll(corrections());
@@ -144,12 +191,13 @@ class EvaluatorModelTest {
     writes.add(new Write(published, true, range, events));
   }
 
-  /** Most go to entity 0. Times fall on five-minute marks, so that many are equal. */
+  /** Most go to entity 0. Times fall on marks, so that many are equal. */
   private List<Event> fresh(int count, long from) {
+    long mark = busy ? Times.SECOND : 5 * Times.MINUTE;
     List<Event> events = new ArrayList<>();
     for (int i = 0; i <= count; i++) {
-      long time = random.nextLong(from, shard.now()) / (5 * Times.MINUTE) * (5 * Times.MINUTE);
-      long number = random.nextInt(1_000_000);
+      long time = random.nextLong(from, shard.now()) / mark * mark;
+      long number = random.nextInt(1_000_000_000);
       Object id = random.nextInt(5) == 0 ? "e" + number : (Object) number;
       long entity = random.nextInt(10) == 0 ? random.nextInt(ENTITIES) : 0;
       events.add(new Event(entity, time, id, 0, lending.fields()));
@@ -196,7 +244,9 @@ class EvaluatorModelTest {
     Map<List<Object>, Event> winners = new HashMap<>();
     for (boolean batch : List.of(false, true)) {
       for (Write write : writes) {
-        if (write.batch() != batch || write.acceptedAt() > asOf) {
+        if (write.batch() != batch
+            || write.acceptedAt() > asOf
+            || revertedAt.getOrDefault(write, Times.NEVER) <= asOf) {
           continue;
         }
         if (write.owned() != null) {

@@ -30,6 +30,8 @@ public record CopyStatus(
     OPENING,
     /** Fetching or replaying the log, and over a second behind. */
     CATCHING_UP,
+    /** It lacks accepted writes, and so does every peer within its reach. */
+    STRANDED,
     /** Copying a peer's store. */
     RESTORING,
     CURRENT,

@@ -34,6 +34,10 @@ public final class Backups {
     return Optional.ofNullable(newest);
   }
 
+  boolean haveAllFailed() {
+    return attempts > 0 && newest == null;
+  }
+
   /** Returns whether the backup was finished. One may fail if a node restarts under it. */
   boolean take(Runnable meanwhile, Consumer<String> incident) throws IOException {
     Path dir = Files.createDirectories(home).resolve("backup-" + ++attempts);

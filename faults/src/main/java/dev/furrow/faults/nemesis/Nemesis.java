@@ -97,6 +97,10 @@ public final class Nemesis {
         return;
       }
     }
+    // Else a cluster that failed every backup would pass, and nothing would be restored.
+    if (backups.haveAllFailed() && !backups.take(() -> {}, this::incident)) {
+      incident("no backup ever finished, not even after the last fault");
+    }
   }
 
   private boolean strike(FaultKind kind) throws IOException {

@@ -14,6 +14,9 @@ final class CatchUp {
   private static final long FIRST_WAIT_MILLIS = 250;
   private static final long LONGEST_WAIT_MILLIS = 2_000;
 
+  /** About six seconds of asking. */
+  private static final int ASKS_IN_VAIN = 6;
+
   private record Offered(String peer, long position) {}
 
   private final int shard;
@@ -22,6 +25,7 @@ final class CatchUp {
   private boolean behind;
   private long askAt;
   private long waitMillis;
+  private int asksWithoutHelp;
   private long awaitedEntries;
   private long awaitedTimes;
   private @Nullable Offered offered;
@@ -48,8 +52,7 @@ final class CatchUp {
       behind = true;
       awaitedEntries = entriesWanted;
       awaitedTimes = timesWanted;
-      waitMillis = FIRST_WAIT_MILLIS;
-      askAt = now + GRACE_MILLIS;
+      startAfresh();
     }
     if (now < askAt || environment.journal().isCongested()) {
       return null;
@@ -59,10 +62,23 @@ final class CatchUp {
     Offered offer = offered;
     offered = null;
     if (offer != null && isNextMissing(offer.position())) {
+      asksWithoutHelp = 0;
       return offer.peer();
     }
+    asksWithoutHelp++;
     peers.forEach(this::ask);
     return null;
+  }
+
+  /** Whether no peer within reach has what this copy lacks. */
+  boolean isStranded() {
+    return behind && asksWithoutHelp >= ASKS_IN_VAIN;
+  }
+
+  private void startAfresh() {
+    asksWithoutHelp = 0;
+    waitMillis = FIRST_WAIT_MILLIS;
+    askAt = environment.nowMillis() + GRACE_MILLIS;
   }
 
   void onSupply(String peer, Message.Supply supply, long wanted) {
@@ -70,8 +86,7 @@ final class CatchUp {
     supply.entries().forEach(log::add);
     supply.cuts().forEach(log::add);
     if (log.logged() + log.timed() > before) {
-      waitMillis = FIRST_WAIT_MILLIS;
-      askAt = environment.nowMillis() + GRACE_MILLIS;
+      startAfresh();
       if (Math.min(log.logged(), log.timed()) < wanted && environment.journal().hasSlack()) {
         askAt += waitMillis;
         ask(peer);

@@ -8,6 +8,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.CopyStatus.Role;
+import dev.furrow.replication.CopyStatus.State;
 import dev.furrow.replication.Receipt;
 import dev.furrow.store.Progress;
 import java.util.List;
@@ -233,11 +234,16 @@ final class Replica {
     return new CopyStatus(
         shard,
         role(placement),
-        environment.journal().isFailing() ? CopyStatus.State.FAILING : applier.state(target),
+        state(target),
         epoch.epoch(),
         target.position(),
         applier.applied(),
         applier.readableAt());
+  }
+
+  private State state(Progress target) {
+    State state = environment.journal().isFailing() ? State.FAILING : applier.state(target);
+    return state == State.CATCHING_UP && catchUp.isStranded() ? State.STRANDED : state;
   }
 
   private Role role(ShardPlacement placed) {

@@ -19,6 +19,7 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.CopyStatus.Role;
+import dev.furrow.replication.CopyStatus.State;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.wal.FaultyDisk.Fault;
@@ -159,6 +160,27 @@ class ShardHostTest {
     cluster.makePrimary(0, "c");
     write("b", 10);
     assertHoldEverything("b", "c");
+  }
+
+  @Test
+  void aCopySaysSoWhileNoPeerWithinReachHasItsWrites() throws IOException {
+    cluster.found(1, 2, "a", "b");
+    write("a", 10);
+    cluster.stop("a");
+    cluster.stop("b");
+    Files.move(cluster.dataOf("b"), folder.resolve("lost"));
+    cluster.start("b");
+    awaitState("b", State.STRANDED);
+
+    cluster.start("a");
+    awaitState("b", State.CURRENT);
+    assertHoldEverything("b");
+  }
+
+  private void awaitState(String node, State state) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> cluster.host(node).status().stream().anyMatch(copy -> copy.state() == state));
   }
 
   @Test

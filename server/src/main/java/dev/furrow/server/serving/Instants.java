@@ -48,7 +48,8 @@ public final class Instants {
       throw new FurrowException(
           ErrorCode.STALE,
           Currency.isInTouch(timeline)
-              ? "no copy within reach has the shard's writes up to 5s ago; see `furrow status`"
+              ? "the shard's copies within reach lack acknowledged writes. They will catch up, unless `furrow status`"
+                  + " shows all of its copies as stranded: then those writes are lost, and it takes a backup to restore them"
               : "no copy within reach has been in touch with the registry for 5s; see `furrow status`");
     }
   }
