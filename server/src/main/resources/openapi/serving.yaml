@@ -4,7 +4,9 @@ paths:
       operationId: score
       tags: [Serving]
       summary: Score an entity
-      description: Refused with `stale` if a feed lags by more than the model tolerates.
+      description: >-
+        Refused with `stale` if a feed lags by more than the model tolerates, and with `overloaded` if
+        requests have been queueing on the node for a second.
       security: [{token: [scorer]}]
       parameters: [{name: name, in: path, required: true, schema: {type: string}}]
       requestBody:
@@ -24,7 +26,7 @@ paths:
                 durable: {type: boolean, description: Waits for the decision log.}
       responses:
         '200':
-          description: 'The score, from one instant. With `Accept: application/cbor`, the same object in CBOR.'
+          description: The score, from one instant.
           content:
             application/json:
               schema:
@@ -39,6 +41,13 @@ paths:
                   degraded: {type: boolean, description: The answer accepted more than 5 s of lag.}
                   decision_id: {type: string}
                   features: {$ref: '#/components/schemas/Cells'}
+            application/cbor:
+              schema:
+                type: object
+                description: >-
+                  The same fields, for `Accept: application/cbor`. The Java client adds `; names=FINGERPRINT`.
+                  If that is the fingerprint of the version's feature names, `features` is an array of the
+                  values alone, in the manifest's order.
   /v1/read:
     post:
       operationId: read
