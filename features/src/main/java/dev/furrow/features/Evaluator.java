@@ -140,8 +140,7 @@ public final class Evaluator {
     for (Plan.Scan scan : plan.scans) {
       if (count(scan.indexes(), mode) > 0) {
         long start = scan.fold().start(time);
-        int slices =
-            reader.eventsInWholeBlocks(store, scan.tableId(), entity, start, time + 1, sight);
+        int slices = reader.events(store, scan.tableId(), entity, start, time + 1, sight);
         aggregate(scan, slices, time, mode);
         if (plan.hasTimes) {
           findTimes(scan, slices, time, mode);

@@ -19,8 +19,7 @@ final class EventFinder {
     blocks = new BlockSet(residentOnly, null);
   }
 
-  int find(
-      Table table, EntityKey entity, long from, long to, Sight sight, boolean cutsLargeBlocks) {
+  int find(Table table, EntityKey entity, long from, long to, Sight sight) {
     count = 0;
     if (from >= to) {
       return 0;
@@ -32,7 +31,7 @@ final class EventFinder {
         part.find(entity, blocks);
       }
     }
-    int selected = select(from, to, cutsLargeBlocks);
+    int selected = select(from, to);
     overlaps.settle(slices, selected);
     for (int i = 0; i < selected; i++) {
       slices[i].dropRetractions();
@@ -47,7 +46,7 @@ final class EventFinder {
     return slices[visible[Objects.checkIndex(index, count)]];
   }
 
-  private int select(long from, long to, boolean cutsLargeBlocks) {
+  private int select(long from, long to) {
     if (slices.length < blocks.size()) {
       slices = Arrays.copyOf(slices, 2 * blocks.size());
       visible = new int[slices.length];
@@ -58,7 +57,7 @@ final class EventFinder {
         slices[selected] = new BlockSlice(visibility, blocks.get(i));
       }
       BlockView block = blocks.get(i);
-      long start = cutsLargeBlocks || block.ordinal() < 0 ? from : Times.BEGINNING;
+      long start = block.ordinal() < 0 ? from : Times.BEGINNING;
       selected += slices[selected].select(block, start, to) ? 1 : 0;
     }
     return selected;

@@ -30,15 +30,7 @@ final class Reader implements StoreReader {
   @Override
   public int events(
       ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight) {
-    return events.find(
-        ((FolderStore) store).tableAt(tableId, sight), entity, from, to, sight, true);
-  }
-
-  @Override
-  public int eventsInWholeBlocks(
-      ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight) {
-    return events.find(
-        ((FolderStore) store).tableAt(tableId, sight), entity, from, to, sight, false);
+    return events.find(((FolderStore) store).tableAt(tableId, sight), entity, from, to, sight);
   }
 
   @Override

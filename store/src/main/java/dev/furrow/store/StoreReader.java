@@ -25,19 +25,14 @@ public interface StoreReader {
   boolean isResidentOnly();
 
   /**
-   * Finds an entity's visible rows with event times in {@code [from, to)}.
+   * Finds an entity's visible rows with event times in {@code [from, to)}. A large block that
+   * straddles {@code from} is not read to find where to cut it, so the caller must ignore its rows
+   * before that time, which may not be visible.
    *
    * @return the number of slices. No identity is visible in two. Those of one segment come
    *     together, the newest first.
    */
   int events(ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight);
-
-  /**
-   * Like {@link #events}, but a large block that straddles {@code from} is not read to find where
-   * to cut it. The caller must ignore its rows before that time, which may not be visible.
-   */
-  int eventsInWholeBlocks(
-      ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight);
 
   /**
    * Optional, before one entity is read in several tables: fetches what those reads will need, from

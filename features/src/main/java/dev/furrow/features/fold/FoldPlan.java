@@ -156,8 +156,7 @@ public final class FoldPlan {
       int cell = cellCount;
       cellCount += measure.kind().cells;
       // A filter mostly ends by asking that the aggregated field is not null. That is the same for
-      // a
-      // whole run of steps, and left to the circuit it would take a gate for each.
+      // a whole run of steps, and left to the circuit it would take a gate for each.
       Condition rows = measure.rows();
       int column = measure.kind().readsValues() ? columns.use(measure.column()) : Slot.NO_COLUMN;
       if (rows instanceof Condition.All(List<Condition> parts)
