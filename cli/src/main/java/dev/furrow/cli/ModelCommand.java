@@ -44,6 +44,7 @@ final class ModelCommand extends Subcommand {
       throws IOException {
     String text = TextFiles.read(file);
     JsonNode rows = predictions == null ? null : NumberFile.read(predictions, MAX_VERIFIED_ROWS);
+    String artifact = artifact(file, text);
     JsonNode answer =
         client()
             .post(
@@ -54,11 +55,17 @@ final class ModelCommand extends Subcommand {
                     "text",
                     text,
                     "artifact",
-                    artifact(file, text),
+                    artifact,
                     "verify",
                     rows,
                     "tolerance",
                     tolerance));
+    if (artifact != null && rows == null) {
+      output()
+          .note(
+              "Nothing has checked that this export scores as its library does. Features in another"
+                  + " order, or nulls in a random forest, change scores silently; see --verify.");
+    }
     output().result(rows == null ? answer : answer.asObject().put("verified_rows", rows.size()));
   }
 
