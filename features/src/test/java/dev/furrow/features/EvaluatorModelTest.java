@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -33,7 +32,7 @@ class EvaluatorModelTest {
   private record Write(long acceptedAt, boolean batch, TimeRange owned, List<Event> events) {}
 
   private final List<Write> writes = new ArrayList<>();
-  private final Map<Write, Long> revertedAt = new IdentityHashMap<>();
+  private final Map<Long, Long> revertedAtByPublication = new HashMap<>();
   private final List<NaiveAggregate> aggregates = new ArrayList<>();
   private final Map<Integer, Plan> plans = new HashMap<>();
   private final List<FeatureRef> refs = new ArrayList<>();
@@ -148,7 +147,7 @@ class EvaluatorModelTest {
 
   private void revertLastBatch() {
     for (Write write : writes.reversed()) {
-      if (write.batch() && !revertedAt.containsKey(write)) {
+      if (write.batch() && !revertedAtByPublication.containsKey(write.acceptedAt())) {
         long id =
             shard.catalog().loadStates(shard.catalog().table("events").id()).stream()
                 .filter(load -> load.publishedAt() == write.acceptedAt())
@@ -156,7 +155,7 @@ class EvaluatorModelTest {
                 .orElseThrow()
                 .id();
         shard.submit(new Command.RevertLoad(id, null));
-        revertedAt.put(write, shard.now());
+        revertedAtByPublication.put(write.acceptedAt(), shard.now());
         return;
       }
     }
@@ -246,7 +245,7 @@ class EvaluatorModelTest {
       for (Write write : writes) {
         if (write.batch() != batch
             || write.acceptedAt() > asOf
-            || revertedAt.getOrDefault(write, Times.NEVER) <= asOf) {
+            || revertedAtByPublication.getOrDefault(write.acceptedAt(), Times.NEVER) <= asOf) {
           continue;
         }
         if (write.owned() != null) {
