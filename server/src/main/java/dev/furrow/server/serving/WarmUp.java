@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -108,18 +110,21 @@ public final class WarmUp implements AutoCloseable {
 
   private void rehearseOneRound(List<Model> served, List<Subject> subjects) {
     long deadline = System.nanoTime() + LONGEST_ROUND.toNanos();
+    RandomGenerator random = ThreadLocalRandom.current();
     for (int i = 0; i < REHEARSALS && System.nanoTime() - deadline < 0; i++) {
       try {
-        String accept = i % 2 == 0 ? null : FeatureNames.CBOR;
-        rehearse(served.get(i % served.size()), subjects.get(i % subjects.size()), accept);
+        Model model = served.get(i % served.size());
+        String accept = random.nextBoolean() ? null : FeatureNames.CBOR;
+        // While a stream is behind, as after a restart of all nodes, only replays are evaluated.
+        rehearse(model, subjects.get(i % subjects.size()), accept, random.nextBoolean());
       } catch (FurrowException _) {
-        // A refusal has run the same code.
+        // The others go on.
       }
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody wants the answer.
-  private void rehearse(Model model, Subject subject, @Nullable String accept) {
+  private void rehearse(Model model, Subject subject, @Nullable String accept, boolean replay) {
     ModelVersion version = model.version(model.moves().getLast().version());
     LoadedModel loaded = Futures.await(models.get(version));
     ObjectNode body = Json.MAPPER.createObjectNode().put("entity", subject.entity().text());
@@ -127,8 +132,11 @@ public final class WarmUp implements AutoCloseable {
         .plan()
         .inputs()
         .forEach(input -> body.withObjectProperty("inputs").putNull(input.name()));
-    Question question = new Question(model.name(), "", ScoreRequest.read(Json.bytes(body)), accept);
     long asOf = subject.store().readableAt();
+    if (replay) {
+      body.put("as_of", Times.format(asOf));
+    }
+    Question question = new Question(model.name(), "", ScoreRequest.read(Json.bytes(body)), accept);
     Assessment assessment =
         new Assessment(
             node.timeline(), node.catalog(), subject.store(), question, asOf, version, loaded);
