@@ -6,7 +6,7 @@ by someone who had not written it, for an input that gives a wrong answer or los
 | Found | How | Done |
 |---|---|---|
 | The store's model test checked `StoreReader.events`, but the product had moved to a twin that leaves large blocks uncut. | Looking for callers | One method, which both use |
-| The evaluator's model test never used a window remembered from blocks in memory: 0 of 2,167 hits. Nor did it revert a load. | Counting hits | A busy borrower (192 such hits in one seed), and reverts. 105 histories passed. |
+| The evaluator's model test never used a window remembered from blocks in memory: 0 of 2,167 hits. Nor did it revert a load. | Counting hits | A busy borrower (192 such hits), and reverts. 105 histories passed. |
 | A registry member of the first release crashed in a loop on the new Kafka commands, once an upgraded node led. | Upgrading three nodes one by one. Every score was answered and all 58,580 events counted once. | See [upgrades](upgrades.md) |
 | With every copy's disk gone, `status` said `catching_up` for ever, and scores advised looking at the lag. | Deleting `shards` and `wal` on all nodes | A copy that no peer can help is `stranded`, and the error names the way out. |
 | A fault run passed if every backup failed, and then restored nothing. | Reading the checker | The run then takes one more, which must finish. |
@@ -30,7 +30,7 @@ those blocks whole. A load, revert, retraction or old `as_of` masks a block, and
 | Suspected | Result |
 |---|---|
 | Netty passes on a body that was cut short, or reads one with two lengths. | No. Cut, badly chunked and doubly framed bodies stored nothing. `HEAD` and absolute URLs get 404. |
-| ONNX Runtime frees its environment in a shutdown hook, beside ours that finishes requests. | Over 700,000 runs after that hook did not crash, half of them with freed memory poisoned. Loading a model at that moment can crash a node that is stopping (its issue 31352). |
+| ONNX Runtime frees its environment in a shutdown hook, beside ours that finishes requests. | 860,000 runs after that hook did not crash, 350,000 of them with freed memory poisoned. Loading a model at that moment can crash a node that is stopping (its issue 31352). |
 
 ## Left as it is
 

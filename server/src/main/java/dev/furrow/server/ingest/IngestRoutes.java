@@ -100,7 +100,7 @@ public final class IngestRoutes {
     List<Mark> marks =
         watermark == Times.BEGINNING ? List.of() : List.of(Mark.watermark(0, 1, watermark));
     Map<Integer, CompletableFuture<Receipt>> writes =
-        ShardWrites.start(node, rows, part -> ShardWrite.streamed(table.id(), part, marks));
+        ShardWrites.stream(node, table.id(), rows, marks);
     Map<Integer, CompletableFuture<Receipt>> others = Map.of();
     if (watermark > spread.getOrDefault(table.id(), Times.BEGINNING) + SPREAD_STEP) {
       spread.merge(table.id(), watermark, Math::max);

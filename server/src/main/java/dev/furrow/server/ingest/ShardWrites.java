@@ -3,6 +3,7 @@ package dev.furrow.server.ingest;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
@@ -19,10 +20,18 @@ import java.util.function.Function;
 public final class ShardWrites {
   private ShardWrites() {}
 
-  /** Starts a write on each shard that has some of the rows. */
+  /** Starts a streamed write, with the marks, on each shard that has some of the rows. */
+  public static Map<Integer, CompletableFuture<Receipt>> stream(
+      NodeContext node, int tableId, RowBatch rows, List<Mark> marks) {
+    return start(
+        node,
+        rows.splitByShard(node.shardCount()),
+        part -> ShardWrite.streamed(tableId, part, marks));
+  }
+
+  /** Starts a write on each shard whose part has rows, one after another. */
   public static Map<Integer, CompletableFuture<Receipt>> start(
-      NodeContext node, RowBatch rows, Function<RowBatch, ShardWrite> toWrite) {
-    List<RowBatch> parts = rows.splitByShard(node.shardCount());
+      NodeContext node, List<RowBatch> parts, Function<RowBatch, ShardWrite> toWrite) {
     Map<Integer, CompletableFuture<Receipt>> writes = new TreeMap<>();
     for (int shard = 0; shard < parts.size(); shard++) {
       if (parts.get(shard).size() > 0) {

@@ -11,7 +11,6 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.RowBatch;
-import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.server.ingest.ShardWrites;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
@@ -109,10 +108,7 @@ final class RejectReplay {
   }
 
   private void store(Table table, RowBatch rows) {
-    ShardWrites.await(
-        node,
-        ShardWrites.start(node, rows, part -> ShardWrite.streamed(table.id(), part, List.of()))
-            .values());
+    ShardWrites.await(node, ShardWrites.stream(node, table.id(), rows, List.of()).values());
   }
 
   /** The rows that differ from a streamed row of their identity. */

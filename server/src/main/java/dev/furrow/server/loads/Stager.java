@@ -20,7 +20,7 @@ import dev.furrow.server.ingest.ShardWrites;
 import dev.furrow.server.ingest.WriteReply;
 import dev.furrow.server.node.NodeContext;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -73,17 +73,16 @@ final class Stager {
   }
 
   /** One shard after another, so that a paced chunk does not reach all the copies at once. */
-  private List<CompletableFuture<Receipt>> send(List<RowBatch> byShard, Load load) {
+  private Collection<CompletableFuture<Receipt>> send(List<RowBatch> byShard, Load load) {
     long deadline = System.nanoTime() + MOST_HELD_BACK.toNanos();
-    List<CompletableFuture<Receipt>> writes = new ArrayList<>();
-    for (int shard = 0; shard < byShard.size(); shard++) {
-      RowBatch rows = byShard.get(shard);
-      if (rows.size() > 0) {
-        pace.admit((long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS), deadline);
-        writes.add(node.shards().write(shard, ShardWrite.staged(load.tableId(), load.id(), rows)));
-      }
-    }
-    return writes;
+    return ShardWrites.start(
+            node,
+            byShard,
+            rows -> {
+              pace.admit((long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS), deadline);
+              return ShardWrite.staged(load.tableId(), load.id(), rows);
+            })
+        .values();
   }
 
   private Chunk read(Request request, LoadState load, TableSchema schema) {
