@@ -11,6 +11,8 @@ by someone who had not written it, for an input that gives a wrong answer or los
 | With every copy's disk gone, `status` said `catching_up` for ever, and scores advised looking at the lag. | Deleting `shards` and `wal` on all nodes | A copy that no peer can help is `stranded`, and the error names the way out. |
 | A fault run passed if every backup failed, and then restored nothing. | Reading the checker | The run then takes one more, which must finish. |
 | An ONNX file registered without `--verify` can score otherwise than its library, silently. | The docs' caveats | The command line says so. Requiring it would break scripts. |
+| `start_from` later than `complete_from` skipped records that windows counted as covered. | The docs' caveats | Refused for a new table. A topic that was empty until then can start from `earliest`. |
+| A misspelt query parameter was ignored, so `?asof=` gave today's holder of an alias. | Reading the routes | Refused, like a body's field |
 
 Remembered windows are safe for one reason: they are keyed by immutable blocks, and used only where the read's own visibility left
 those blocks whole. A load, revert, retraction or old `as_of` masks a block, and compaction gives it a new name.
@@ -37,6 +39,3 @@ those blocks whole. A load, revert, retraction or old `as_of` masks a block, and
 - ONNX Runtime picks kernels by processor, so a network's last bits may differ between unlike nodes. Not measured: it takes two kinds.
 - A `Dropout` exported in training mode is random, and is not screened out.
 - A node that is killed leaves ONNX Runtime's 24 MB of libraries in the temporary folder.
-- `start_from` later than `complete_from` skips records that windows then count as covered. The defaults are right, and the pair is
-  valid for a topic that was empty until then, so it is not refused.
-- A misspelt query parameter is ignored, where a misspelt field of a body is refused.

@@ -103,6 +103,8 @@ class ServingTest {
     assertThat(client.score(request.replaying(second.asOf())).score()).isEqualTo(3.0);
     String then = "/v1/models/moving/aliases/champion?as_of=" + Times.format(second.asOf());
     assertThat(client.get(then).get("version").asInt()).isEqualTo(2);
+    assertThatThrownBy(() -> client.get(then.replace("as_of", "asof")))
+        .hasMessageContaining("no query parameter 'asof'; it takes as_of");
   }
 
   @Test

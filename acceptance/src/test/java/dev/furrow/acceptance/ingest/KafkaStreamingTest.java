@@ -219,7 +219,10 @@ class KafkaStreamingTest {
       topic.send(0, event(1).json());
       long sent = Times.wallClock();
       eventually().until(() -> Times.wallClock() > sent + Times.SECOND);
-      try (Accounts accounts = reading(topic, "caught_up", "start_from: latest")) {
+      assertThatThrownBy(() -> reading(topic, "caught_up", "start_from: latest"))
+          .hasMessageContaining("start_from is later than complete_from");
+      try (Accounts accounts = new Accounts(CLUSTER, topic.name, "watermark: caught_up")) {
+        accounts.define(topic.stream("caught_up", "start_from: latest"));
         topic.send(0, event(2).json());
         accounts.awaitTotals(1, List.of(event(2)));
         Futures.await(admin.createPartitions(Map.of("growing", NewPartitions.increaseTo(2))).all());

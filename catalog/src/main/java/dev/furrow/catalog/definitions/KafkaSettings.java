@@ -1,5 +1,6 @@
 package dev.furrow.catalog.definitions;
 
+import dev.furrow.core.Times;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +29,17 @@ public record KafkaSettings(
 
   public KafkaSettings {
     properties = Collections.unmodifiableMap(new TreeMap<>(properties));
+  }
+
+  /**
+   * Older records are skipped. {@code latest} is the same instant for every shard and partition.
+   */
+  public long startTime(long tableCreatedAt) {
+    return switch (startFrom) {
+      case "earliest" -> Times.BEGINNING;
+      case "latest" -> tableCreatedAt;
+      default -> Times.parse(startFrom);
+    };
   }
 
   public boolean namesSecrets() {

@@ -54,7 +54,9 @@ public final class AccessRoutes {
                 new Command.RevokeToken(
                     request.parameter("name"), request.json(Reason.class).reason()),
                 Result.Done.class));
-    routes.get("/v1/audit", Access.role(Role.READER), this::audit);
+    routes
+        .get("/v1/audit", Access.role(Role.READER), this::audit)
+        .takes("subject", "skip", "limit");
   }
 
   private Issued create(Request request) {

@@ -4,11 +4,14 @@ import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Definitions;
+import dev.furrow.catalog.definitions.KafkaSettings;
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.ViewId;
 import dev.furrow.features.Expressions;
@@ -71,12 +74,28 @@ public final class DefinitionRoutes {
     Result.Applied plan = preview.result(Result.Applied.class);
     Catalog after = catalog.with(preview.changes());
     Expressions.check(catalog, after, definitions);
+    after.tables().stream()
+        .filter(table -> catalog.findTable(table.id()) == null)
+        .forEach(table -> requireNoHole(table, definitions));
     return body.dryRun()
         ? plan
         : node.submit(
             request,
             new Command.Apply(definitions, body.reason(), newestEvents(catalog, after)),
             Result.Applied.class);
+  }
+
+  /** Only for a new table. A later {@code start_from} waits for a load of what it skips. */
+  private static void requireNoHole(Table table, Definitions definitions) {
+    if (table.stream() instanceof StreamSettings stream
+        && stream.kafka() instanceof KafkaSettings kafka
+        && kafka.startTime(table.createdAt()) > stream.completeFrom()) {
+      throw FurrowException.badInput(
+          definitions.locate(
+              table.name(),
+              "start_from is later than complete_from, so windows would lack the skipped records."
+                  + " Start from 'earliest', or raise complete_from and import the history"));
+    }
   }
 
   private Map<Integer, Long> newestEvents(Catalog before, Catalog after) {

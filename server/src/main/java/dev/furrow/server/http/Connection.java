@@ -109,7 +109,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       exchange.match = routes.find(head.method(), head.uri());
     } catch (IllegalArgumentException e) {
-      throw FurrowException.badInput("the path has a malformed % escape");
+      throw FurrowException.badInput("the URL has a malformed % escape");
     }
     exchange.actor =
         authenticator.admit(

@@ -26,12 +26,8 @@ public record Request(
   }
 
   public @Nullable String query(String name) {
-    try {
-      List<String> values = new QueryStringDecoder(uri).parameters().get(name);
-      return values == null ? null : values.getLast();
-    } catch (IllegalArgumentException e) {
-      throw FurrowException.badInput("the query has a malformed % escape");
-    }
+    List<String> values = new QueryStringDecoder(uri).parameters().get(name);
+    return values == null ? null : values.getLast();
   }
 
   public int intQuery(String name, int fallback) {

@@ -4,6 +4,7 @@ import dev.furrow.core.FurrowException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class Routes {
     final AsyncHandler handler;
     boolean runsOnLoop;
     int bodyLimit = DEFAULT_BODY_LIMIT;
+    private List<String> queryNames = List.of();
 
     private Route(HttpMethod method, String pattern, Access access, AsyncHandler handler) {
       this.method = method;
@@ -50,6 +52,11 @@ public final class Routes {
       bodyLimit = bytes;
     }
 
+    /** Names the query parameters that the call takes. */
+    public void takes(String... names) {
+      queryNames = List.of(names);
+    }
+
     public int bodyLimit() {
       return bodyLimit;
     }
@@ -60,6 +67,20 @@ public final class Routes {
 
     public String pattern() {
       return pattern;
+    }
+
+    /** A misspelt {@code as_of} would otherwise be answered for the present. */
+    private void requireKnown(Collection<String> asked) {
+      for (String name : asked) {
+        if (!queryNames.contains(name)) {
+          throw FurrowException.badInput(
+              "%s has no query parameter '%s'; it takes %s"
+                  .formatted(
+                      pattern,
+                      name,
+                      queryNames.isEmpty() ? "none" : String.join(", ", queryNames)));
+        }
+      }
     }
 
     private @Nullable Map<String, String> match(String[] path) {
@@ -110,12 +131,17 @@ public final class Routes {
 
   /** The first route added that fits. */
   Match find(HttpMethod method, String uri) {
-    String path = new QueryStringDecoder(uri).rawPath();
+    QueryStringDecoder decoder = new QueryStringDecoder(uri);
+    String path = decoder.rawPath();
     String[] segments = path.split("/", -1);
     String hint = "";
     for (Route route : routes) {
       Map<String, String> parameters = route.match(segments);
       if (parameters != null && route.method.equals(method)) {
+        // Browsers, probes and other protocols' clients add parameters of their own.
+        if (path.startsWith("/v1/")) {
+          route.requireKnown(decoder.parameters().keySet());
+        }
         return new Match(route, parameters);
       }
       hint = parameters == null ? hint : "; use " + route.method;

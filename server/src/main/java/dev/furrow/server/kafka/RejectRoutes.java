@@ -45,7 +45,7 @@ final class RejectRoutes {
     this.quarantine = quarantine;
     this.visibility = visibility;
     replay = new RejectReplay(node, quarantine);
-    routes.get("/v1/rejects", Access.ANY_TOKEN, this::list);
+    routes.get("/v1/rejects", Access.ANY_TOKEN, this::list).takes("target", "limit");
     routes.post("/v1/rejects/replay", Access.role(Role.WRITER), this::replay);
   }
 

@@ -109,10 +109,7 @@ final class TopicWatch implements AutoCloseable {
     }
   }
 
-  /**
-   * Where each of the node's partitions starts under {@code start_from}; waits for the broker.
-   * {@code latest} means the table's creation, so that every shard and every later partition agree.
-   */
+  /** Where each of the node's partitions starts under {@code start_from}; waits for the broker. */
   Map<Integer, Start> starts() {
     return Futures.await(sharedStarts());
   }
@@ -128,12 +125,8 @@ final class TopicWatch implements AutoCloseable {
   private Map<Integer, Start> askForStarts() {
     // Asked first: a record that arrives between the two calls then lies after this end.
     Map<TopicPartition, ListOffsetsResultInfo> ends = Futures.await(offsets(OffsetSpec.latest()));
-    OffsetSpec start =
-        switch (assignment.kafka().startFrom()) {
-          case "earliest" -> OffsetSpec.earliest();
-          case "latest" -> atTime(assignment.table().createdAt());
-          default -> atTime(Times.parse(assignment.kafka().startFrom()));
-        };
+    long startTime = assignment.kafka().startTime(assignment.table().createdAt());
+    OffsetSpec start = startTime == Times.BEGINNING ? OffsetSpec.earliest() : atTime(startTime);
     Map<Integer, Start> answer = new HashMap<>();
     Map<TopicPartition, ListOffsetsResultInfo> found = Futures.await(offsets(start));
     // The broker gives a timestamp only when it is asked by time.

@@ -82,7 +82,7 @@ public final class LoadRoutes {
         "/v1/loads/{id}/publish", writer, request -> publisher.publish(request, owned(request)));
     routes.post("/v1/loads/{id}/abandon", writer, this::abandon);
     routes.post("/v1/loads/{id}/revert", writer, this::revert);
-    routes.get("/v1/loads", Access.ANY_TOKEN, this::list);
+    routes.get("/v1/loads", Access.ANY_TOKEN, this::list).takes("target", "limit");
     routes.get("/v1/loads/{id}", Access.ANY_TOKEN, this::show);
   }
 

@@ -88,8 +88,8 @@ public final class AliasRoutes {
                                     node.catalog().table(id), store, null, store.readableAt()))
                         .toArray());
     Access owners = Access.role(Role.MODEL_OWNER);
-    routes.get("/v1/models/{name}/aliases/{alias}", Access.ANY_TOKEN, this::holder);
-    routes.get("/v1/models/{name}/history", Access.ANY_TOKEN, this::history);
+    routes.get("/v1/models/{name}/aliases/{alias}", Access.ANY_TOKEN, this::holder).takes("as_of");
+    routes.get("/v1/models/{name}/history", Access.ANY_TOKEN, this::history).takes("as_of");
     routes.post("/v1/models/{name}/promote", owners, this::promote);
     routes.post("/v1/models/{name}/rollback", owners, this::rollBack);
     routes.post("/v1/models/{name}/override", owners, this::override);
