@@ -17,7 +17,10 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [shard-replication](shard-replication.md) | Copies without elections, and loads in the log |
 | | [storage](storage.md) | Our own segments |
 | | [backup](backup.md) | A backup at one exact instant |
+| | [upgrades](upgrades.md) | Releases that refuse each other |
 | Interfaces | [serving-path](serving-path.md) | Reaching a shard, ONNX Runtime's version, and other protocols |
+| | [score-encoding](score-encoding.md) | CBOR, and what really made answers cheaper |
+| | [overload](overload.md) | Refusing work before it queues |
 | | [decision-log](decision-log.md) | The decision log, and the gate that reads it |
 | | [client-hedging](client-hedging.md) | Hedging in the Java client |
 | | [reading-files](reading-files.md) | Which library reads users' files |
@@ -36,3 +39,4 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [scaling](scaling.md) | Runs on separate machines |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
 | | [large-cluster](large-cluster.md) | Three hundred nodes |
+| | [review](review.md) | A second reading of the speed work |
