@@ -76,7 +76,7 @@ final class Compactor {
             .thenComposeAsync(_ -> mergeAll());
   }
 
-  /** A load in one segment and memory is read quickly enough, and not worth an early flush. */
+  /** A load in one segment and in short tails is read quickly, and not worth an early flush. */
   private static boolean awaitsFlush(Table table, LoadIndex index) {
     Map<Long, Integer> segmentsOfSealed = new HashMap<>();
     for (Part part : table.parts()) {
@@ -84,6 +84,9 @@ final class Compactor {
       if (part instanceof SegmentFile) {
         segmentsOfSealed.computeIfPresent(part.loadIds()[0], (_, count) -> count + 1);
       } else if (load != null && load.sealedAt() != Times.NEVER) {
+        if (part instanceof MemTable memory && memory.hasLongTails()) {
+          return true;
+        }
         segmentsOfSealed.put(load.id(), 0);
       }
     }

@@ -46,6 +46,7 @@ final class MemTable implements Part {
   private volatile long minTime = Long.MAX_VALUE;
   private volatile long maxTime = Long.MIN_VALUE;
   private int entities;
+  private long rowCount;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long prefetched;
@@ -166,6 +167,7 @@ final class MemTable implements Part {
     if (extent != head) {
       WORDS.setRelease(table, slot < 0 ? ~slot : slot, (hash & HIGH_HALF) | extent);
     }
+    rowCount++;
     if (head == 0 && 2 * ++entities > table.length) {
       slots = doubled(table);
     }
@@ -330,6 +332,14 @@ final class MemTable implements Part {
   /** Whether one entity streams so fast that its reads would gain from a flush. */
   boolean hasHotEntity() {
     return readOften && sealed.longestChain() >= 256;
+  }
+
+  /**
+   * Whether it has many rows, and several for each entity. A read unpacks a whole tail, even if it
+   * wants one row. For any thread but the writer this is only a hint.
+   */
+  boolean hasLongTails() {
+    return rowCount >= Math.max(4096, 4L * entities);
   }
 
   long loadId() {

@@ -261,6 +261,24 @@ class StorageTest {
     }
   }
 
+  @Test
+  void aSealedLoadLeavesMemoryOnlyIfItsEntitiesHaveSeveralRows() {
+    try (Harness harness = new Harness(folder)) {
+      FolderStore store = (FolderStore) harness.store;
+      long wide = harness.loads.begin(TABLE, LoadState.Kind.LOAD, new TimeRange(0, 10), null);
+      write(harness, wide, 5_000, i -> Written.row(i, 1, 0L, i));
+      harness.loads.seal(wide, harness.now);
+      long deep = harness.loads.begin(TABLE, LoadState.Kind.LOAD, new TimeRange(0, 10), null);
+      write(harness, deep, 5_000, i -> Written.row(i / 10, i % 10, 0L, i));
+      store.maintain();
+      assertThat(store.fillingBytes()).isPositive();
+
+      harness.loads.seal(deep, harness.now);
+
+      await().until(() -> store.stats().segmentRows() == 10_000);
+    }
+  }
+
   private static void write(Harness harness, long load, int count, LongFunction<Written> row) {
     harness.write(TABLE, load, TYPES, LongStream.range(0, count).mapToObj(row).toList());
   }
