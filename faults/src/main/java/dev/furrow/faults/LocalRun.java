@@ -36,6 +36,7 @@ record LocalRun(
     Intensity intensity) {
   private static final String RUN = "faults";
   private static final int PORTS_PER_NODE = 10;
+  private static final int RESTORED_NODES = 3;
   private static final int CORES_TO_OPTIMISE = 8;
 
   /** Writes the history, and leaves the nodes' data and logs beside it. */
@@ -93,21 +94,25 @@ record LocalRun(
       new Nemesis(cluster, broker, operator, backups, recorder, workload.cues(), seed, log)
           .run(kinds, faults);
       workload.finish();
-      backups.newest().ifPresent(backup -> restore(backup, workload, recorder));
+      backups.newest().ifPresent(backup -> restore(backup, cluster.token(), workload, recorder));
     }
   }
 
-  private void restore(Backups.Backup backup, Workload workload, Recorder recorder) {
+  private void restore(Backups.Backup backup, String token, Workload workload, Recorder recorder) {
     // Wrong clocks may have dated the backup ahead, and the new cluster would wait for that time.
     long ahead = Math.max(0, Math.ceilDiv(backup.instant() - Times.wallClock(), Times.SECOND));
     List<String> jvm = new ArrayList<>(nodeJvm());
     jvm.add("-Dfurrow.clockSkewSeconds=" + ahead);
-    var options = LocalCluster.Options.defaults().jvmOptions(jvm).restore(backup.dir());
+    var options =
+        LocalCluster.Options.defaults()
+            .nodes(Math.min(nodes, RESTORED_NODES))
+            .jvmOptions(jvm)
+            .restore(backup.dir());
     try {
       LocalCluster restored = LocalCluster.start(dir.resolve("restored"), options);
       try {
-        recorder.note(new Fact.Call("restore"));
-        workload.compareRestored(restored.urls(), backup.instant());
+        workload.tryRestored(
+            ClientConfig.of(String.join(",", restored.urls()), token), backup.instant());
       } finally {
         restored.nodes().forEach(node -> restored.kill(node.name()));
       }

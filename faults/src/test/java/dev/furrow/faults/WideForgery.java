@@ -8,6 +8,7 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feature;
 import dev.furrow.faults.history.Feed;
 import dev.furrow.faults.history.History;
+import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
 import dev.furrow.faults.history.Table;
 import java.util.function.Consumer;
@@ -58,7 +59,46 @@ enum WideForgery {
           edit(Fact.Move.class, f -> f.put("version", 1)))),
   PROMOTIONS_REFUSED("JUSTIFIED_REFUSALS.*rollback=false", refuse(false)),
   ROLLBACKS_REFUSED("JUSTIFIED_REFUSALS.*rollback=true", refuse(true)),
-  UNREADABLE_ROWS("P1.*can no longer be read", WideForgery::cutAuditShort);
+  UNREADABLE_ROWS("P1.*can no longer be read", WideForgery::cutAuditShort),
+  ALIASES_MIXED_UP(
+      "P4.*held the alias at its as_of",
+      when(scoreOf(Model.CHALLENGER), edit(Fact.Score.class, f -> f.put("model", "moving")))),
+  CHALLENGER_READ_AS_CHAMPION(
+      "P5.*did not hold the alias", edit(Fact.AliasRead.class, f -> f.put("model", "challenger"))),
+  STALE_REMEMBERED_WINDOW(
+      "P4.*BUSY_SPREAD",
+      when(scoreOf(Model.BUSY), edit(Fact.Score.class, f -> flipLastBit(f, Feature.BUSY_SPREAD)))),
+  SCORED_PAST_MAX_LAG("P4.*past its max_lag", endDeliveries(-Times.MINUTE)),
+  PROMOTED_PAST_MAX_LAG("P6.*past its max_lag", endDeliveries(-Times.MINUTE)),
+  REFUSED_WITHIN_MAX_LAG("JUSTIFIED_REFUSALS.*BATCH_FED", endDeliveries(Times.MINUTE)),
+  FORCE_NOT_NEEDED("P7.*went unforced", edit(Fact.Move.class, f -> f.put("forced", false))),
+  FORCE_REFUSED(
+      "JUSTIFIED_REFUSALS.*forced=true",
+      when(
+          op ->
+              op.fact() instanceof Fact.Move move
+                  && move.model() == Model.BATCH_FED
+                  && !op.succeeded(),
+          op -> refusal(op, new Fact.Move(Model.BATCH_FED, true, true, Model.FED, 0, 0, 0, 0)))),
+  CHANGES_NOT_LOGGED("AUDIT_LOG.*logged 0 times", wholeLog(f -> f.putArray("entries"))),
+  CHANGES_LOGGED_TWICE("AUDIT_LOG.*logged 2 times", wholeLog(f -> twice(f, "entries"))),
+  REFUSED_CHANGES_LOGGED(
+      "AUDIT_LOG.*no caller was told",
+      when(op -> op.fact() instanceof Fact.Tolerance, op -> refusal(op, op.fact()))),
+  EDITED_LOG(
+      "AUDIT_LOG.*edited or dropped",
+      wholeLog(f -> f.get("entries").forEach(entry -> ((ObjectNode) entry).put("detail", "?")))),
+  RESTORE_SKIPS_RECORDS(
+      "RESTORE: TOPIC.* lacks", restoredRows(Table.TOPIC, f -> f.putArray("versions"))),
+  RESTORE_REPEATS_RECORDS(
+      "RESTORE: LEDGER.*too often", restoredRows(Table.LEDGER, f -> twice(f, "versions"))),
+  RESTORE_LOSES_WRITES(
+      "RESTORE: EVENTS.*since lacks", edit(Fact.Restore.class, f -> twice(f, "written"))),
+  RESTORE_LOSES_ITS_LOGS(
+      "RESTORE: the audit log lacks",
+      edit(Fact.Restored.class, f -> f.withObject("held").withArray("entries").removeAll())),
+  RESTORE_INVENTS_LOST_TIME(
+      "RESTORE.*did not refuse", edit(Fact.Restore.class, f -> f.put("answers_lost_time", true)));
 
   /** A pattern for the start of one of the verdict's examples. */
   final String complaint;
@@ -105,14 +145,46 @@ enum WideForgery {
   }
 
   private static UnaryOperator<Op<?>> flipLastBit(Feature feature) {
-    return edit(
-        Fact.Read.class,
-        read ->
-            read.get("values")
-                .valueStream()
-                .filter(value -> value.get("feature").asString().equalsIgnoreCase(feature.name()))
-                .filter(value -> value.has("value"))
-                .forEach(value -> add(value, "value", 1)));
+    return edit(Fact.Read.class, read -> flipLastBit(read, feature));
+  }
+
+  private static void flipLastBit(ObjectNode answer, Feature feature) {
+    answer
+        .get("values")
+        .valueStream()
+        .filter(value -> value.get("feature").asString().equalsIgnoreCase(feature.name()))
+        .filter(value -> value.has("value"))
+        .forEach(value -> add(value, "value", 1));
+  }
+
+  private static Predicate<Op<?>> scoreOf(Model model) {
+    return op -> op.fact() instanceof Fact.Score score && score.model() == model;
+  }
+
+  private static UnaryOperator<Op<?>> endDeliveries(long later) {
+    return when(
+        op -> op.fact() instanceof Fact.Batch load && load.table() == Table.DAILY,
+        edit(Fact.Batch.class, f -> add(f, "to", later)));
+  }
+
+  private static UnaryOperator<Op<?>> wholeLog(Consumer<ObjectNode> edit) {
+    return when(
+        op -> op.fact() instanceof Fact.AuditLog log && log.whole(),
+        edit(Fact.AuditLog.class, edit));
+  }
+
+  private static UnaryOperator<Op<?>> restoredRows(Table table, Consumer<ObjectNode> edit) {
+    return when(
+        op -> op.fact() instanceof Fact.Restored(Fact.StoredRows rows) && rows.table() == table,
+        edit(Fact.Restored.class, f -> edit.accept(f.withObject("held"))));
+  }
+
+  private static void twice(ObjectNode fact, String list) {
+    fact.withArray(list).addAll(fact.withArray(list).deepCopy());
+  }
+
+  private static Op<?> refusal(Op<?> op, Fact asked) {
+    return new Op<>(op.start(), op.end(), null, ErrorCode.REFUSED, "no", asked);
   }
 
   private static Op<?> backdateLedger(Op<?> op) {
@@ -132,10 +204,10 @@ enum WideForgery {
 
   /** Makes refused calls of one kind ask for what no rule forbids once two versions have held. */
   private static UnaryOperator<Op<?>> refuse(boolean rollback) {
-    Fact allowed = new Fact.Move(rollback, rollback ? 0 : 1, 0, 0, 0, 0);
+    Fact allowed = new Fact.Move(Model.MOVING, rollback, false, rollback ? 0 : 1, 0, 0, 0, 0);
     return when(
         op -> op.fact() instanceof Fact.Move && op.error() == ErrorCode.REFUSED,
-        op -> new Op<>(op.start(), op.end(), null, ErrorCode.REFUSED, "no", allowed));
+        op -> refusal(op, allowed));
   }
 
   private static Op<?> cutAuditShort(Op<?> op) {

@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Checks that moves and reads of the alias are linearizable, and that every move was allowed.
+ * Checks that moves and reads of one alias are linearizable, and that every move was allowed.
  * Acceptance times name the order of the moves, so no search is needed: that order must fit.
  */
 final class AliasCheck {
@@ -30,6 +30,8 @@ final class AliasCheck {
 
   private final History history;
   private final Findings findings;
+  private final Model model;
+  private final Deliveries deliveries;
   private final List<Op<Fact.Move>> moves;
   private final List<Op<Fact.GateResult>> results;
   private final List<Op<Fact.Call>> stopsAndResumes;
@@ -37,11 +39,14 @@ final class AliasCheck {
   /** Before each move, and after the last. */
   private final List<Holders> states = new ArrayList<>(List.of(Holders.NONE));
 
-  AliasCheck(History history, Findings findings) {
+  AliasCheck(History history, Findings findings, Model model) {
+    this.model = model;
+    deliveries = new Deliveries(history);
     this.history = history;
     this.findings = findings;
     moves =
         history.succeeded(Fact.Move.class).stream()
+            .filter(op -> op.fact().model() == model)
             .sorted(Comparator.comparingLong(op -> op.fact().instant()))
             .toList();
     results = history.succeeded(Fact.GateResult.class);
@@ -56,9 +61,12 @@ final class AliasCheck {
     promotionsPassedTheGate();
     readsFitBetweenMoves();
     history.all(Fact.Move.class).stream()
+        .filter(op -> op.fact().model() == model)
         .filter(op -> op.error() == ErrorCode.REFUSED && history.began().wide())
         .forEach(this::refusalIsJustified);
-    history.facts(Fact.StoredMoves.class).forEach(this::recordHasExactlyTheMoves);
+    if (!history.facts(Fact.Audited.class).isEmpty()) {
+      recordHasExactlyTheMoves();
+    }
   }
 
   private void movesFormOneChain() {
@@ -74,11 +82,19 @@ final class AliasCheck {
           || (move.asked() != 0 && move.asked() != move.version())) {
         findings.add(P5_LINEARIZABLE_ALIAS, op, move + " succeeded while the holder was " + holder);
       }
-      if (move.rollback() && !before.targets(move).contains(move.version())) {
+      if (move.rollback() && before.target(move) != move.version()) {
         findings.add(P7_PROMPT_ROLLBACK, op, "went to " + move.version() + " from " + before);
+      }
+      if (needsItsFeed(move) && deliveries.isLateAt(move.instant())) {
+        Promise broken = move.rollback() ? P7_PROMPT_ROLLBACK : P6_GATED_PROMOTION;
+        findings.add(broken, op, move + " went unforced to a view past its max_lag");
       }
       states.add(before.after(move));
     }
+  }
+
+  private boolean needsItsFeed(Fact.Move move) {
+    return model == Model.BATCH_FED && move.asked() == Model.FED && !move.forced();
   }
 
   /** At some moment of the call, a rule must have stood in its way. */
@@ -91,13 +107,26 @@ final class AliasCheck {
       Holders state = states.get(i);
       if (meanwhile
           && ((move.expect() != 0 && move.expect() != state.holder())
-              || (move.rollback() && state.targets(move).contains(0)))) {
+              || (move.rollback() && state.target(move) == 0))) {
         return;
       }
+    }
+    if (needsItsFeed(move)
+        && deliveries.isLateWithin(history.knownBefore(op.start()), instantAfter(op))) {
+      return;
     }
     if (move.rollback() || !(mayLackApproval(op) || mayPinAStoppedView(op))) {
       findings.add(JUSTIFIED_REFUSALS, op, move + " was refused: " + op.message());
     }
+  }
+
+  /** An instant that was not yet committed when a call ended. */
+  private long instantAfter(Op<?> call) {
+    return moves.stream()
+        .filter(move -> move.start() >= call.end())
+        .mapToLong(move -> move.fact().instant())
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   private boolean mayLackApproval(Op<Fact.Move> op) {
@@ -107,7 +136,7 @@ final class AliasCheck {
   }
 
   private boolean mayPinAStoppedView(Op<Fact.Move> op) {
-    return mayHold(op, stopsAndResumes, STOP::equals, false);
+    return model != Model.BATCH_FED && mayHold(op, stopsAndResumes, STOP::equals, false);
   }
 
   /** Whether a state, which one client changes with one call after another, can overlap a call. */
@@ -146,6 +175,9 @@ final class AliasCheck {
       reach(reachedByEnd, moves.get(i).end(), i);
     }
     for (Op<Fact.AliasRead> read : history.succeeded(Fact.AliasRead.class)) {
+      if (read.fact().model() != model) {
+        continue;
+      }
       Map.Entry<Long, Integer> reached = reachedByEnd.lowerEntry(read.start());
       int index = reached == null ? 0 : reached.getValue();
       while (hadStarted(index, read)
@@ -177,13 +209,20 @@ final class AliasCheck {
   }
 
   /** Finds a retried move that happened twice, a refused one that happened, and a lost one. */
-  private void recordHasExactlyTheMoves(Fact.StoredMoves stored) {
-    Set<Fact.Move> unexplained = new HashSet<>(stored.moves());
+  private void recordHasExactlyTheMoves() {
+    Set<Fact.Move> unexplained = new HashSet<>();
+    history.facts(Fact.StoredMoves.class).forEach(stored -> unexplained.addAll(stored.moves()));
+    unexplained.removeIf(move -> move.model() != model);
     for (Op<Fact.Move> op : moves) {
       Fact.Move m = op.fact();
-      boolean recorded =
-          unexplained.remove(
-              new Fact.Move(m.rollback(), 0, 0, m.version(), m.previous(), m.instant()));
+      // A rollback that did not need its force may be on record either way.
+      boolean recorded = false;
+      for (boolean forced : List.of(m.forced(), m.forced() && deliveries.isLateAt(m.instant()))) {
+        recorded |=
+            unexplained.remove(
+                new Fact.Move(
+                    model, m.rollback(), forced, 0, 0, m.version(), m.previous(), m.instant()));
+      }
       if (!recorded && m.version() != m.previous()) {
         findings.add(P5_LINEARIZABLE_ALIAS, op, "is missing from the model's history");
       }

@@ -4,6 +4,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feed;
 import dev.furrow.faults.history.History;
+import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
 import dev.furrow.faults.history.Table;
 import java.util.ArrayList;
@@ -57,7 +58,9 @@ public final class Checker {
       }
     }
     ReadCheck.run(history, findings);
-    new AliasCheck(history, findings).run();
+    Stream.of(Model.values())
+        .filter(Model::moves)
+        .forEach(model -> new AliasCheck(history, findings, model).run());
     ScoreCheck scores = new ScoreCheck(history, findings);
     scores.run();
     Oracle oracle = new Oracle(history);
@@ -73,6 +76,10 @@ public final class Checker {
         new LagCheck(history, findings, feed).run(oracle);
       }
       scores.durableDecisionsAreLogged();
+      new AuditLogCheck(history, findings).run();
+      history
+          .facts(Fact.Restore.class)
+          .forEach(restore -> new RestoreCheck(history, findings, restore).run());
     }
     Map<String, Long> answered = tally(calls(history).filter(Op::succeeded).map(Checker::kind));
     List<String> essential = new ArrayList<>(ESSENTIAL);
@@ -81,7 +88,17 @@ public final class Checker {
     }
     if (history.began().wide()) {
       essential.addAll(
-          List.of("import", "simulation", "inference", "feed score", "degraded score"));
+          List.of(
+              "import",
+              "simulation",
+              "inference",
+              "feed score",
+              "degraded score",
+              "forced rollback",
+              "busy score",
+              "challenger score",
+              "batch_fed score",
+              "auditlog"));
     }
     if (history.began().wide() && history.began().kafka()) {
       essential.addAll(List.of("transaction", "feastfeatures"));
@@ -122,12 +139,15 @@ public final class Checker {
   private static String kind(Op<?> op) {
     return switch (op.fact()) {
       case Fact.Call call -> call.what();
+      case Fact.Move move when move.forced() -> "forced rollback";
       case Fact.Move move -> move.rollback() ? "rollback" : "promotion";
       case Fact.Batch batch when batch.instant() == 0 -> "unpublished";
       case Fact.Batch batch when batch.table() == Table.ARCHIVE -> "import";
       case Fact.Batch batch -> batch.patch() ? "patch" : "load";
       case Fact.FeedScore score -> score.degraded() ? "degraded score" : "feed score";
       case Fact.Score score when score.inferred() -> "inference";
+      case Fact.Score s when s.model().compareTo(Model.STREAMED) > 0 && s.askedInstant() == 0 ->
+          s.model().name().toLowerCase(Locale.ROOT) + " score";
       case Fact.Score s ->
           s.askedInstant() != 0 ? "replay" : s.durable() ? "durable score" : "score";
       default -> op.fact().getClass().getSimpleName().toLowerCase(Locale.ROOT);

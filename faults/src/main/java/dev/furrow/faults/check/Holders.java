@@ -3,7 +3,6 @@ package dev.furrow.faults.check;
 import dev.furrow.faults.history.Fact;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The alias after some moves, by the rules of docs/promotion.md.
@@ -36,18 +35,12 @@ record Holders(List<Integer> held, List<Integer> steps) {
     return new Holders(newHeld, newSteps);
   }
 
-  /**
-   * Where a rollback may go; 0 stands for a refusal. The docs leave open whether the versions that
-   * were jumped over count as previous holders, so either reading passes.
-   */
-  Set<Integer> targets(Fact.Move rollback) {
+  /** Where a rollback must go; 0 stands for a refusal. */
+  int target(Fact.Move rollback) {
     int asked = rollback.asked();
-    return asked == 0
-        ? Set.copyOf(List.of(previous(held), previous(steps)))
-        : Set.of(asked != holder() && held.contains(asked) ? asked : 0);
-  }
-
-  private static int previous(List<Integer> versions) {
-    return versions.size() < 2 ? 0 : versions.get(versions.size() - 2);
+    if (asked == 0) {
+      return steps.size() < 2 ? 0 : steps.get(steps.size() - 2);
+    }
+    return asked != holder() && held.contains(asked) ? asked : 0;
   }
 }

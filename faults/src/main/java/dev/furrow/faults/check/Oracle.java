@@ -6,6 +6,7 @@ import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Row;
 import dev.furrow.faults.history.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +56,10 @@ final class Oracle {
 
   private record Key(Table table, int entity) {}
 
-  /** Each list is in order of event time and id. */
+  private static final Comparator<Course> IN_ORDER =
+      Comparator.comparingLong(Course::time).thenComparingLong(Course::id);
+
+  /** Each list is {@link #IN_ORDER}. */
   private final Map<Key, List<Course>> courses = new HashMap<>();
 
   Oracle(History history) {
@@ -75,11 +79,7 @@ final class Oracle {
                       .computeIfAbsent(new Key(table, identity.entity()), _ -> new ArrayList<>())
                       .add(course(identity, versions)));
     }
-    courses
-        .values()
-        .forEach(
-            list ->
-                list.sort(Comparator.comparingLong(Course::time).thenComparingLong(Course::id)));
+    courses.values().forEach(list -> list.sort(IN_ORDER));
   }
 
   private static Map<Row.Identity, List<Version>> versions(
@@ -150,11 +150,15 @@ final class Oracle {
     LongStream.Builder amounts = LongStream.builder();
     Long last = null;
     long lastTime = 0;
-    for (Course course : courses.getOrDefault(new Key(feature.table, entity), List.of())) {
+    List<Course> all = courses.getOrDefault(new Key(feature.table, entity), List.of());
+    // No id is this small, so the search ends between two courses.
+    Course start = new Course(first, Long.MIN_VALUE, Collections.emptyNavigableMap());
+    for (Course course :
+        all.subList(-1 - Collections.binarySearch(all, start, IN_ORDER), all.size())) {
       if (course.time() > time) {
         break;
       }
-      Long amount = course.time() < first ? null : course.at(instant);
+      Long amount = course.at(instant);
       if (amount != null) {
         amounts.add(amount);
         last = amount;

@@ -16,6 +16,12 @@ public enum Promise {
   KAFKA_TRANSACTIONS,
   /** A promotion or rollback is refused only for a reason that the docs give. */
   JUSTIFIED_REFUSALS,
+  /** Each change is logged once, at its instant, and no entry is edited or dropped. */
+  AUDIT_LOG,
+  /**
+   * A restored cluster has what was backed up, takes writes, and resumes Kafka where that ended.
+   */
+  RESTORE,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

@@ -10,8 +10,10 @@ import dev.furrow.faults.history.Feature;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,12 +26,20 @@ final class ScoreCheck {
 
   private final History history;
   private final Findings findings;
-  private final NavigableMap<Long, Op<Fact.Move>> movesByInstant = new TreeMap<>();
+  private final Deliveries deliveries;
+  private final Map<Model, NavigableMap<Long, Op<Fact.Move>>> moves = new EnumMap<>(Model.class);
 
   ScoreCheck(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
-    history.succeeded(Fact.Move.class).forEach(op -> movesByInstant.put(op.fact().instant(), op));
+    deliveries = new Deliveries(history);
+    for (Op<Fact.Move> op : history.succeeded(Fact.Move.class)) {
+      movesByInstant(op.fact().model()).put(op.fact().instant(), op);
+    }
+  }
+
+  private NavigableMap<Long, Op<Fact.Move>> movesByInstant(Model model) {
+    return moves.computeIfAbsent(model, _ -> new TreeMap<>());
   }
 
   void run() {
@@ -45,9 +55,8 @@ final class ScoreCheck {
 
   private void usesTheHolderAlone(Op<Fact.Score> op) {
     Fact.Score score = op.fact();
-    var move = movesByInstant.floorEntry(score.instant());
-    int holder =
-        score.model() == Model.STREAMED ? 1 : move == null ? 0 : move.getValue().fact().version();
+    var move = movesByInstant(score.model()).floorEntry(score.instant());
+    int holder = !score.model().moves() ? 1 : move == null ? 0 : move.getValue().fact().version();
     if (score.version() != holder) {
       findings.add(
           P4_FRESH_UNMIXED_SCORES,
@@ -81,11 +90,14 @@ final class ScoreCheck {
     if (score.degraded() || score.lagMs() * Times.MILLISECOND > MOST_STALE) {
       findings.add(P4_FRESH_UNMIXED_SCORES, op, "accepts a lag that its manifest does not");
     }
+    if (score.model().manifest(score.version()).contains(Feature.DAILY)
+        && deliveries.isLateAt(score.instant())) {
+      findings.add(P4_FRESH_UNMIXED_SCORES, op, "uses a batch view that is past its max_lag");
+    }
     if (score.instant() < history.knownBefore(limit)) {
       findings.add(P4_FRESH_UNMIXED_SCORES, op, "a newer instant was committed over 5 s before");
-      if (score.model() == Model.MOVING
-          && movesByInstant.tailMap(score.instant(), false).values().stream()
-              .anyMatch(move -> move.fact().rollback() && move.end() < limit)) {
+      if (movesByInstant(score.model()).tailMap(score.instant(), false).values().stream()
+          .anyMatch(move -> move.fact().rollback() && move.end() < limit)) {
         findings.add(P7_PROMPT_ROLLBACK, op, "ignores a rollback acknowledged over 5 s before");
       }
     }

@@ -152,10 +152,36 @@ public sealed interface Fact {
   record GateResult(int version, boolean passed, long instant) implements Fact {}
 
   /** A promotion or rollback. What was not asked for or not answered is 0. */
-  record Move(boolean rollback, int asked, int expect, int version, int previous, long instant)
-      implements Fact {}
+  record Move(
+      Model model,
+      boolean rollback,
+      boolean forced,
+      int asked,
+      int expect,
+      int version,
+      int previous,
+      long instant)
+      implements Fact {
+    public Move {
+      model = orMoving(model);
+    }
+  }
 
-  record AliasRead(int version) implements Fact {}
+  record AliasRead(Model model, int version) implements Fact {
+    public AliasRead {
+      model = orMoving(model);
+    }
+  }
+
+  /** Histories of 0.1.0 have only one alias, and do not name it. */
+  private static Model orMoving(@Nullable Model model) {
+    return model == null ? Model.MOVING : model;
+  }
+
+  record AuditEntry(long time, String action, String subject, String detail) {}
+
+  /** The audit log's newest entries, or in the end all of them. */
+  record AuditLog(List<AuditEntry> entries, boolean whole) implements Fact {}
 
   /** A call whose answer is not judged, or a look-up that failed. */
   record Call(String what) implements Fact {}
@@ -173,6 +199,17 @@ public sealed interface Fact {
   record StoredBatch(long id, long publishedAt, long revertedAt) implements Fact {}
 
   record StoredMoves(List<Move> moves) implements Fact {}
+
+  /**
+   * A cluster was restored from the backup of {@code backedUpAt}.
+   *
+   * @param written the events that it then acknowledged
+   * @param answersLostTime whether it answered for an instant between the backup and the restore
+   */
+  record Restore(long backedUpAt, List<Row> written, boolean answersLostTime) implements Fact {}
+
+  /** What was read back from that cluster. */
+  record Restored(Fact held) implements Fact {}
 
   record StoredDecision(String decision, int version, long instant, double score) implements Fact {}
 

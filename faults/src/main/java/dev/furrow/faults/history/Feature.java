@@ -28,7 +28,15 @@ public enum Feature {
   /** {@code RATIO / (PRICE + 0.5)}. */
   BURDEN(Table.EVENTS, "burden@v1", Kind.DERIVED, 0),
   LEDGER_COUNT(Table.LEDGER, "ledger_tally@v1", Kind.COUNT, 0),
-  ARCHIVE(Table.ARCHIVE, "archive@v1", Kind.STORED, 0);
+  ARCHIVE(Table.ARCHIVE, "archive@v1", Kind.STORED, 0),
+  DAILY(Table.DAILY, "daily@v1", Kind.STORED, 0),
+  BUSY_TOTAL(Table.BUSY, "busy_tally@v1", Kind.SUM, 0),
+  BUSY_RECENT(Table.BUSY, "busy_tally@v1", Kind.SUM, 40 * SECOND),
+  BUSY_PEAK(Table.BUSY, "busy_tally@v1", Kind.MAX, 30 * SECOND),
+  BUSY_NEWEST(Table.BUSY, "busy_tally@v1", Kind.LAST, 0),
+  BUSY_PRICE(Table.BUSY, "busy_tally@v1", Kind.HOPPING_SUM_OF_PRICES, 30 * SECOND),
+  BUSY_RATIO(Table.BUSY, "busy_tally@v1", Kind.SUM_OF_RATIOS, 25 * SECOND),
+  BUSY_SPREAD(Table.BUSY, "busy_tally@v1", Kind.VARIANCE_OF_PRICES, 20 * SECOND);
 
   public static final long HOP = 5 * SECOND;
 

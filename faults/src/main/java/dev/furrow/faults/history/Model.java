@@ -3,14 +3,24 @@ package dev.furrow.faults.history;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The workload's linear models. No two versions give the same score. */
+/** The aliases of the workload's linear models. No two versions give the same score. */
 public enum Model {
   /** Its alias moves all the time, and neighbouring versions pin different feature versions. */
   MOVING,
   /** Has one version, which pins the Kafka topic's features. */
-  STREAMED;
+  STREAMED,
+  /** Another alias of the versions of {@link #MOVING}. This one and those below need a wide run. */
+  CHALLENGER,
+  /** Has one version, which is scored again and again for one borrower with many events. */
+  BUSY,
+  /** Version {@link #FED} pins {@link Table#DAILY}, whose loads come late. The other never lags. */
+  BATCH_FED;
+
+  public static final int FED = 1;
+  public static final int UNFED = 2;
 
   /** Versions of {@link #MOVING} up to this one have passed the gate for good. */
   public static final int LAST_APPROVED = 5;
@@ -28,16 +38,28 @@ public enum Model {
   public static final int LAGGING = 10;
 
   public String nameIn(String run) {
-    return run + "_" + name().toLowerCase(Locale.ROOT);
+    return run + "_" + (this == CHALLENGER ? MOVING : this).name().toLowerCase(Locale.ROOT);
+  }
+
+  public String alias() {
+    return this == CHALLENGER ? "challenger" : "champion";
+  }
+
+  /** If not, version 1 holds the alias throughout. */
+  public boolean moves() {
+    return this != STREAMED && this != BUSY;
   }
 
   public List<Feature> manifest(int version) {
-    if (this == STREAMED) {
-      return List.of(Feature.TOPIC_COUNT, Feature.TOPIC_TOTAL);
-    }
-    return version % 2 == 1
-        ? List.of(Feature.COUNT, Feature.TOTAL, Feature.RECENT, Feature.PROFILE)
-        : List.of(Feature.PEAK, Feature.NEWEST, Feature.MINUTE, Feature.BUREAU);
+    return switch (this) {
+      case STREAMED -> List.of(Feature.TOPIC_COUNT, Feature.TOPIC_TOTAL);
+      case BATCH_FED -> List.of(version == FED ? Feature.DAILY : Feature.BUREAU);
+      case BUSY -> Stream.of(Feature.values()).filter(f -> f.table == Table.BUSY).toList();
+      case MOVING, CHALLENGER ->
+          version % 2 == 1
+              ? List.of(Feature.COUNT, Feature.TOTAL, Feature.RECENT, Feature.PROFILE)
+              : List.of(Feature.PEAK, Feature.NEWEST, Feature.MINUTE, Feature.BUREAU);
+    };
   }
 
   /** What a version makes of its features, where a null counts as 0. */
@@ -51,9 +73,13 @@ public enum Model {
     return score;
   }
 
-  /** Small enough that a score is exact in a double, in whatever order it is summed. */
-  public static long weight(int version, int position) {
-    return (long) version + position;
+  /**
+   * Small enough that a score is exact in a double, in whatever order it is summed. A fraction
+   * weighs nothing.
+   */
+  public long weight(int version, int position) {
+    boolean fractional = this == BUSY && position >= manifest(version).indexOf(Feature.BUSY_PRICE);
+    return fractional ? 0 : (long) version + position;
   }
 
   public static double bias(int version) {

@@ -16,13 +16,22 @@ public enum Table {
   /** A source, fed by Kafka transactions. Only in a wide run. */
   LEDGER,
   /** A stored view, fed by imports alone. Only in a wide run. */
-  ARCHIVE;
+  ARCHIVE,
+  /**
+   * A stored view with a {@code max_lag}, fed by loads that come too seldom. Only in a wide run.
+   */
+  DAILY,
+  /** A source with one busy borrower at a time, and few corrections. Only in a wide run. */
+  BUSY;
+
+  /** Of {@link #DAILY}. Longer than the 5 s that a model accepts anyway. */
+  public static final long MAX_LAG = 6 * Times.SECOND;
 
   /** How long after its event time a row of {@link #ARCHIVE} would have been available. */
   public static final long IMPORT_DELAY = 40 * Times.SECOND;
 
   public boolean isSource() {
-    return this == EVENTS || this == TOPIC || this == LEDGER;
+    return this == EVENTS || this == TOPIC || this == LEDGER || this == BUSY;
   }
 
   public String nameIn(String run) {

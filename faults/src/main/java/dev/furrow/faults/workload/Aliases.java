@@ -9,21 +9,33 @@ import dev.furrow.faults.history.Op;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
-/** Promotes what may and may not be promoted, rolls back, and reads the alias. */
+/** Promotes what may and may not be promoted, rolls back, and reads an alias. */
 final class Aliases {
   private final Session session;
-  private final String model;
+  private final Model model;
   private final String path;
   private volatile int believedHolder = 1;
 
-  Aliases(Session session) {
+  Aliases(Session session, Model model) {
     this.session = session;
-    model = Model.MOVING.nameIn(session.run);
-    path = "/v1/models/" + model;
+    this.model = model;
+    path = "/v1/models/" + model.nameIn(session.run);
   }
 
-  boolean promoteFirst(RandomGenerator random) {
-    return promote(1, 0, random).succeeded();
+  boolean promote(int version, RandomGenerator random) {
+    return promote(version, 0, random).succeeded();
+  }
+
+  /** Leaves the version whose feed may be late, and returns to it, by force if need be. */
+  void leaveAndReturn(RandomGenerator random) {
+    promote(Model.UNFED, random);
+    boolean returned =
+        random.nextInt(3) == 0
+            ? promote(Model.FED, random)
+            : rollBack(Model.FED, 0, false, random).succeeded();
+    if (!returned) {
+      rollBack(Model.FED, 0, true, random);
+    }
   }
 
   void move(RandomGenerator random) {
@@ -42,17 +54,22 @@ final class Aliases {
   }
 
   private Op<?> promote(int version, int expect, RandomGenerator random) {
-    Promotion any = Promotion.of(version);
+    Promotion any = Promotion.of(version).withAlias(model.alias());
     Request request = Session.post(path + "/promote", expect == 0 ? any : any.expecting(expect));
-    return send(request, new Fact.Move(false, version, expect, 0, 0, 0), random);
+    return send(request, new Fact.Move(model, false, false, version, expect, 0, 0, 0), random);
   }
 
   private void rollBack(int expect, RandomGenerator random) {
     int to = random.nextInt(4) == 0 ? random.nextInt(Model.LAGGING) + 1 : 0;
-    Rollback any = to == 0 ? Rollback.toPrevious() : Rollback.toVersion(to);
+    rollBack(to, expect, false, random);
+  }
+
+  private Op<?> rollBack(int to, int expect, boolean force, RandomGenerator random) {
+    Rollback plain = to == 0 ? Rollback.toPrevious() : Rollback.toVersion(to);
+    Rollback any = (force ? plain.forced() : plain).withAlias(model.alias());
     Request request = Session.post(path + "/rollback", expect == 0 ? any : any.expecting(expect));
     session.cues.give(Cues.Cue.ROLLBACK);
-    send(request, new Fact.Move(true, to, expect, 0, 0, 0), random);
+    return send(request, new Fact.Move(model, true, force, to, expect, 0, 0, 0), random);
   }
 
   private Op<?> send(Request request, Fact.Move asked, RandomGenerator random) {
@@ -61,7 +78,9 @@ final class Aliases {
 
   static Fact.Move answered(Fact.Move asked, JsonNode answer) {
     return new Fact.Move(
+        asked.model(),
         asked.rollback(),
+        asked.forced(),
         asked.asked(),
         asked.expect(),
         answer.required("version").asInt(),
@@ -72,7 +91,7 @@ final class Aliases {
   void waver(RandomGenerator random) {
     boolean passed = random.nextBoolean();
     session.insist(
-        SetUp.review(model, Model.WAVERING, passed),
+        SetUp.review(model.nameIn(session.run), Model.WAVERING, passed),
         random,
         answer ->
             new Fact.GateResult(Model.WAVERING, passed, Session.time(answer.json(), "accepted_at")),
@@ -82,8 +101,8 @@ final class Aliases {
   void read(RandomGenerator random) {
     Op<?> op =
         session.call(
-            session.toAnyNode(Request.get(path + "/aliases/champion"), random),
-            answer -> new Fact.AliasRead(answer.json().required("version").asInt()),
+            session.toAnyNode(Request.get(path + "/aliases/" + model.alias()), random),
+            answer -> new Fact.AliasRead(model, answer.json().required("version").asInt()),
             new Fact.Call("alias"));
     if (op.fact() instanceof Fact.AliasRead read) {
       believedHolder = read.version();

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -31,18 +32,30 @@ final class Audit {
 
   private final Session session;
   private final RandomGenerator random;
+  private final UnaryOperator<Fact> marking;
 
   Audit(Session session, RandomGenerator random) {
+    this(session, random, fact -> fact);
+  }
+
+  Audit(Session session, RandomGenerator random, UnaryOperator<Fact> marking) {
+    this.marking = marking;
     this.session = session;
     this.random = random;
   }
 
-  void run(Lookups lookups, List<Long> loads) {
+  void fetchRowsAndLogs() {
     List.of(Table.EVENTS, Table.TOPIC, Table.PROFILE).forEach(this::fetchRows);
     if (session.wide) {
       fetchRows(Table.LEDGER);
+      fetchRows(Table.BUSY);
       fetchRejects();
+      fetchAuditLog();
     }
+  }
+
+  void run(Lookups lookups, List<Long> loads) {
+    fetchRowsAndLogs();
     for (long id : loads) {
       fetch(
           Request.get("/v1/loads/" + id),
@@ -50,11 +63,10 @@ final class Audit {
               new Fact.StoredBatch(
                   id, Session.time(load, "published_at"), Session.time(load, "reverted_at")));
     }
-    fetch(
-        Request.get("/v1/models/" + Model.MOVING.nameIn(session.run) + "/history"),
-        history ->
-            new Fact.StoredMoves(
-                history.required("moves").valueStream().map(Audit::move).toList()));
+    fetchMoves(Model.MOVING);
+    if (session.wide) {
+      fetchMoves(Model.BATCH_FED);
+    }
     try (ExecutorService threads = Executors.newFixedThreadPool(DECISIONS_AT_ONCE)) {
       Futures.awaitAll(
           lookups.durableDecisions().stream()
@@ -116,9 +128,47 @@ final class Audit {
         });
   }
 
-  private static Fact.Move move(JsonNode move) {
+  private void fetchMoves(Model model) {
+    fetch(
+        Request.get("/v1/models/" + model.nameIn(session.run) + "/history"),
+        history ->
+            new Fact.StoredMoves(
+                history.required("moves").valueStream().map(move -> move(model, move)).toList()));
+  }
+
+  private static Fact.Move move(Model champion, JsonNode move) {
     boolean rollback = move.required("kind").asString().equals("rollback");
-    return Aliases.answered(new Fact.Move(rollback, 0, 0, 0, 0, 0), move);
+    boolean other = move.required("alias").asString().equals(Model.CHALLENGER.alias());
+    boolean forced = move.required("forced").asBoolean();
+    Model model = other ? Model.CHALLENGER : champion;
+    return Aliases.answered(new Fact.Move(model, rollback, forced, 0, 0, 0, 0, 0), move);
+  }
+
+  private void fetchAuditLog() {
+    fetch(Request.get("/v1/audit?limit=1000000"), log -> auditLog(log, true));
+  }
+
+  /** For use during the run: what any node shows now must be in the log for good. */
+  static void glanceAtAuditLog(Session session, RandomGenerator random) {
+    session.call(
+        session.toAnyNode(Request.get("/v1/audit?limit=20"), random),
+        answer -> auditLog(answer.json(), false),
+        new Fact.Call("auditlog"));
+  }
+
+  private static Fact auditLog(JsonNode log, boolean whole) {
+    return new Fact.AuditLog(
+        log.required("entries")
+            .valueStream()
+            .map(
+                entry ->
+                    new Fact.AuditEntry(
+                        Session.time(entry, "time"),
+                        entry.required("action").asString(),
+                        entry.required("subject").asString(),
+                        entry.required("detail").asString()))
+            .toList(),
+        whole);
   }
 
   /** One that can't be found is recorded as a failure, and the checker misses it. */
@@ -138,7 +188,7 @@ final class Audit {
   }
 
   private void fetch(Request request, Function<JsonNode, Fact> reading) {
-    Function<Response, Fact> answered = answer -> reading.apply(answer.json());
+    Function<Response, Fact> answered = answer -> marking.apply(reading.apply(answer.json()));
     var op = session.insist(request, random, answered, new Fact.Call("audit"));
     if (!op.succeeded()) {
       throw FurrowException.unavailable("could not read " + request.path() + ": " + op.message());

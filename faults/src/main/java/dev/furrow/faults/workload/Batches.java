@@ -56,7 +56,14 @@ final class Batches {
     run(minutesLoad(Table.BUREAU, 0, BUREAU_MINUTES, random), Fate.PUBLISH, random);
     if (session.wide) {
       run(minutesLoad(Table.ARCHIVE, 0, BUREAU_MINUTES, random), Fate.PUBLISH, random);
+      deliver(random);
     }
+  }
+
+  /** Loads {@link Table#DAILY} up to the present. */
+  void deliver(RandomGenerator random) {
+    List<Row> rows = minutesLoad(Table.DAILY, 0, 1, random).rows();
+    run(new Plan(Table.DAILY, false, origin, session.newest(), rows), Fate.PUBLISH, random);
   }
 
   void nextImport(RandomGenerator random) {
@@ -76,6 +83,16 @@ final class Batches {
         };
     Fate fate = fate(random);
     run(random.nextInt(3) == 0 ? asPatch(plan, random) : plan, fate, random);
+  }
+
+  /** A load that stood would hide rows of the next busy borrowers too, so it is reverted. */
+  void disturbBusyBorrower(RandomGenerator random) {
+    Plan load = reload(Table.BUSY, random);
+    if (random.nextBoolean()) {
+      run(load, Fate.REVERT, random);
+    } else {
+      run(asPatch(load, random), fate(random), random);
+    }
   }
 
   private static Fate fate(RandomGenerator random) {

@@ -51,13 +51,13 @@ final class Ledger implements AutoCloseable {
     List<byte[]> values = new ArrayList<>();
     bad.forEach(text -> values.add(text.getBytes(UTF_8)));
     rows.forEach(row -> values.add(Json.bytes(Session.json(row))));
-    return send(partition, values, abort, new Fact.Transaction(partition, rows, bad, abort));
+    return send(partition, time, values, abort, new Fact.Transaction(partition, rows, bad, abort));
   }
 
   /** Further ahead than any wrong clock, so it may move no watermark. */
   void sendFromTheFuture(int partition, RandomGenerator random) {
     byte[] value = Json.bytes(decoy(session.newest() + 45 * Times.MINUTE, random));
-    send(partition, List.of(value), false, DECOY);
+    send(partition, session.newest(), List.of(value), false, DECOY);
   }
 
   /** A row over HTTP may not move a topic's watermark. For any thread. */
@@ -72,8 +72,8 @@ final class Ledger implements AutoCloseable {
     return Session.json(new Row(random.nextInt(Session.ENTITIES, 9999), time, 1, 1L));
   }
 
-  private boolean send(int partition, List<byte[]> values, boolean abort, Fact fact) {
-    long timestamp = session.newest() / Times.MILLISECOND;
+  private boolean send(int partition, long now, List<byte[]> values, boolean abort, Fact fact) {
+    long timestamp = now / Times.MILLISECOND;
     long start = session.recorder.now();
     try {
       KafkaProducer<byte[], byte[]> open = begin();
@@ -106,17 +106,17 @@ final class Ledger implements AutoCloseable {
     return producer;
   }
 
-  /** Ends every partition with a last event, and waits until all shards have got that far. */
-  void drain(RandomGenerator random) {
-    long end = session.newest();
+  /**
+   * Ends every partition with a decoy, and waits until all of a cluster's shards have got there.
+   */
+  void drain(Session cluster, RandomGenerator random) {
+    long end = cluster.newest();
     for (int next = 0; next < Feed.LANES; next++) {
       int partition = next;
-      SetUp.await("a last transaction", () -> transact(partition, false, random));
+      List<byte[]> last = List.of(Json.bytes(decoy(end, random)));
+      SetUp.await("a last transaction", () -> send(partition, end, last, false, DECOY));
     }
-    Request table = Request.get("/v1/tables/" + name);
-    SetUp.await(
-        "the ledger's watermark",
-        () -> Session.time(session.insist("table", table, random), "watermark") >= end);
+    cluster.awaitWatermark(Table.LEDGER, end, random);
   }
 
   @Override

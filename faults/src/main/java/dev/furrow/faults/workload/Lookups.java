@@ -103,13 +103,16 @@ final class Lookups {
     String ref = value.required("feature").asString();
     boolean backfilled = ref.equals(Feature.backfilledRefIn(session.run, backfill));
     Feature feature = backfilled ? Feature.BACKFILLED : featuresByRef.get(ref);
-    JsonNode number = value.path("value");
     return new Fact.Value(
         feature,
-        feature == null || !number.isNumber() ? null : feature.encode(number.decimalValue()),
+        encode(feature, value.path("value")),
         value.required("status").asString(),
         Session.time(value, "event_time"),
         Session.time(value, "accepted_at"));
+  }
+
+  private static @Nullable Long encode(@Nullable Feature feature, JsonNode number) {
+    return feature == null || !number.isNumber() ? null : feature.encode(number.decimalValue());
   }
 
   /** A fresh score as a lender's service asks for it. These measure availability. */
@@ -139,6 +142,17 @@ final class Lookups {
     }
   }
 
+  void scoreOnAnyNode(Model model, RandomGenerator random) {
+    int entity = random.nextInt(Session.ENTITIES);
+    score(model, entity, 0, false, request -> session.toAnyNode(request, random));
+  }
+
+  /** Often enough for a node to remember windows. A replay must not use those of the present. */
+  void scoreBusy(int entity, RandomGenerator random) {
+    long instant = random.nextInt(10) == 0 ? session.someInstant(random, readyAt) : 0;
+    score(Model.BUSY, entity, instant, false, request -> request);
+  }
+
   boolean topicIsCurrent() {
     return IntStream.range(0, Session.ENTITIES)
         .allMatch(entity -> score(Model.STREAMED, entity, 0, false, request -> request));
@@ -149,6 +163,9 @@ final class Lookups {
     Map<String, Object> body =
         new HashMap<>(Map.of("entity", entity, "include_features", true, "durable", durable));
     putTime(body, "as_of", instant);
+    if (model == Model.CHALLENGER) {
+      body.put("alias", model.alias());
+    }
     String path = "/v1/models/" + model.nameIn(session.run) + "/score";
     Op<?> op =
         session.call(
@@ -176,9 +193,9 @@ final class Lookups {
     return op.succeeded();
   }
 
-  private Fact.Value value(Map.Entry<String, JsonNode> feature) {
-    return new Fact.Value(
-        featuresByRef.get(feature.getKey()), number(feature.getValue()), null, 0, 0);
+  private Fact.Value value(Map.Entry<String, JsonNode> named) {
+    Feature feature = featuresByRef.get(named.getKey());
+    return new Fact.Value(feature, encode(feature, named.getValue()), null, 0, 0);
   }
 
   static @Nullable Long number(JsonNode value) {

@@ -76,6 +76,13 @@ final class Session implements AutoCloseable {
     saw(time(insist("status", Request.get("/v1/status"), random), "time"));
   }
 
+  void awaitWatermark(Table table, long time, RandomGenerator random) {
+    Request state = Request.get("/v1/tables/" + table.nameIn(run));
+    SetUp.await(
+        "the watermark of " + table,
+        () -> time(insist("table", state, random), "watermark") >= time);
+  }
+
   /** A committed instant, or the microsecond before one, that is not before {@code floor}. */
   long someInstant(RandomGenerator random, long floor) {
     synchronized (instants) {
@@ -181,7 +188,7 @@ final class Session implements AutoCloseable {
     List<Map<String, Object>> body = new ArrayList<>();
     for (Row row : rows) {
       body.add(json(row));
-      if (wide && table == Table.EVENTS && row.amount() != null) {
+      if (wide && (table == Table.EVENTS || table == Table.BUSY) && row.amount() != null) {
         body.getLast().put("price", Row.price(row.amount()));
         body.getLast().put("ratio", Row.ratio(row.amount()));
       }

@@ -33,9 +33,11 @@ final class SetUp {
       """
       sources:
         - {name: RUN_beating, SOURCE, WHOLE, watermark: {producers: [p0, p1, p2]}}
+        - {name: RUN_busy, COLUMNS, id: id, fields: {amount: longNUMBERS}, WHOLE, watermark: caught_up}
         - {name: RUN_ledger, SOURCE, WHOLE, watermark: event_time LEDGER}
       views:
         - {name: RUN_archive, STORED}
+        - {name: RUN_daily, STORED, max_lag: MAX_LAG}
         - {name: RUN_beating_tally, version: 1, team: faults, source: RUN_beating, features: {beating_count: {agg: count}}}
         - name: RUN_burden
           version: 1
@@ -43,6 +45,8 @@ final class SetUp {
           uses: {ratio: "RUN_numbers@v1:ratio", price: "RUN_numbers@v1:price"}
           features: {burden: {expr: "ratio / (price + 0.5)"}}
       gates:
+        - {model: RUN_busy, team: faults, checks: {recorded: [review]}}
+        - {model: RUN_batch_fed, team: faults, checks: {recorded: [review]}}
         - {model: RUN_beating_strict, team: faults, checks: {recorded: [review]}}
         - {model: RUN_beating_tolerant, team: faults, checks: {recorded: [review]}}
         - {model: RUN_ledger_strict, team: faults, checks: {recorded: [review]}}
@@ -64,7 +68,7 @@ final class SetUp {
   }
 
   List<Model> models() {
-    return brokers == null ? List.of(Model.MOVING) : List.of(Model.values());
+    return brokers == null ? List.of(Model.MOVING) : List.of(Model.MOVING, Model.STREAMED);
   }
 
   void define() {
@@ -102,6 +106,7 @@ final class SetUp {
         .replace("WHOLE", "origin: ORIGIN, complete_from: ORIGIN")
         .replace("ORIGIN", "'" + Times.format(origin) + "'")
         .replace("TTL", Durations.formatMicros(Feature.PROFILE.span))
+        .replace("MAX_LAG", Durations.formatMicros(Table.MAX_LAG))
         .replace("RUN", run)
         .replace("VIEWS", aggregatedViews())
         .replace(" TOPIC", kafka(Table.TOPIC))
@@ -158,6 +163,12 @@ final class SetUp {
       register(Model.STREAMED, 1);
       await("the Kafka stream", () -> promote(session, Model.STREAMED.nameIn(run)));
     }
+    if (session.wide) {
+      register(Model.BATCH_FED, Model.FED);
+      register(Model.BATCH_FED, Model.UNFED);
+      register(Model.BUSY, 1);
+      await("the busy model", () -> promote(session, Model.BUSY.nameIn(run)));
+    }
   }
 
   /** Whether the first version could be promoted. */
@@ -179,7 +190,7 @@ final class SetUp {
       refs.add(run + "_quiet@v1:n");
     }
     List<Long> weights =
-        IntStream.range(0, refs.size()).mapToObj(i -> Model.weight(version, i)).toList();
+        IntStream.range(0, refs.size()).mapToObj(i -> model.weight(version, i)).toList();
     Map<String, ?> linear =
         Map.of("kind", "linear", "bias", Model.bias(version), "weights", weights);
     String name = model.nameIn(run);

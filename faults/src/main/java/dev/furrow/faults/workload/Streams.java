@@ -8,6 +8,7 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Row;
 import dev.furrow.faults.history.Table;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,7 @@ final class Streams {
 
   private final Session session;
   private final AtomicLong lastId = new AtomicLong();
-  private final List<Row> sentEvents = new ArrayList<>();
-  private final List<Row> sentProfiles = new ArrayList<>();
+  private final Map<Table, List<Row>> sentRows = new EnumMap<>(Table.class);
 
   Streams(Session session) {
     this.session = session;
@@ -72,6 +72,10 @@ final class Streams {
     };
   }
 
+  void send(Table table, List<Row> rows) {
+    send(request(table, rows), table, rows, false);
+  }
+
   private Request request(Table table, List<Row> rows) {
     String path = table.isSource() ? "/v1/sources/%s/events" : "/v1/views/%s/rows";
     return Session.post(path.replace("%s", table.targetIn(session.run)), session.json(table, rows));
@@ -98,7 +102,7 @@ final class Streams {
   }
 
   private List<Row> remembered(Table table) {
-    return table == Table.EVENTS ? sentEvents : sentProfiles;
+    return sentRows.computeIfAbsent(table, _ -> new ArrayList<>());
   }
 
   /** Rows that are never read. They make the shards flush, compact and trim their logs. */

@@ -3,8 +3,10 @@ package dev.furrow.faults.workload;
 import dev.furrow.client.ClientConfig;
 import dev.furrow.core.Futures;
 import dev.furrow.faults.history.Fact;
+import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Recorder;
-import java.net.URI;
+import dev.furrow.faults.history.Table;
+import dev.furrow.local.Waiting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,9 @@ public final class Workload implements AutoCloseable {
   /** Longer than a stream may lag, so that what Kafka acknowledged is due by the audit. */
   private static final Duration SETTLING = Duration.ofSeconds(6);
 
+  /** Half as long again as {@link Table#MAX_LAG}. */
+  private static final Duration BETWEEN_DELIVERIES = Duration.ofSeconds(9);
+
   private static final int BALLAST_WRITES_PER_SECOND = 5;
 
   private final Session session;
@@ -30,6 +35,8 @@ public final class Workload implements AutoCloseable {
   private final Streams streams;
   private final Batches batches;
   private final Aliases aliases;
+  private final Aliases challenger;
+  private final Aliases batchFed;
   private final Chores chores;
   private final Lookups lookups;
   private final List<CompletableFuture<Void>> workers = new ArrayList<>();
@@ -51,12 +58,23 @@ public final class Workload implements AutoCloseable {
     SetUp setUp = new SetUp(session, brokers);
     streams = new Streams(session);
     batches = new Batches(session, streams, setUp.origin);
-    aliases = new Aliases(session);
+    aliases = new Aliases(session, Model.MOVING);
+    challenger = new Aliases(session, Model.CHALLENGER);
+    batchFed = new Aliases(session, Model.BATCH_FED);
     chores = new Chores(session);
     setUp.define();
     batches.first(random);
     setUp.registerModels();
-    SetUp.await("the first promotion", () -> aliases.promoteFirst(random));
+    SetUp.await("the first promotion", () -> aliases.promote(1, random));
+    if (session.wide) {
+      SetUp.await("the first challenger", () -> challenger.promote(1, random));
+      SetUp.await(
+          "the batch view's model",
+          () -> {
+            batches.deliver(random);
+            return batchFed.promote(Model.FED, random);
+          });
+    }
     feeds = session.wide ? new Feeds(session, ledger, random) : null;
     setUp.awaitScoresFromEveryNode();
     // Training labels reach back a second from a score.
@@ -101,6 +119,16 @@ public final class Workload implements AutoCloseable {
     spawn(1, 1500, feeds::override);
     spawn(3, 80, feeds::score);
     spawn(1, 1500, batches::nextImport);
+    spawn(1, 700, challenger::move);
+    spawn(1, 200 * ease, challenger::read);
+    spawn(1, 200 * ease, own -> lookups.scoreOnAnyNode(Model.CHALLENGER, own));
+    spawn(1, 1, this::deliverLate);
+    spawn(1, 400, batchFed::leaveAndReturn);
+    spawn(1, 100 * ease, own -> lookups.scoreOnAnyNode(Model.BATCH_FED, own));
+    BusyBorrowers busy = new BusyBorrowers(session, streams, batches);
+    spawn(1, 400, busy::next);
+    spawn(1, 20 * ease, own -> lookups.scoreBusy(busy.entity(), own));
+    spawn(1, 500, own -> Audit.glanceAtAuditLog(session, own));
     TrainingSets training = new TrainingSets(session, lookups);
     spawn(1, 500, training::simulate);
     spawn(1, 2000, own -> training.flag(feeds.takeLedgerScores(), own));
@@ -110,6 +138,11 @@ public final class Workload implements AutoCloseable {
       spawn(1, 300, ledger::bypassKafka);
       spawn(2, 100 * ease, protocols::askFeast);
     }
+  }
+
+  private void deliverLate(RandomGenerator random) {
+    batches.deliver(random);
+    Waiting.until(() -> stopping, BETWEEN_DELIVERIES);
   }
 
   public void startRollbackStorm() {
@@ -145,7 +178,7 @@ public final class Workload implements AutoCloseable {
     }
     if (ledger != null) {
       session.sawPresent(random);
-      ledger.drain(random);
+      ledger.drain(session, random);
     }
   }
 
@@ -154,10 +187,15 @@ public final class Workload implements AutoCloseable {
     new Audit(session, random).run(lookups, batches.begun());
   }
 
-  /** Puts questions that the cluster has answered to one restored from its backup. */
-  public void compareRestored(List<String> urls, long backupInstant) {
+  /**
+   * Puts questions that the cluster has answered to one restored from its backup, and uses that.
+   */
+  public void tryRestored(ClientConfig config, long backupInstant) {
     Audit audit = new Audit(session, random);
-    urls.forEach(url -> guarded(() -> audit.askAgain(URI.create(url), backupInstant, lookups)));
+    config.urls().forEach(url -> guarded(() -> audit.askAgain(url, backupInstant, lookups)));
+    try (Session restored = new Session(session.run, session.wide, config, session.recorder)) {
+      guarded(() -> new Restoration(restored, backupInstant, random).run(ledger));
+    }
   }
 
   private void guarded(Runnable step) {

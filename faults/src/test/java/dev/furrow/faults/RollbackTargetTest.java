@@ -1,0 +1,36 @@
+package dev.furrow.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.faults.check.Checker;
+import dev.furrow.faults.check.Promise;
+import dev.furrow.faults.history.Fact;
+import dev.furrow.faults.history.History;
+import dev.furrow.faults.history.Model;
+import dev.furrow.faults.history.Op;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A short run seldom has the moves of docs/promotion.md's example, so they are made up here. */
+class RollbackTargetTest {
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true"})
+  void aPlainRollbackMustSkipAHolderThatWasJumpedOver(int target, boolean violation) {
+    List<Fact> facts = new ArrayList<>();
+    facts.add(new Fact.Began(History.FORMAT, "run", 1, 0, false, false));
+    for (int version = 1; version <= 4; version++) {
+      facts.add(
+          new Fact.Move(Model.MOVING, false, false, version, 0, version, version - 1, version));
+    }
+    facts.add(new Fact.Move(Model.MOVING, true, false, 2, 0, 2, 4, 5));
+    facts.add(new Fact.Move(Model.MOVING, true, false, 0, 0, target, 2, 6));
+    List<Op<Fact>> ops = new ArrayList<>();
+    facts.forEach(fact -> ops.add(new Op<>(ops.size(), ops.size(), null, null, null, fact)));
+
+    var violations = Checker.check(new History(ops)).violations();
+
+    assertThat(violations.containsKey(Promise.P7_PROMPT_ROLLBACK)).isEqualTo(violation);
+  }
+}
