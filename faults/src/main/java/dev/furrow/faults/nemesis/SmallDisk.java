@@ -8,7 +8,7 @@ import java.nio.file.Path;
 public record SmallDisk(Path dir) implements AutoCloseable {
   public static SmallDisk mount(Path dir) throws IOException {
     Files.createDirectories(dir);
-    run("mount", "-t", "tmpfs", "-o", "size=2g", "tmpfs", dir.toString());
+    run("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", dir.toString());
     return new SmallDisk(dir);
   }
 
