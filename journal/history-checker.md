@@ -33,10 +33,28 @@ The first workload had whole numbers, `caught_up` watermarks and one protocol. E
 | Doubles and decimals | They are functions of the row's one amount, so corrections, loads and the witness work unchanged. Values are compared as bits. | Tables of their own, with a second oracle. |
 | Imports | With one delay for all, a simulated row is a read at the label's time less the delay, as of the snapshot. | An `available_at` for each row. |
 | Feast | It names no instant. A count that only grows gives the last instant that fits, which must be recent. | A model with windows, whose instant can't be recovered. |
-| Rollback targets | The docs don't say whether holders that `--to` jumped over still count as previous, so both readings pass. In the three cases that we looked at, the server skipped them. | |
+| Rollback targets | At first the docs left open whether holders that `--to` jumped over still count as previous, so both readings passed. Now that they say no, only one does. | |
 | Backups | The restored cluster's reads go into the same history, so the oracle and the earlier answers both judge them. | |
+| Kafka offsets in a backup | The restored cluster reads the same topics to their end, and must then have each record as often as the original. | Comparing offsets, which would trust them. |
+| `max_lag`, forced rollbacks | A load's end and the instants of scores and moves are all in the cluster's time, so the rule is exact. | |
+| The audit log | An entry has its change's `accepted_at`, so the two are matched one to one. | Parsing `detail`, which is for people. |
 
 It is a second workload, so that the short mix still sends what it did.
+
+### Reaching remembered windows
+
+Nodes remember the windows of busy borrowers, a cache that could give a wrong value. We counted its use from outside, with the JDK's
+`method-timing` on one node.
+
+| Workload | Windows kept | Used |
+|---|---|---|
+| The wide workload as it was, 25 s | 0 | 0 |
+| With 80 more events a second for one borrower of the same table, and 40 scores a second, 100 s | 0 | 0 |
+| A table of its own, with 1,500 flushed events at once and few changes, 60 s | 526 | 5,604 in 2,641 fresh scores |
+
+So earlier runs probably never touched that code. Our guess at the second row is that the table's constant loads leave no block wholly
+visible. In separate trials, 1,000 flushed events were enough and 300 were not. None reached the windows of events in memory, with up to
+50,000 of them.
 
 ## What it found
 
