@@ -108,6 +108,11 @@ public final class NodeJvm {
     }
     boolean optimizes =
         !smallest && overrides.stream().noneMatch(option -> option.contains("TieredStopAtLevel"));
+    if (optimizes) {
+      // The compiler shares its cores with requests, and deeper inlining costs more than it saves.
+      options.addAll(
+          List.of("-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1500", "-XX:MaxInlineLevel=9"));
+    }
     if (optimizes && cores >= 2) {
       // Getting the vector kernels compiled takes a core for half a second.
       options.add("--add-modules=jdk.incubator.vector");
