@@ -31,6 +31,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [reads-in-a-node](reads-in-a-node.md) | Overlapping cache misses, remembered windows, and no generated code |
 | | [cold-reads](cold-reads.md) | Mapped files, with a request's disk reads started together |
 | | [write-path](write-path.md) | What a node spends besides evaluating |
+| | [jvm](jvm.md) | G1, less inlining, and rehearsing before traffic |
 | | [beat](beat.md) | One sync for each cut |
 | | [stream-readers](stream-readers.md) | Who reads a topic, and what reading costs |
 | | [memory-tables](memory-tables.md) | Packed rows, so that flushes are fewer and larger |

@@ -137,8 +137,8 @@ public final class NodeJvm {
   }
 
   /**
-   * G1's pauses are a few milliseconds, and the collectors without pauses cost a sixth more CPU. In
-   * its smallest regions, G1 never copies a memory table's slabs.
+   * G1's pauses are a few milliseconds, and the collectors without pauses cost more CPU. In its
+   * smallest regions, G1 never copies a memory table's slabs.
    */
   private static List<String> collector(long heapMib) {
     return heapMib <= SMALL_HEAP_MIB

@@ -1,0 +1,67 @@
+# The collector, the compiler and cold starts
+
+## The problem
+
+On the standard shape at 40,000 requests/s, a node allocated 550 MB/s, and the optimizing compiler was still at work after minutes.
+A cold node could not take the full rate. Nodes ran on ZGC, which had [won on latency](baseline.md) at a quarter of that rate.
+
+## The collector
+
+Requests per CPU-second, and p99 in ms. The first trials were one run each, on a shared machine:
+
+| | | |
+|---|---|---|
+| ZGC | 6,374 | 5.1 |
+| Generational Shenandoah | 6,496 | 9.0 |
+| G1 with a goal of 5 ms, and a fixed heap in huge pages | 7,703 | 5.3 |
+
+ZGC's heap is shared memory, which got no huge pages there. We concluded that G1 saves a sixth. **That was too much:** on virtual
+machines of 8 cores the two then cost the same (6,151, 5,601 and 6,283 against 6,155, 5,989 and 6,263), and ZGC's p99 was lower.
+
+So we ran both collectors, with and without the compiler's limits below, in turn on an idle machine without AVX-512 (`c1428dd`, 60 s
+each). The machine grew faster as the runs went on, so compare within a column.
+
+| | First round | Second | Third | p99 ms | Freshness p99 ms |
+|---|---|---|---|---|---|
+| G1 | 5,707 | 6,740 | 6,750 | 7.9-11.1 | 78-101 |
+| ZGC | 5,928 | 6,411 | 6,675 | 5.7-7.7 | 82-96 |
+| **G1, less inlining** | 6,646 | 7,178 | 7,220 | 6.9-8.5 | 73-86 |
+| ZGC, less inlining | 5,989 | 6,733 | 6,075 | 6.2-9.8 | 79-105 |
+
+G1 with less inlining was the cheapest in every round, by 6 to 11%, and had the freshest stream. Plain ZGC's p99 was 0.6 to 1.7 ms
+lower, since G1 pauses for 3-7 ms about once a second. It is a trade, and both are far inside the 15 ms that a lender asked for.
+`FURROW_NODE_JAVA_OPTS=-XX:+UseZGC` chooses the other side.
+
+## The compiler
+
+On three nodes of 2 cores at 15,000 requests/s:
+
+| | Compilers' CPU-seconds | Requests per CPU-second |
+|---|---|---|
+| The JVM's defaults | 60 | 6,142-6,723 |
+| `FreqInlineSize=150`, `InlineSmallCode=1500` | 44 | 6,568-7,484 |
+| Those, `MaxInlineLevel=8` and `LoopUnrollLimit=20`; one run | 38 | 7,891 |
+| No uncommon traps, so that nothing is compiled twice | | 4,644-4,748 |
+
+We kept the limits on inlining, and left loops alone because the kernels are loops. An [earlier trial](write-path.md) of tighter limits
+had lost, in one pair of runs on a busy machine. Part of the gain is the compiler finishing sooner, which counts for less in a long run.
+
+A tick of 40 ms in place of 20 gained 8%, but took freshness at p99 to 122-145 ms, so it stayed.
+
+## Cold starts
+
+A node rehearses scores until its compilers are quiet, for at most 15 s, and only then says that it is ready. After a restart of all
+nodes this did nothing: the stream was behind, so every rehearsal was refused before it evaluated anything. Half of the rehearsals are
+now replays, which lag does not refuse.
+
+| All nodes and the driver cold, 40,000 requests/s at once | Start, s | Misses in the first 5 s | Their median, ms |
+|---|---|---|---|
+| Before | 4.7-4.9 | 4,335, 41,756 and 51,865 | 31-510 |
+| After | 6.5-7.3 | 0 and 41 | 1.5-2.5 |
+
+Those first seconds still have a p99 of 430-620 ms, since HTTP and ingest are not rehearsed.
+
+## The driver
+
+Several collapses that we blamed on nodes were the benchmark's own JVM. Its heap began at a size that was touched, but grew past it
+under load, and touching new pages stalled it for up to 12 s. It now collects at 3 GiB.
