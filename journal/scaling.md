@@ -5,7 +5,73 @@
 Does Furrow keep its cost per request as machines are added, and does it hold a large lender's whole load on 48 cores? The
 goals were 80% efficiency up to 400,000 requests/s and 3 M events/s, and p99 <= 15 ms at full size.
 
-## The machines
+## The second round
+
+These runs came after the work on [reads](read-speed.md), [readers](stream-readers.md), [pacing](pacing-loaders.md) and overload. They needed no
+change to Furrow. Each node, driver and broker had an AMD EPYC virtual machine to itself, with 4 GiB a core. Every run used TLS, tokens,
+three synced copies and the decision log. Traffic went through tunnels that use the machines' own cores, and equally loaded machines differed by half in CPU time.
+**Each row is one run.**
+
+### Full size
+
+40 M borrowers and 2,000 features, at 40,000 requests/s and 300,000 events/s for 30 minutes, from one driver. **The history was 200 M events over
+30 days, or five a borrower, where the real thing has 778 B.** The run added 585 M. The stored views alone take 380 GB in three copies, and a machine
+had 32 GiB of disk, so the 48 cores were 24 nodes of 2. The backfill was 2 B rows of one value, as fast as the nodes let it, into a view that no model read.
+
+| | Run 1, `7be07f5` | Run 2, `387c4c2` |
+|---|---|---|
+| Machines | 3 cores and 12 GiB, with the node pinned to 2 cores | 2 cores and 8 GiB |
+| Importing the history and 800 M stored rows | 165 s | 294 s |
+| The 2 B rows | 3 min 35 s, of which 10 s to publish | 10 min 19 s, of which 26 s |
+| Power loss | A node for 45 s. Then, during a further load of 600 M rows, the leader, which also read Kafka, for 20 s. | One of Kafka's two readers for 45 s, during the backfill |
+| p50, p99, p99.9, longest in ms | 2.5, 10.5, 26, 254 | Still running |
+| Misses, of 72 M | 0 | Still running |
+| Wrong answers | 0 of 71,986 | Still running |
+| Freshness p50, p99 in ms | 61, 140 | Still running |
+| Requests per CPU-second, loads included | 4,128 | Still running |
+
+Every load's rows were all counted, and 2,000 sampled rows of each appeared at one microsecond. A power loss dropped the unsynced writes of the
+log, the registry and two of the node's twelve copies; the other ten lay on a disk that keeps them.
+
+In run 1, 45 of the 360 windows of 5 s had a p99 over 15 ms, and the worst 57 ms. Most came late, when no load ran. A sample then showed a few
+nodes at four times the others' CPU with a gigabyte less disk free, which points to large merges on two cores. The machines were 0.6 cores busy on average without a load, and 1.3 with it.
+
+### Scaling
+
+Servers had 8 cores, 4 shards, and 167,000 borrowers with 100 events each. Each request came with 7.5 events and 2 backfill rows. A latency
+is the worst driver's, and efficiency is against 3 servers at the same load for each. Commit `387c4c2`; no answer was wrong.
+
+| Servers | Drivers | Requests/s | Events/s | p50 ms | p99 ms | Misses | Requests per CPU-second | Efficiency | Busy cores a machine | Efficiency by those | Freshness p50, p99 ms | Checked |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| *Two minutes:* 3 | 2 | 50,100 | 375,750 | 2.2 | 6.0 | 0 | 10,251 | | 2.10 | | 35, 135 | 6,013 |
+| 6 | 3 | 100,239 | 751,500 | 2.1 | 5.6 | 0 | 10,384 | 101% | 2.23 | 94% | 62, 114 | 12,031 |
+| 24 | 11 | 400,789 | 3,006,000 | 2.8 | 10.6 | 0 | 6,726 | 66% | 3.96 | 53% | 111, 1,003 | 48,101 |
+| *Then one minute:* 3 | 2 | 99,998 | 750,000 | 2.5 | 14.8 | 0 | 10,472 | | 3.90 | | 55, 258 | 6,002 |
+| 6 | 3 | 199,930 | 1,500,000 | 2.4 | 10.3 | 0 | 10,282 | 98% | 4.14 | 94% | 69, 1,036 | 11,999 |
+| 24 | 11 | 799,818 | 5,989,000 | 20.7 | 143 | 0.03% | 8,498 | 81% | 5.34 | 73% | 174, 3,660 | 48,015 |
+
+**400,000 requests/s and 3 M events/s are reached, with the machines half idle. The 80% is missed there.** Samples of the threads, in cores a node:
+
+| At 16,700 requests/s a node | HTTP | Peers | Virtual threads | Kafka |
+|---|---|---|---|---|
+| 3 and 6 servers | 0.6-0.8 | 0.1-0.2 | 0.03 | 0.1-0.2 |
+| 24 servers | 0.9-1.6 | 0.4-0.5 | 0.15 | 0.1-0.2 |
+
+Our reading, which no run tested, is that writes get smaller. A driver sent a node 8,400 requests a second on 3 servers and 1,500 on 24, so a
+linger of 1 ms gathered few. Each batch of events or of 2,000 loaded rows was split over 96 shards, not 12. That fits the next doubling,
+which cost 58% more CPU on 24 servers and nearly 100% more on 3.
+
+At 800,000 the misses were almost all refusals for overload. The slowest machine was 85% busy, the drivers 60-80%, and the backfill
+got two thirds of its rate.
+
+**There is no figure for 12 servers.** The one run was void: we gave four drivers 15 s to start and one took longer, so a quarter of the partitions were silent
+and no score succeeded. Failing 150,000 requests a second cost those nodes 4.5 cores each, about twice what answering would have, and we do not know why.
+
+## The first round
+
+Builds of about half the speed. The outage under "All the rest" is the one that the second round's power losses repeat.
+
+### The machines
 
 Each node, driver and Kafka broker had a virtual machine to itself: AMD EPYC, 4 GiB a core, JDK 25. Unless said, servers had 4
 cores, drivers 8 and brokers 4. Every run used TLS, tokens, three synced copies and the decision log, and replayed a sample of its
@@ -17,7 +83,7 @@ answers against the oracle.
 - The processors differ: in one run, equally loaded nodes used from 1.3 to 2.2 cores. The host took up to 0.4 more.
 - **Each row is one run.** Later runs on a cluster also read the events of earlier ones.
 
-## What broke
+### What broke
 
 The first run, 160,000 requests/s on 24 cold servers, answered nothing for as long as it lasted. So did 24,000 on 12. Four things
 fed each other.
@@ -39,7 +105,7 @@ requests rise from zero, because cold nodes cannot take the full rate at once.
 The builds were **A**, `0520945`, before all this; **B**, `0215c17`, with the first and third changes; **C**, `e136070`, with all; and
 **D**, `e58112a`, with the pacing that was later taken out. B, C and D were built a minute or two before those commits were rebased.
 
-## Scaling
+### Scaling
 
 Each server had 4,000 requests/s, 30,000 events/s, 8,000 backfill rows/s, and 167,000 borrowers with 100 events each over 30 days.
 Build C, one measured minute, no misses, no backlog and no wrong answer. With several drivers, a latency is the worst driver's.
@@ -80,14 +146,14 @@ The other runs, roughly in order. None had a wrong answer. A star marks a driver
 
 Doubling the load on 24 servers added only 13% to their CPU. So most of it goes on waking up and on packets, not on rows.
 
-### What did not help
+#### What did not help
 
 We guessed that those packets were replication frames, since a primary passes on each reader's write as it comes. Build D sent
 them at most every 2 to 8 ms. It gained nothing: 2,256 against 2,337 on 6 servers, 2,093 against 2,266 on 24, and 831 against 793 on
 24 small ones. [The patch](../experiments/send-pacing/README.md) is kept. Not tried: one Kafka write for each node in place of
 each shard, and partitions that match shards, which would remove the all-to-all traffic.
 
-## Full size
+### Full size
 
 No run had all of it at once. The disks had 24 GB free, and there was under an hour. So there were two, each on 48 cores.
 
@@ -100,7 +166,7 @@ No run had all of it at once. The disks had 24 GB free, and there was under an h
 | Length | 30 minutes | 1 minute | 13 minutes |
 | Backfill, power loss | 2 B rows, one | Neither | 2 B rows of one value, one |
 
-### All the borrowers
+#### All the borrowers
 
 Importing 400 M events and 800 M rows of 20 values through one driver took 13 minutes. Nodes of 2 cores were a poor choice: the
 tunnels took a quarter of each.
@@ -112,7 +178,7 @@ tunnels took a quarter of each.
 | D | 20,000, 150,000 | 12 | 186 | 0 | 831 | 0, 1,203 |
 | D | 40,000, 300,000 | 278 | 1,046 | 19%, rising | 1,110 | 0, 2,397 |
 
-### All the rest
+#### All the rest
 
 Build D, 40,000 requests/s and 300,000 events/s. The backfill began 15 s into the measured time, as fast as the cluster took it,
 into a view that no model read. One machine lost power at 3:40, and its node was started 45 s later. Only its write-ahead log was
@@ -135,13 +201,13 @@ on the disk that drops unsynced writes.
   but receiving, logging, applying and flushing a load's rows do not, and nothing slows a loader for scoring's sake.
 - In the three minutes after it there was no miss, but p99 was still 30-270 ms. The cause was not looked for.
 
-### Batch rows of 16 values
+#### Batch rows of 16 values
 
 On 6 otherwise idle servers of 4 cores (build D), one loader put in 150 M rows, 30 for each of 5 M borrowers, at **1.79 M rows/s**,
 including 4.4 s to publish. That was 130,000 rows per CPU-second and 74 bytes a row and copy, with none wrong of 2,000. At that rate
 5 B rows take **46 minutes** on 24 cores, which meets the hour. This multiplies an 84 s run by 33, with no scoring beside it.
 
-## Cold
+### Cold
 
 Three nodes, each pinned to 4 cores of an 8-core machine, with all but 3.1 GiB of its memory filled by a file in memory. Each held
 12.8 GiB: 2.5 M borrowers and 250 M events. Keys were uniform, and the build was C. Reads are all that the guest's disk
