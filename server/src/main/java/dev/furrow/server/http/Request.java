@@ -54,7 +54,8 @@ public record Request(
 
   private static int wholeNumber(String text, String name) {
     if (!text.matches("\\d{1,9}")) {
-      throw FurrowException.badInput(name + " must be a whole number, not '" + text + "'");
+      throw FurrowException.badInput(
+          name + " must be a whole number of at most nine digits, not '" + text + "'");
     }
     return Integer.parseInt(text);
   }
