@@ -38,3 +38,25 @@ That misses the goal of twice DuckDB by a wide margin. Half of the samples were 
 entity's whole 4 KB record in each table, to read one row of it. DuckDB sorts the labels and streams each table once; we make
 ten random look-ups a label. Sending labels sorted by hash, in much larger pieces, would make those look-ups sequential, at the
 price of putting the answers back in order on the client. It was not tried.
+
+## Imports that stayed in memory
+
+We measured again on a faster machine, with a quarter of the borrowers and the same 25 rows each. The last two of the ten imports had
+never been flushed, because nothing had filled the memory since. A read there unpacks all of an entity's rows to find one: about 5 µs a
+table, against 0.9 in a segment. So a sealed load is now flushed if it has 4,096 rows in a store's memory, and four or more for each entity.
+A backfill of one row an entity is left alone.
+
+Three alternate rounds, at load averages of 11 to 17, in labels per CPU-second:
+
+| | Round 1 | 2 | 3 |
+|---|---|---|---|
+| Nodes before, their second million labels | 33,200 | 39,100 | 43,100 |
+| Nodes after, their second million | 57,600 | 55,300 | 51,700 |
+| Nodes after, their first million | 35,600 | 35,300 | 35,900 |
+| DuckDB, 250,000 labels on one thread | 70,100 | 63,300 | 65,300 |
+
+Two columns equalled pandas' `merge_asof` on every row. Writing Parquet took the command another 14-15 CPU-seconds a million, which DuckDB was spared.
+
+**Twice DuckDB is still missed;** warm nodes do about five sixths of it. Of a label's 18 µs, copying, checking and parsing ten blocks of up
+to 16 rows takes 4.7, fetching index lines and records 1.8, the rest of the look-ups 6, and making columns and Arrow 1.6. Fetching the ten blocks
+together might save 2, where the goal needs 10, so it was not built.
