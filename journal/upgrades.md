@@ -2,7 +2,7 @@
 
 The manual said to upgrade one node at a time, and no cluster had ever run two releases. We built `4ebaef2` and gave three nodes
 500,000 imported and 360,000 streamed events, a Kafka topic, loads, a patch, 165 features, linear and ONNX models and a backup. The
-busiest borrower had 300,000 events, so there were checkpoints. We recorded 272 reads, replayed scores and listings, and 154 training rows.
+busiest borrower had about 300,000 events, so there were checkpoints. We recorded 272 reads, replayed scores and listings, and 154 training rows.
 
 ## One node at a time
 
@@ -26,6 +26,7 @@ But had the new leader been the only new member, the registry would have stopped
 | One node upgraded alone | It never became ready, and both sides logged why. The other two served, after a pause of 1.6 s. |
 | All stopped, and started on the new code | No write for 7.3 s, and no score for 7.7 s. No write of 564 was lost, and 90,370 Kafka records counted once each. |
 | The recorded answers, on each node: after that, after a nightly job, and from the old backup | All equal |
+| The same from folders whose nodes had been killed, on `c518ddf` | All equal, and 301,610 Kafka records counted once each |
 | Old Java client and command line on new nodes, and the reverse | All equal. The Python client had not changed, and its example ran on both. |
 
 The trial also found that the new check for `a // 100` refused a file that the old release had applied, and whose text may not
