@@ -24,11 +24,14 @@ had 32 GiB of disk, so the 48 cores were 24 nodes of 2. The backfill was 2 B row
 | Importing the history and 800 M stored rows | 165 s | 294 s |
 | The 2 B rows | 3 min 35 s, of which 10 s to publish | 10 min 19 s, of which 26 s |
 | Power loss | A node for 45 s. Then, during a further load of 600 M rows, the leader, which also read Kafka, for 20 s. | One of Kafka's two readers for 45 s, during the backfill |
-| p50, p99, p99.9, longest in ms | 2.5, 10.5, 26, 254 | Still running |
-| Misses, of 72 M | 0 | Still running |
-| Wrong answers | 0 of 71,986 | Still running |
-| Freshness p50, p99 in ms | 61, 140 | Still running |
-| Requests per CPU-second, loads included | 4,128 | Still running |
+| p50, p99, p99.9, longest in ms | 2.5, 10.5, 26, 254 | 2.2, 11.1, 43, 1,000 (a miss) |
+| Misses, of 72 M | 0 | 9, refused for overload as the backfill ended |
+| Wrong answers | 0 of 71,986 | 0 of 71,986 |
+| Freshness p50, p99 in ms | 61, 140 | 65, 258 |
+| Requests per CPU-second, loads included | 4,128 | 3,453 |
+
+**Run 2 meets the goal on 48 cores in all, at that depth of history.** Its p99 is over the whole 30 minutes. During the backfill and the minute after it, 55 windows of 5 s,
+or about four in ten, had a p99 over 15 ms; the worst was 127 ms, at the power loss. No later window did.
 
 Every load's rows were all counted, and 2,000 sampled rows of each appeared at one microsecond. A power loss dropped the unsynced writes of the
 log, the registry and two of the node's twelve copies; the other ten lay on a disk that keeps them.
@@ -66,6 +69,8 @@ got two thirds of its rate.
 
 **There is no figure for 12 servers.** The one run was void: we gave four drivers 15 s to start and one took longer, so a quarter of the partitions were silent
 and no score succeeded. Failing 150,000 requests a second cost those nodes 4.5 cores each, about twice what answering would have, and we do not know why.
+
+Batch rows of 16 values and the `cold` shape were not repeated. [Reads from disk](cold-reads.md) has newer figures for that shape than the first round.
 
 ## The first round
 
