@@ -7,24 +7,25 @@ no cache of results. Both had missed by about half, before [values travelled wit
 [reads overlapped their cache misses](reads-in-a-node.md).
 
 All runs here had three nodes on four pinned cores each, of an AMD EPYC machine whose other cores were building and testing. They are
-short: 25-30 s of warm-up and 20-25 s measured. **This machine is faster than the earlier ones.** Redis does 1.5 to 2.3 times as much on
+short: 25-30 s of warm-up and 20-25 s measured. **This machine is faster than the earlier ones.** Redis does 1.4 to 2.3 times as much on
 it, so much of the gain over older entries is the machine's.
 
 ## `stored`
 
 | | Requests per CPU-second | p99, ms | Misses |
 |---|---|---|---|
-| Furrow, 40,000 requests/s | 41,907 | 1.6 | 0 |
+| Furrow, 40,000 requests/s, two runs | 41,070-41,907 | 1.6-1.7 | 0 |
 | The same on two busy cores a node | 41,018 | 3.8 | 0 |
-| Furrow, 80,000 | 41,562 | 2,341 | 191,625 |
-| Furrow, 120,000 | 48,451 | 697 | 12,734 |
+| Furrow, 80,000 | 55,374 | 1.7 | 0 |
+| The same, with an earlier driver | 41,562 | 2,341 | 191,625 |
+| 120,000, with that driver | 48,451 | 697 | 12,734 |
 | Redis, hashes as Feast writes them, three runs | 9,371-9,657 | | |
 | Redis with `hash-max-listpack-entries 0`, three runs | 45,415-46,062 | | |
 
 In the runs with misses the driver was itself late, by up to 2.3 s. Its heap still grew under load then, and the Java client spends 33 µs
 on an answer of 200 values, which is more than the nodes do.
 
-Furrow does over four times what Redis does as Feast leaves it, and **only matches the tuned Redis.** Twice that would be 11 µs a
+Furrow does over four times what Redis does as Feast leaves it, but **only 0.9 to 1.2 times the tuned Redis.** Twice that would be 11 µs a
 request. At 120,000 requests/s it took 20.8:
 
 | µs a request | |
