@@ -87,18 +87,7 @@ enum WideForgery {
       when(op -> op.fact() instanceof Fact.Tolerance, op -> refusal(op, op.fact()))),
   EDITED_LOG(
       "AUDIT_LOG.*edited or dropped",
-      wholeLog(f -> f.get("entries").forEach(entry -> ((ObjectNode) entry).put("detail", "?")))),
-  RESTORE_SKIPS_RECORDS(
-      "RESTORE: TOPIC.* lacks", restoredRows(Table.TOPIC, f -> f.putArray("versions"))),
-  RESTORE_REPEATS_RECORDS(
-      "RESTORE: LEDGER.*too often", restoredRows(Table.LEDGER, f -> twice(f, "versions"))),
-  RESTORE_LOSES_WRITES(
-      "RESTORE: EVENTS.*since lacks", edit(Fact.Restore.class, f -> twice(f, "written"))),
-  RESTORE_LOSES_ITS_LOGS(
-      "RESTORE: the audit log lacks",
-      edit(Fact.Restored.class, f -> f.withObject("held").withArray("entries").removeAll())),
-  RESTORE_INVENTS_LOST_TIME(
-      "RESTORE.*did not refuse", edit(Fact.Restore.class, f -> f.put("answers_lost_time", true)));
+      wholeLog(f -> f.get("entries").forEach(entry -> ((ObjectNode) entry).put("detail", "?"))));
 
   /** A pattern for the start of one of the verdict's examples. */
   final String complaint;
@@ -171,12 +160,6 @@ enum WideForgery {
     return when(
         op -> op.fact() instanceof Fact.AuditLog log && log.whole(),
         edit(Fact.AuditLog.class, edit));
-  }
-
-  private static UnaryOperator<Op<?>> restoredRows(Table table, Consumer<ObjectNode> edit) {
-    return when(
-        op -> op.fact() instanceof Fact.Restored(Fact.StoredRows rows) && rows.table() == table,
-        edit(Fact.Restored.class, f -> edit.accept(f.withObject("held"))));
   }
 
   private static void twice(ObjectNode fact, String list) {

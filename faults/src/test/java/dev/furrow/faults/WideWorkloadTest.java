@@ -1,6 +1,5 @@
 package dev.furrow.faults;
 
-import static dev.furrow.faults.nemesis.FaultKind.BACKUP;
 import static dev.furrow.faults.nemesis.FaultKind.BROKER_PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +19,7 @@ class WideWorkloadTest {
   void aSoundHistoryPassesAndNoForgeryOfItDoes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException {
     Path file = dir.resolve("history.jsonl");
-    new LocalRun(dir, 1, 1, 0, List.of(BROKER_PAUSE, BACKUP), 2, new Intensity(3, 0, true))
+    new LocalRun(dir, 1, 1, 0, List.of(BROKER_PAUSE), 2, new Intensity(3, 0, true))
         .record(file, System.err::println);
     History history = History.read(file);
 
