@@ -59,5 +59,6 @@ void drain(String brokers, String topic) throws Exception {
       Thread.sleep(500);
     } while (client.get("/v1/tables/" + name).path("lag_ms").asLong(Long.MAX_VALUE) > 5_000);
     IO.println("caught up in %.1f s".formatted((System.nanoTime() - start) / 1e9));
+    IO.println(client.get("/v1/tables/" + name));
   }
 }

@@ -179,31 +179,50 @@ def peak(what: str, *words: object) -> None:
     print(f"{what:40} {wall:6.1f} s, nodes {used:6.1f} CPU-s; command {own} MiB, node {node} MiB", flush=True)
 
 
-def tenfold() -> None:
-    """100 borrowers with 648 events a day, for 30 days and for 300. WORK is a local cluster's folder."""
-    for days in (30, 300):
-        name, start, rows = f"days{days}", END - timedelta(days=days, hours=1), 100 * 648 * days
-        source = {"name": name, "team": "t", "entity": "borrower", "id": "id", "time": "event_time"}
-        source |= {"fields": {"amount": "long"}, "watermark": "caught_up"}
-        source |= {"origin": start.isoformat(), "complete_from": END.isoformat()}
-        over = [view | {"source": name} for view in views(name + "_", 10)]
-        run("apply", write("source.json", {"sources": [source], "views": over}))
-        events = {"borrower": random.integers(100, size=rows), "id": np.arange(rows)}
+def import_days(name: str, days: int, files: int = 1) -> None:
+    """Each file has 648 events a day for each of 100 borrowers."""
+    start, rows = END - timedelta(days=days, hours=1), 100 * 648 * days
+    source = {"name": name, "team": "t", "entity": "borrower", "id": "id", "time": "event_time"}
+    source |= {"fields": {"amount": "long"}, "watermark": "caught_up"}
+    source |= {"origin": start.isoformat(), "complete_from": END.isoformat()}
+    over = [view | {"source": name} for view in views(name + "_", 10)]
+    run("apply", write("source.json", {"sources": [source], "views": over}))
+    paths = [WORK / f"events{n}.parquet" for n in range(files)]
+    for n, path in enumerate(paths):
+        events = {"borrower": 100 * n + random.integers(100, size=rows), "id": n * rows + np.arange(rows)}
         events |= {"event_time": instants(rows, start).sort_values(), "amount": random.integers(1000, size=rows)}
-        pd.DataFrame(events).to_parquet(WORK / "events.parquet")
-        span = ["--from", start.isoformat(), "--to", END.isoformat(), "--available-after", "1s"]
-        peak(f"furrow import, {rows} events", "import", name, WORK / "events.parquet", *span)
+        pd.DataFrame(events).to_parquet(path)
+    span = ["--from", start.isoformat(), "--to", END.isoformat(), "--available-after", "1s"]
+    peak(f"furrow import, {files * rows} events", "import", name, *paths, *span)
+    for path in paths:
+        path.unlink()
+
+
+def train(rows: int) -> None:
+    features = ",".join(ref.replace("a", "days300_") for ref in refs(200))
+    labels = {"borrower": random.integers(100, size=rows), "event_time": instants(rows, START)}
+    pd.DataFrame(labels).to_parquet(WORK / "labels.parquet")
+    words = [WORK / "labels.parquet", "--features", features, "--out", WORK / "set.parquet"]
+    peak(f"furrow training-set, {rows} labels", "training-set", *words)
+    (WORK / "set.parquet").unlink()
+
+
+def tenfold() -> None:
+    """Compares 30 days of history with 300. WORK is a local cluster's folder."""
+    for days in (30, 300):
+        import_days(f"days{days}", days)
     run("nightly")
     for days in (30, 300) * 4:
         body = {"entity": 7, "features": [ref.replace("a", f"days{days}_") for ref in refs(200)]}
         call(f"read, 200 features, {days} days of history", "/v1/read", body, 2_000)
-    features = ",".join(ref.replace("a", "days300_") for ref in refs(200))
     for rows in (50_000, 500_000) * 2:
-        labels = {"borrower": random.integers(100, size=rows), "event_time": instants(rows, START)}
-        pd.DataFrame(labels).to_parquet(WORK / "labels.parquet")
-        (WORK / "set.parquet").unlink(missing_ok=True)
-        words = [WORK / "labels.parquet", "--features", features, "--out", WORK / "set.parquet"]
-        peak(f"furrow training-set, {rows} labels", "training-set", *words)
+        train(rows)
+
+
+def hundredfold() -> None:
+    """Follows tenfold."""
+    train(5_000_000)
+    import_days("wide", 300, files=10)
 
 
 for step in sys.argv[3:] or ("fill", "register", "score", "read", "commands"):
