@@ -3,7 +3,8 @@
 ## The problem
 
 The benchmark covers scoring, loads and training. Nothing said whether another call was slow, or grew badly with its input. So we
-timed each at two sizes with `experiments/other-calls`, at `442b06b`. The results are in [the figures](../docs/figures.md).
+timed each at two sizes with `experiments/other-calls`, at `442b06b`. [The figures](../docs/figures.md) now come from
+[a second round](#again-on-quiet-cores), which is the last section here.
 
 The machine's 32 cores were shared with other builds and benchmarks, at load averages from 17 to 135. That was the largest effect
 that we saw. The same import of two million events took 13.6 s and 14.5 s at loads near 100, and 3.4 s at 17. We first blamed the
@@ -76,3 +77,70 @@ broker's and the driver's rose too. We take it for the host's other tenants, but
 - A trial round at `d45807d`, one run each, gave: `stored` 15,862 requests per CPU-second; `deep` 4,197; `hot` p99 7.3 ms for that
   borrower; p99 3.4 ms through a node's death and 6.4 ms during the nightly job and training; `load` 483,481 rows per CPU-second;
   training 37,779 on `stored` and 27,064 on `standard`.
+
+## Again, on quiet cores
+
+At `9251d3c`, 20 cores were kept for these runs, while builds and tests had the other 12 and shared the disk. Most commands took a
+third to a half of their earlier time. We put that down to the machine, as we did not run the old commit beside it.
+
+### Catching up is fast, and scoring feels it
+
+Three nodes of 4 cores took 40,000 requests/s, 300,000 events/s and the backfill. The backlog was 18 M events, where 20 minutes would be
+360 M: we had 12 GB of disk. So few merges of the backlog fell into the measured time, and a return from `stale` is still not measured.
+The first run, with 300,000 borrowers, outgrew that disk and we stopped it. Its one 5 s of catching up had a p99 of 15.6 ms. The
+others had 100,000 borrowers.
+
+A reader that is behind never rests, and p99 rose past the 15 ms that we allow during other background work. That is now the worst gap. We
+tried resting for 15 ms after each round while behind (`resting-reader.patch`). The runs are in order; only the last three took turns.
+
+| Reader | Seconds | M events/s | p99 in the 5 s before, ms | In each 5 s of catching up | Freshness p99 of the run, ms |
+|---|---|---|---|---|---|
+| As it is | 8.9 | 2.0 | 6.1 | 24.8, 18.3 | 99 |
+| As it is | 7.3 | 2.5 | 5.3 | 14.1, 11.1 | 106 |
+| As it is | 7.4 | 2.4 | 6.7 | 20.0, 12.8 | 114 |
+| Resting | 11.2 | 1.6 | 4.3 | 11.9, 9.7, 9.4 | 86 |
+| Resting | 10.8 | 1.7 | 5.7 | 9.6, 10.1, 7.3 | 88 |
+| As it is | 8.9 | 2.0 | 8.0 | 19.7, 22.8 | 127 |
+| Resting | 12.9 | 1.4 | 5.7 | 19.3, 10.1, 9.9 | 98 |
+
+No run had a miss, or a wrong answer among 1,403. **We did not keep the rest,** though it met both limits in two runs of three. A topic whose live
+rate takes over half of its reader's time would never catch up once behind. And when the scored source is the one that lags, scores are
+refused, so resting would only make the outage half as long again. A safe version would rest only while the node answers scores and the
+backlog shrinks. It was not built.
+
+### Rebuilding
+
+A node was killed, wiped and started at once, under the same traffic. The rate is the segments that it had, over the time from the command
+until it was ready. An empty node of this size needs about 4.5 s of that, so the rate grows with the data.
+
+| Borrowers | MB | Seconds | MB/s | Worst p99 in 5 s, ms | Misses | Wrong |
+|---|---|---|---|---|---|---|
+| 100,000 | 776 | 6.2 | 125 | 8.6 | 0 | 0 of 1,403 |
+| 300,000 | 1,815 | 7.4 | 245 | 9.6 | 0 | 0 of 802 |
+| 300,000 | 1,820 | 7.4 | 246 | 9.3 | 0 | 0 of 802 |
+| 300,000 | 1,848 | 7.9 | 234 | 10.1 | 0 | 0 of 802 |
+
+### Memory levels off
+
+The command's memory again rose by a half for ten times the import, and doubled for ten times the labels. We guessed that it was the young
+generation being touched, and that a small one would flatten it. That was wrong: the large import took twice as much.
+
+| The command's peak private MiB, one run each | Import, 1.9 M | 19 M | Training, 50,000 | 500,000 |
+|---|---|---|---|---|
+| As it is | 710 | 1,052 | 445-459 | 926-934 |
+| `-Xmn96m` | 420 | 2,119 | 425-461 | 731-881 |
+| `-Xmx256m`, on busy cores | 382 | 627 | 424-454 | 549-613 |
+
+Both commands finish in a heap of 256 MiB, so much of the rest is garbage not yet collected. We then went to a hundred times the rows, on
+one node and the busy cores:
+
+| Rows | Import: seconds | Command, MiB | Node, MiB | Training: seconds | Command, MiB | Node, MiB |
+|---|---|---|---|---|---|---|
+| As above | 2.3 | 700 | 412 | 3.2-4.0 | 443-466 | 590-785 |
+| Ten times | 4.8 | 1,028 | 732 | 22.9-23.1 | 893-902 | 879-907 |
+| A hundred times | 37.2 | 1,130 | 1,057 | 253.9 | 1,125 | 970 |
+
+The second tenfold step cost the command a tenth to a quarter more, and the importing node 44% more. So memory is not flat, but it grows
+ever more slowly, and we changed nothing. Training's last step took 11 times as long, for 9.6-9.9 times the node's CPU.
+
+The first measure of disk, `deep` with 500 borrowers, found no segments at all: the import still fitted the memory tables. We used 2,000.
