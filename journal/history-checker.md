@@ -72,6 +72,8 @@ Runs of `furrow faults local`, mostly on 8-core virtual machines. "One node" mea
 | `515c72d`, new seeds | 23 | 19 | 1,012 | 440 | 1.6 s, 21.6 s | 5 | 40 of 195,843 |
 | `13dbd3b`, wide, a few kinds a run | 4 | 4 | 120 | 30 | 0.3 s, 1.9 s | 0 | 0 of 6,561 |
 | `4a46169`, wide | 24 | 18 | 1,075 | 433 | 0.3 s, 2.0 s | 0 | 0 of 140,142 |
+| `66d2904`, wide, backups and old disks | 2 | 2 | 55 | | | | |
+| `d2696a4`, wide, with `FULL_DISK` | 24 | 24 | 1,152 | 443 | 0.3 s, 1.9 s | 0 | 0 of 347,306 |
 
 | Finding | Seeds | Outcome |
 |---|---|---|
@@ -84,10 +86,17 @@ Runs of `furrow faults local`, mostly on 8-core virtual machines. "One node" mea
 | A learner still restoring, on a saturated machine. | 113 | The checker's mistake. It gave a rebalancing move 5 s, where the docs give recovery 2 minutes; now it waits for those. |
 | **Stale scores (P4) again.** Two fast clocks of four had left cluster time 141 s ahead. With every clock right again, a 5 s outage of all nodes moved it by 1 s. | 7192 | Fixed in `515c72d`. Of runs with only `WRONG_CLOCK` and `KILL_ALL`, 3 of 11 failed before and 0 of 9 after, those three seeds included. Seed 7192 had no stale score in two reruns. |
 | Write pauses over 3 s, and scores refused, when one node failed. | See below | Fixed; see [failover](failover.md) |
-| `furrow backup` hung for minutes on a whole cluster. | 11023, 11024 and five runs of `4a46169` | Fixed in `f431a8a`. No hang in 48 such faults since, but only 8 of them came between moves of shards, which the hang needed. |
+| `furrow backup` hung for minutes on a whole cluster. | 11023, 11024; on `4a46169`, 12023, 12043, 12044, 12049 and 12062 | Fixed in `f431a8a`. No hang in 48 such faults since, but only 8 of them came between moves of shards, which the hang needed. None in the 65 of `d2696a4`. |
 | A member that had led, and came back on a copy of its disk from then, never caught up. Nothing was logged. | 12052 | Fixed in `d015f62`. A `watch` would have missed it, so the audit now asks every node for `/ready`. |
+| A full disk gives a 500, which tells callers not to retry. | 21008, 21013, 21016, 21020 | Open. The checker retries, and the calls then succeeded. |
 
-Twelve runs of `watch` on separate machines, with 52 faults, passed on the early builds, and six more on `b5e494a`.
+Twelve runs of `watch` on separate machines, with 52 faults, passed on the early builds, and six more on `b5e494a`. So did a pair with 20 faults
+each on `13dbd3b`, a pair with 19 on `66d2904`, nine of them power cuts of all machines, and the pair on `d2696a4`. In that last pair, the
+clusters took about 30 s to be whole after a power cut of all machines, with two nodes starting on 4 cores.
+
+`d2696a4` ran the replication's simulation with seeds 1,000,001 to 1,300,000. The first 200,000 all finished and kept every invariant, but
+JUnit failed the test: our script had put the 90 s timeout of another module's tests on its class path. The other 100,000 went in two
+batches, and passed.
 
 ### The failed runs of `b5e494a` and `515c72d`
 
