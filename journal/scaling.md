@@ -48,12 +48,13 @@ is the worst driver's, and efficiency is against 3 servers at the same load for 
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | *Two minutes:* 3 | 2 | 50,100 | 375,750 | 2.2 | 6.0 | 0 | 10,251 | | 2.10 | | 35, 135 | 6,013 |
 | 6 | 3 | 100,239 | 751,500 | 2.1 | 5.6 | 0 | 10,384 | 101% | 2.23 | 94% | 62, 114 | 12,031 |
+| 12 | 6 | 200,463 | 1,503,000 | 2.7 | 14.9 | 0 | 6,328 | 62% | 3.83 | 55% | 55, 1,097 | 24,059 |
 | 24 | 11 | 400,789 | 3,006,000 | 2.8 | 10.6 | 0 | 6,726 | 66% | 3.96 | 53% | 111, 1,003 | 48,101 |
 | *Then one minute:* 3 | 2 | 99,998 | 750,000 | 2.5 | 14.8 | 0 | 10,472 | | 3.90 | | 55, 258 | 6,002 |
 | 6 | 3 | 199,930 | 1,500,000 | 2.4 | 10.3 | 0 | 10,282 | 98% | 4.14 | 94% | 69, 1,036 | 11,999 |
 | 24 | 11 | 799,818 | 5,989,000 | 20.7 | 143 | 0.03% | 8,498 | 81% | 5.34 | 73% | 174, 3,660 | 48,015 |
 
-**400,000 requests/s and 3 M events/s are reached, with the machines half idle. The 80% is missed there.** Samples of the threads, in cores a node:
+**400,000 requests/s and 3 M events/s are reached, with the machines half idle. The 80% is missed there, and on 12 servers.** Samples of the threads, in cores a node:
 
 | At 16,700 requests/s a node | HTTP | Peers | Virtual threads | Kafka |
 |---|---|---|---|---|
@@ -62,12 +63,16 @@ is the worst driver's, and efficiency is against 3 servers at the same load for 
 
 Our reading, which no run tested, is that writes get smaller. A driver sent a node 8,400 requests a second on 3 servers and 1,500 on 24, so a
 linger of 1 ms gathered few. Each batch of events or of 2,000 loaded rows was split over 96 shards, not 12. That fits the next doubling,
-which cost 58% more CPU on 24 servers and nearly 100% more on 3.
+which cost 58% more CPU on 24 servers and nearly 100% more on 3. It does not explain why a request cost more on 12 servers than on 24.
+
+The 12 ran over an hour after the others, on newly started machines, with one broker and no 3 servers beside them to compare with. Their machines
+were from 2.9 to 5.9 cores busy, against 3.4 to 4.8 among the 24, so one run cannot tell the cluster's size from its processors. Late in the warm-up, which the
+table leaves out, 224 requests missed within 5 s, with refusals for overload. Their threads were not sampled, and their load was not doubled.
 
 At 800,000 the misses were almost all refusals for overload. The slowest machine was 85% busy, the drivers 60-80%, and the backfill
 got two thirds of its rate.
 
-**There is no figure for 12 servers.** The one run was void: we gave four drivers 15 s to start and one took longer, so a quarter of the partitions were silent
+**The first run on 12 servers was void.** We gave four drivers 15 s to start and one took longer, so a quarter of the partitions were silent
 and no score succeeded. Failing 150,000 requests a second cost those nodes 4.5 cores each, about twice what answering would have, and we do not know why.
 
 Batch rows of 16 values and the `cold` shape were not repeated. [Reads from disk](cold-reads.md) has newer figures for that shape than the first round.
