@@ -30,6 +30,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [read-speed](read-speed.md) | Cheaper reads |
 | | [reads-in-a-node](reads-in-a-node.md) | Overlapping cache misses, remembered windows, and no generated code |
 | | [cold-reads](cold-reads.md) | Mapped files, with a request's disk reads started together |
+| | [stored-reads](stored-reads.md) | Stored values beside Redis, and deep windows without a cache |
 | | [write-path](write-path.md) | What a node spends besides evaluating |
 | | [jvm](jvm.md) | G1, less inlining, and rehearsing before traffic |
 | | [beat](beat.md) | One sync for each cut |

@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the tag `baseline`, commit `e765d08c619d`. The goal for it was 10,000 requests/s and 75,000
+Later versions are measured against the baseline, commit `e765d08c619d`. The goal for it was 10,000 requests/s and 75,000
 events/s at p99 <= 15 ms on three nodes of 4 cores and 8 GiB, with no wrong answer.
 
 ```sh

@@ -65,3 +65,10 @@ Those first seconds still have a p99 of 430-620 ms, since HTTP and ingest are no
 
 Several collapses that we blamed on nodes were the benchmark's own JVM. Its heap began at a size that was touched, but grew past it
 under load, and touching new pages stalled it for up to 12 s. It now collects at 3 GiB.
+
+## Where a request's time goes
+
+`standard` at 40,000 requests/s for four minutes, on the machine with AVX-512, before the limits on inlining: 11,549 requests per CPU-second. In µs a
+request over three nodes, HTTP with the evaluator took 37.7, Kafka 7.5, peers 6.4, flushes 5.7, applying 5.6, the compiler 3.1, merges 3.0, the
+write-ahead log 2.2, batch work 1.9 and the collector 2.1, of 84 in all. Evaluating is nearly three quarters of the first, and no method stands out. The machine without
+AVX-512 misses the goal by a third, and was not profiled.

@@ -56,3 +56,8 @@ in which `Evaluator` passes none to its fold. Three alternate pairs, at 40,000 r
 
 No request missed, and no answer was wrong. After two pairs we thought that it cost a tenth, and the third said otherwise. With uniform
 keys, a borrower meets a given model every 7.5 s, and a node has more such windows than its table has slots.
+
+## The last runs were lower
+
+An hour later, nine runs of `c518ddf` at 40,000 requests/s gave 30,464-40,198, and three at 80,000 gave 43,991-49,387. We suspected the new
+[limits on inlining](jvm.md), but three alternate pairs gave 36,598-38,634 with them and 34,948-38,535 without. We take it for the host's other tenants.
