@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.furrow</groupId>
     <artifactId>furrow</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>furrow-registry</artifactId>
   <description>The pure state machine that decides every change to the catalog.</description>

@@ -3,7 +3,7 @@
   <parent>
     <artifactId>furrow</artifactId>
     <groupId>dev.furrow</groupId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <modelVersion>4.0.0</modelVersion>
   <artifactId>furrow-spark</artifactId>
@@ -67,7 +67,7 @@
     <dependency>
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-local</artifactId>
-      <version>0.1.0</version>
+      <version>0.3.0</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>
@@ -79,7 +79,7 @@
     <dependency>
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-dist-node</artifactId>
-      <version>0.1.0</version>
+      <version>0.3.0</version>
       <type>pom</type>
       <scope>test</scope>
       <exclusions>
