@@ -26,7 +26,7 @@ final class AliasRules {
     ModelVersion version = model.version(command.version());
     int holder = model.alias(Names.require(command.alias())).version();
     GateVerdict verdict =
-        GateVerdict.of(decision.catalog, version, decision.time, editionOf(decision));
+        GateVerdict.of(decision.catalog, version, decision.time, decision.edition());
 
     List<String> objections = new ArrayList<>(unexpectedHolder(command.expect(), holder));
     objections.addAll(verdict.objections());
@@ -99,10 +99,6 @@ final class AliasRules {
         .toList();
   }
 
-  private static Edition editionOf(Decision decision) {
-    return decision.since(Edition.SECOND) ? Edition.SECOND : Edition.FIRST;
-  }
-
   private static List<String> earlierFailures(Model model, ModelVersion version, long time) {
     List<GateResult> failures = new GateHistory(model).failuresBefore(version.version(), time);
     List<String> shown = new ArrayList<>();
@@ -126,7 +122,7 @@ final class AliasRules {
 
     RollbackReadiness readiness =
         RollbackReadiness.of(
-            decision.catalog, model, command.alias(), target, decision.time, editionOf(decision));
+            decision.catalog, model, command.alias(), target, decision.time, decision.edition());
     List<String> risks = new ArrayList<>(readiness.missingFeeds());
     // A preview has no check yet: it is how the server learns which artifact to have loaded.
     if (command.artifact() != null) {

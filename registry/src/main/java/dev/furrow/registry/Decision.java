@@ -28,6 +28,10 @@ final class Decision {
     this.edition = edition;
   }
 
+  Edition edition() {
+    return edition;
+  }
+
   /** Whether the rules that came with an edition apply to this command. */
   boolean since(Edition first) {
     return edition.compareTo(first) >= 0;

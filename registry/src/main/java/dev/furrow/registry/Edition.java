@@ -7,7 +7,9 @@ package dev.furrow.registry;
 public enum Edition {
   /** Release 0.2.0 and before, whose entries name no edition. */
   FIRST,
-  SECOND;
+  /** Builds between 0.2.0 and 0.3.0. */
+  SECOND,
+  THIRD;
 
-  public static final Edition CURRENT = SECOND;
+  public static final Edition CURRENT = THIRD;
 }
