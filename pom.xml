@@ -8,6 +8,7 @@
   <description>A distributed bitemporal feature store with gated model promotion.</description>
 
   <modules>
+    <module>testing</module>
     <module>core</module>
     <module>catalog</module>
     <module>registry</module>
@@ -37,6 +38,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>dev.furrow</groupId>
+        <artifactId>furrow-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>dev.furrow</groupId>
         <artifactId>furrow-core</artifactId>

@@ -39,5 +39,9 @@
       <artifactId>furrow-dist-broker</artifactId>
       <type>pom</type>
     </dependency>
+    <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -47,6 +47,10 @@
       <artifactId>furrow-registry</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-testing</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
