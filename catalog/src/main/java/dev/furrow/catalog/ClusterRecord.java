@@ -10,6 +10,8 @@ import java.util.List;
  * What is fixed when a cluster is created, and what has befallen its time.
  *
  * @param lost for each restore in its history, the acceptance times from the backup to the restore
+ * @param upgradedAt the acceptance time from which answers follow the rules of release 0.3.0.
+ *     Earlier instants and snapshots keep those that they were answered by.
  */
 public record ClusterRecord(
     String id,
@@ -17,14 +19,24 @@ public record ClusterRecord(
     int copies,
     @Micros long createdAt,
     List<TimeRange> lost,
-    ClockHistory clock) {
+    ClockHistory clock,
+    @Micros long upgradedAt) {
   public ClusterRecord {
     lost = lost == null ? List.of() : List.copyOf(lost);
     clock = clock == null ? ClockHistory.NONE : clock;
   }
 
   public ClusterRecord withClock(ClockHistory changed) {
-    return new ClusterRecord(id, shards, copies, createdAt, lost, changed);
+    return new ClusterRecord(id, shards, copies, createdAt, lost, changed, upgradedAt);
+  }
+
+  public ClusterRecord upgraded(long time) {
+    return new ClusterRecord(id, shards, copies, createdAt, lost, clock, time);
+  }
+
+  /** Whether an instant or snapshot is answered by today's rules. See {@link #upgradedAt}. */
+  public boolean isUpgraded(long acceptanceTime) {
+    return acceptanceTime >= upgradedAt;
   }
 
   /** The original cluster may have given answers at such a time, and they can't be repeated. */

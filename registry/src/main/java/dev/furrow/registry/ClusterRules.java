@@ -12,6 +12,7 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Set;
 
@@ -36,7 +37,8 @@ final class ClusterRules {
             command.copies(),
             decision.time,
             List.of(),
-            ClockHistory.NONE),
+            ClockHistory.NONE,
+            decision.since(Edition.THIRD) ? Times.BEGINNING : Times.NEVER),
         Token.FIRST_ADMINISTRATOR);
     return decision.done();
   }
@@ -61,6 +63,16 @@ final class ClusterRules {
         null);
     Actor first = new Actor(administrator, Token.FIRST_ADMINISTRATOR, Set.of(Role.ADMINISTRATOR));
     AccessRules.issue(decision, first, command.administratorHash());
+  }
+
+  /** The first tick of the third edition dates the upgrade. */
+  static void dateUpgrade(Decision decision) {
+    Catalog catalog = decision.catalog;
+    if (decision.since(Edition.THIRD)
+        && catalog.created()
+        && catalog.cluster().upgradedAt() == Times.NEVER) {
+      decision.change(new Change.PutCluster(catalog.cluster().upgraded(decision.time)));
+    }
   }
 
   static Result join(Decision decision, Command.JoinNode command) {

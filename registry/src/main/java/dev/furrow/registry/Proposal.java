@@ -16,8 +16,9 @@ public record Proposal(
     Command command,
     Edition edition) {
   private static final int FORMAT = 1;
-  private static final int TICK = 0;
+  private static final int EARLIER_TICK = 0;
   private static final int JSON = 1;
+  private static final int TICK = 2;
 
   private record Body(
       Actor actor, @Nullable String idempotencyKey, Command command, @Nullable Edition edition) {}
@@ -34,7 +35,7 @@ public record Proposal(
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer().int8(FORMAT).int64(proposedTime);
     if (command instanceof Command.Tick(var progress) && actor.equals(Actor.CLUSTER)) {
-      out.int8(TICK).varint(progress.size());
+      out.int8(edition == Edition.CURRENT ? TICK : EARLIER_TICK).varint(progress.size());
       for (ShardProgress shard : progress) {
         out.varint(shard.shard()).varint(shard.epoch());
         out.varint(shard.durablePosition()).varint(shard.timesSyncedThrough());
@@ -48,7 +49,8 @@ public record Proposal(
   public static Proposal decode(byte[] bytes) {
     Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(FORMAT, "a registry entry");
     long time = in.int64();
-    if (in.int8() == JSON) {
+    int kind = in.int8();
+    if (kind == JSON) {
       Body body = Json.read(in.sized(), Body.class);
       return new Proposal(
           time,
@@ -61,6 +63,7 @@ public record Proposal(
     for (int left = in.count(); left > 0; left--) {
       progress.add(new ShardProgress(in.count(), in.count(), in.varint(), in.varint()));
     }
-    return tick(time, progress);
+    Edition edition = kind == TICK ? Edition.THIRD : Edition.FIRST;
+    return new Proposal(time, Actor.CLUSTER, null, new Command.Tick(progress), edition);
   }
 }

@@ -12,6 +12,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** A new cluster's start from a backup. Once the cluster exists, these commands change nothing. */
 final class RestoreRules {
@@ -47,7 +48,10 @@ final class RestoreRules {
             create.copies(),
             command.origin().createdAt(),
             lost,
-            command.origin().clock()),
+            command.origin().clock(),
+            Math.min(
+                command.origin().upgradedAt(),
+                decision.since(Edition.THIRD) ? decision.time : Times.NEVER)),
         unusedAdministratorName(decision));
     // Their writers may have been told of chunks that the backup does not have.
     for (Load load : decision.catalog.pendingLoads()) {
@@ -74,19 +78,25 @@ final class RestoreRules {
     return decision.done();
   }
 
-  /** A topic is read again from the backup's offsets, but nothing repeats a request. */
+  /**
+   * A topic is read again from the backup's offsets, but nothing repeats a request. Its rows may
+   * have had any event time that the stream vouches for.
+   */
   private static void openGaps(Decision decision, TimeRange lost, String backupTime) {
     long id = decision.catalog.gaps().size();
     String detail = "rows sent over HTTP after " + backupTime + " are not in the backup";
     for (Table table : decision.catalog.tables()) {
       if (table.takesHttpRows()) {
+        long claimed =
+            Math.max(Objects.requireNonNull(table.stream()).completeFrom(), table.origin());
+        long from = decision.since(Edition.THIRD) ? Math.min(claimed, lost.from()) : lost.from();
         GapRules.add(
             decision,
             ++id,
             table,
             "restore " + lost.to(),
             Gap.Cause.RESTORE,
-            lost,
+            new TimeRange(from, lost.to()),
             lost.from() - 1,
             detail);
       }

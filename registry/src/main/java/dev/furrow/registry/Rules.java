@@ -40,7 +40,10 @@ final class Rules {
 
   private static Result dispatch(Decision decision, CutLedger ledger, Command command) {
     return switch (command) {
-      case Command.Tick _ -> LoadRules.expire(decision);
+      case Command.Tick _ -> {
+        ClusterRules.dateUpgrade(decision);
+        yield LoadRules.expire(decision);
+      }
       case Command.CreateCluster create -> ClusterRules.create(decision, create);
       case Command.RestorePart part -> RestoreRules.addPart(decision, part);
       case Command.RestoreCluster restore -> RestoreRules.finish(decision, ledger, restore);

@@ -34,7 +34,9 @@ class RestoreTest {
     assertThat(catalog.audit()).hasSize(backup.audit().size() + 4);
     assertThat(catalog.gaps())
         .extracting(gap -> gap.latest().range())
-        .isEqualTo(catalog.cluster().lost());
+        .containsExactly(
+            new TimeRange(
+                Times.parse("2027-01-01T00:00:00Z"), catalog.cluster().lost().getFirst().to()));
     assertThat(catalog.tables()).isEqualTo(backup.tables());
     assertThat(catalog.nodes()).isEqualTo(CREATE.founders());
     assertThat(List.of(registry.position(0), registry.position(1))).containsExactly(5L, 0L);

@@ -33,7 +33,6 @@ import dev.furrow.server.kafka.KafkaIngest;
 import dev.furrow.server.loads.GapGauges;
 import dev.furrow.server.loads.GapRoutes;
 import dev.furrow.server.loads.LoadRoutes;
-import dev.furrow.server.loads.RestoreGaps;
 import dev.furrow.server.loads.TableRoutes;
 import dev.furrow.server.models.AliasRoutes;
 import dev.furrow.server.models.ManifestRoutes;
@@ -179,7 +178,6 @@ final class Node implements AutoCloseable {
     new TableRoutes(node, routes, kafka);
     new GapRoutes(node, routes, visibility);
     new GapGauges(node);
-    own(new RestoreGaps(node));
 
     new DefinitionRoutes(node, routes);
 

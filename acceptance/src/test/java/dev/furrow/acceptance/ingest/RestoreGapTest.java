@@ -3,7 +3,6 @@ package dev.furrow.acceptance.ingest;
 import static dev.furrow.acceptance.ingest.Payments.BORROWER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Cli;
 import dev.furrow.acceptance.TestCluster;
@@ -86,6 +85,8 @@ class RestoreGapTest {
       List.of("fresh", "blanked").forEach(model -> original.promote(model, Promotion.of(2)));
       backedUpAt = time(before.json("backup", backup), "as_of");
       lostAt = Times.wallClock();
+      List.of(LAGGING, UNSETTLED)
+          .forEach(late -> original.write(late.name(), Payments.events(5, 6, YESTERDAY - 1)));
       ALL.forEach(payments -> original.write(payments.name(), Payments.events(3, 5, lostAt)));
     }
     restored =
@@ -115,6 +116,7 @@ class RestoreGapTest {
     JsonNode gap = gap("loaded");
     Load load =
         client.begin(LoadRequest.load("loaded", new TimeRange(time(gap, "from"), time(gap, "to"))));
+    load.stage(Payments.events(0, 3, YESTERDAY));
     load.stage(Payments.events(3, 5, lostAt));
     long filled = load.publish().acceptedAt();
     assertThat(LOADED.read(client).value().asInt()).isEqualTo(5);
@@ -188,8 +190,13 @@ class RestoreGapTest {
   }
 
   @Test
-  void theGapOfAStreamThatLaggedStartsAtItsWatermarkButSparesRowsFromBeforeTheBackup() {
-    await().until(() -> time(gap("lagging"), "from") == YESTERDAY);
+  void aLateRowIsWithinTheGapWhichSparesTrainingRowsFromBeforeTheBackup() {
+    for (Payments payments : List.of(LAGGING, UNSETTLED)) {
+      ReadRequest beforeTheBackup =
+          ReadRequest.of(BORROWER, List.of(payments.count())).withEventTime(YESTERDAY - 1);
+      assertThat(client.read(beforeTheBackup).get(payments.count()).status())
+          .isEqualTo(Reading.Status.NOT_AVAILABLE);
+    }
 
     cli.write("early.csv", "borrower,event_time\n1," + Times.format(backedUpAt) + "\n");
     JsonNode set =
