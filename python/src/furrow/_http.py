@@ -1,5 +1,6 @@
 """Sends a call to one node after another until one answers it."""
 
+import os
 import random
 import ssl
 import time
@@ -7,6 +8,7 @@ import uuid
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta
+from functools import partial
 from urllib.parse import quote
 
 import httpx
@@ -33,17 +35,30 @@ def path(*segments: object) -> str:
     return "/v1/" + "/".join(quote(str(segment), safe="").replace(".", "%2E") for segment in segments)
 
 
+class _PerProcess:
+    """What a fork must not share: a socket gives its answers to whoever reads first, and a lock
+    may be held by a thread that the child lacks."""
+
+    def __init__(self, urls: Sequence[str], token: str, tls: ssl.SSLContext) -> None:
+        self.pid = os.getpid()
+        self.nodes = Rotation([url.rstrip("/") for url in urls])
+        self.budget = RetryBudget()
+        self.http = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=tls)
+
+
 class Connection:
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None) -> None:
-        self._nodes = Rotation([url.rstrip("/") for url in urls])
-        self._budget = RetryBudget()
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
-            verify=ssl.create_default_context(cafile=ca_file),
-        )
+        self._open = partial(_PerProcess, urls, token, ssl.create_default_context(cafile=ca_file))
+        self._process = self._open()
+
+    def _own(self) -> _PerProcess:
+        # Not os.register_at_fork, which a server that forks in C may never call.
+        if self._process.pid != os.getpid():
+            self._process = self._open()
+        return self._process
 
     def close(self) -> None:
-        self._http.close()
+        self._own().http.close()
 
     def get(self, target: str) -> Json:
         answer: Json = self.send("GET", target, None).json()
@@ -133,30 +148,31 @@ class Connection:
         pause = _PAUSE_SECONDS
         free = True
         retries_paid = 0
-        self._budget.earn()
+        own = self._own()
+        own.budget.earn()
         while True:
-            for url in self._nodes.in_order():
+            for url in own.nodes.in_order():
                 if not free:
-                    if not self._budget.spend(lookup=lookup):
+                    if not own.budget.spend(lookup=lookup):
                         if lookup:
                             raise _most_telling(failures)
                         break
                     retries_paid += 1
                 began = time.monotonic()
                 try:
-                    response = self._http.request(
+                    response = own.http.request(
                         method, url + target, content=content, headers=headers, timeout=timeout
                     )
                 except httpx.TransportError as error:
                     failures.append(_silence(url, error, untrusted))
-                    self._nodes.leave(url)
+                    own.nodes.leave(url)
                     # Getting past the nodes that are down takes the first round, at most.
                     free = pause == _PAUSE_SECONDS
                     continue
                 if response.is_success:
-                    self._budget.refund(retries_paid)
+                    own.budget.refund(retries_paid)
                     if lookup:
-                        self._nodes.answered(url, time.monotonic() - began)
+                        own.nodes.answered(url, time.monotonic() - began)
                     return response
                 failures.append(_refusal(response))
                 free = False
@@ -167,8 +183,8 @@ class Connection:
                     raise failures[-1]
                 if same_on_every_node:
                     break
-                self._nodes.leave(url)
-            if time.monotonic() >= deadline or untrusted.issuperset(self._nodes.in_order()):
+                own.nodes.leave(url)
+            if time.monotonic() >= deadline or untrusted.issuperset(own.nodes.in_order()):
                 raise _most_telling(failures)
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
