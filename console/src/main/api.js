@@ -25,11 +25,12 @@ export function url(text, ...values) {
 /**
  * @template T
  * @param {string} path
- * @param {{exact?: boolean}} [options] see {@link post}
+ * @param {{exact?: boolean, token?: string}} [options] `token` is one to try in place of the
+ *   session's; see {@link post} for `exact`
  * @returns {Promise<T>}
  */
-export function get(path, { exact = false } = {}) {
-  return call(path, { method: "GET" }, exact);
+export function get(path, { exact = false, token } = {}) {
+  return call(path, { method: "GET" }, exact, token);
 }
 
 /**
@@ -52,9 +53,9 @@ export function post(path, body, { exact = false, idempotencyKey } = {}) {
  * @param {string} path
  * @param {RequestInit} request
  * @param {boolean} exact
+ * @param {string | null} token
  */
-async function call(path, request, exact) {
-  const token = session.token();
+async function call(path, request, exact, token = session.token()) {
   const response = await fetch(`.${path}`, {
     ...request,
     headers: { ...request.headers, authorization: `Bearer ${token}` },

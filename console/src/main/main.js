@@ -61,15 +61,28 @@ async function start() {
   }
 }
 
-/** @param {Child} [problem] */
+/**
+ * Whoever sees this form takes the tab for signed out, so it must be.
+ * @param {Child} [problem]
+ */
 function showSignIn(problem) {
+  session.close();
   actor = undefined;
   visit.abort();
   document.title = "Sign in · Furrow";
   const token = input({ type: "password", required: true, pattern: "\\s*[!-~]+\\s*" });
-  const signIn = () => {
-    session.open(token.value.trim());
-    start();
+  const signIn = async () => {
+    const given = token.value.trim();
+    const answer = await get("/v1/whoami", { token: given }).catch((error) => error);
+    if (!token.isConnected) {
+      return;
+    }
+    if (answer instanceof Error) {
+      return showSignIn(failure(answer));
+    }
+    session.open(given);
+    actor = answer;
+    await showPage();
   };
   fill(
     document.body,
@@ -146,7 +159,6 @@ function sidebar(actor, current) {
     { "aria-label": "Theme", change: () => useTheme(theme.value) },
   );
   const signOut = () => {
-    session.close();
     history.replaceState(null, "", address());
     showSignIn();
   };

@@ -1,4 +1,6 @@
 // What a tab knows about its user. All of it is in sessionStorage, so signing out leaves nothing.
+// A duplicated tab has a copy, and may be on another page or closed when the user signs out. So a
+// session counts only while its random id is also in localStorage, which all tabs share.
 
 const TOKEN = "furrow.token";
 const ID = "furrow.session";
@@ -6,37 +8,37 @@ const ID = "furrow.session";
 /** Fired on `window` when the session ends other than by the user's click; `detail` says why. */
 export const SIGNED_OUT = "furrow-signed-out";
 
-/** A duplicated tab has a copy of the session, which must end with it. */
-const otherTabs = new BroadcastChannel("furrow.sign-outs");
-otherTabs.addEventListener("message", ({ data }) => {
-  if (data === sessionStorage.getItem(ID)) {
+export const randomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+const sharedKey = () => `${ID}.${sessionStorage.getItem(ID)}`;
+
+window.addEventListener("storage", () => {
+  if (sessionStorage.getItem(TOKEN) !== null && !session.isOpen()) {
     session.expire("You signed out in another tab.");
   }
 });
 
-export const randomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
-
 export const session = {
-  token: () => sessionStorage.getItem(TOKEN),
+  token: () => (localStorage.getItem(sharedKey()) === null ? null : sessionStorage.getItem(TOKEN)),
   isOpen: () => session.token() !== null,
 
-  /** @param {string} token */
+  /** @param {string} token one that the cluster has accepted */
   open(token) {
     sessionStorage.clear();
-    sessionStorage.setItem(TOKEN, token);
     sessionStorage.setItem(ID, randomId());
+    localStorage.setItem(sharedKey(), "");
+    sessionStorage.setItem(TOKEN, token);
   },
 
+  /** Ends it in every copy of the tab. */
   close() {
-    if (session.isOpen()) {
-      otherTabs.postMessage(sessionStorage.getItem(ID));
-    }
+    localStorage.removeItem(sharedKey());
     sessionStorage.clear();
   },
 
   /** @param {string} why */
   expire(why) {
-    sessionStorage.clear();
+    session.close();
     window.dispatchEvent(new CustomEvent(SIGNED_OUT, { detail: why }));
   },
 
