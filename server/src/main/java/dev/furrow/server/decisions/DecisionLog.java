@@ -39,6 +39,7 @@ public final class DecisionLog implements AutoCloseable {
   private final NodeContext node;
   private final ShardBudget unstored;
   private final Leftovers leftovers;
+  private final UncleanStops stops;
   private final Map<Long, Batch> underWay = new ConcurrentHashMap<>();
   private final Intake[] intakes = new Intake[INTAKES];
 
@@ -58,6 +59,7 @@ public final class DecisionLog implements AutoCloseable {
     Arrays.setAll(intakes, _ -> new Intake(unstored));
     leftovers = new Leftovers(node.dataFolder());
     List<Leftovers.Write> left = leftovers.read();
+    stops = new UncleanStops(node, writer);
     writer.execute(() -> resend(left));
     flushOnTheBeat();
     Gauge.builder("furrow.decisions.unstored", unstored::used)
@@ -167,10 +169,13 @@ public final class DecisionLog implements AutoCloseable {
   private void keepLeftovers() {
     collect();
     outboxes.values().forEach(Outbox::seal);
-    leftovers.replace(
+    List<Leftovers.Write> left =
         underWay.values().stream()
             .map(batch -> new Leftovers.Write(batch.shard(), batch.write().encode()))
-            .toList());
+            .toList();
+    if (leftovers.replace(left)) {
+      stops.stoppedCleanly();
+    }
   }
 
   /** One shard's next write, and those that it has refused. */

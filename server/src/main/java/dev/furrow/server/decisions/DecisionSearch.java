@@ -111,7 +111,11 @@ public final class DecisionSearch {
       }
       LockSupport.parkNanos(DecisionLog.INTERVAL.toNanos());
     } while (System.nanoTime() - deadline < 0);
-    throw FurrowException.notFound("the log has no decision " + id);
+    throw FurrowException.notFound(
+        id.wasIssued()
+            ? "decision %s was made, but its record may be lost: the node that answered has not stored it, or crashed first. The audit log lists unclean stops, and `durable` requests lose no record"
+                .formatted(id)
+            : "the log has no decision " + id);
   }
 
   private DecisionPage round(DecisionFilter filter, DecisionId before, int limit, long committed) {

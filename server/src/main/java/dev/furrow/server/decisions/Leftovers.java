@@ -38,7 +38,8 @@ final class Leftovers {
     }
   }
 
-  void replace(List<Write> writes) {
+  /** False if the disk refused. */
+  boolean replace(List<Write> writes) {
     try {
       if (writes.isEmpty()) {
         Files.deleteIfExists(file.path());
@@ -47,8 +48,10 @@ final class Leftovers {
         LOG.warn(
             "Some decisions are not stored yet, and wait in {} for the next start", file.path());
       }
+      return true;
     } catch (IOException e) {
       LOG.error("Can't keep {} batches of decisions in {}", writes.size(), file.path(), e);
+      return false;
     }
   }
 }

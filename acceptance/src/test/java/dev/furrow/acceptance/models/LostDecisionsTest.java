@@ -1,0 +1,93 @@
+package dev.furrow.acceptance.models;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.acceptance.Owner;
+import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Request;
+import dev.furrow.client.ScoreRequest;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
+import dev.furrow.local.LocalCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A crash may lose the newest decisions, but not in silence. */
+class LostDecisionsTest {
+  @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
+
+  private int crashes;
+
+  @Test
+  void anIssuedIdIsSaidToBeLostAndOnlyACrashIsAudited() {
+    Owner owner = Owner.of(CLUSTER);
+    try (FurrowClient client = owner.client()) {
+      owner.apply(
+          """
+          views:
+            - {name: limits, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up,
+               complete_from: 2020-01-01T00:00:00Z, features: {amount: long}}
+          """);
+      owner.promote("doomed", "features: ['limits@v1:amount']\nmodel: {kind: external}");
+      CLUSTER.nodes().stop();
+      CLUSTER.nodes().startMissing();
+
+      // A crash just after a write of the log loses nothing.
+      String lost =
+          patiently().until(() -> lastIdBeforeACrash(client), id -> isMissing(client, id));
+
+      assertThat(CLUSTER.cli().refusal("explain", lost)).contains("may be lost");
+      assertThat(CLUSTER.cli().refusal("explain", "0".repeat(44))).doesNotContain("lost");
+      patiently().untilAsserted(() -> assertThat(uncleanStops(client)).isEqualTo(crashes));
+    }
+  }
+
+  private String lastIdBeforeACrash(FurrowClient client) {
+    LocalCluster nodes = CLUSTER.nodes();
+    ScoreRequest request = ScoreRequest.of("doomed", EntityKey.of(1));
+    patiently().until(() -> uncleanStops(client) >= crashes);
+    patiently().until(() -> client.send(Request.score(request)).succeeded());
+    List<String> ids = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> killed = new CompletableFuture<>();
+    CompletableFuture<Void> scoring =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!killed.isDone()) {
+                try {
+                  ids.add(client.score(request).decisionId());
+                } catch (FurrowException expected) {
+                  // The node is gone.
+                }
+              }
+            },
+            Thread::startVirtualThread);
+    patiently().until(() -> !ids.isEmpty());
+    nodes.kill("n1");
+    crashes++;
+    killed.complete(null);
+    scoring.join();
+    nodes.startMissing();
+    return ids.getLast();
+  }
+
+  private static long uncleanStops(FurrowClient client) {
+    return client.get("/v1/audit").findValuesAsString("action").stream()
+        .filter("unclean_stop"::equals)
+        .count();
+  }
+
+  private static boolean isMissing(FurrowClient client, String id) {
+    return client.send(Request.get("/v1/decisions/" + id)).status() == 404;
+  }
+
+  private static ConditionFactory patiently() {
+    return await().atMost(Duration.ofMinutes(3)).pollInSameThread();
+  }
+}
