@@ -21,6 +21,8 @@
   <logger name="org.apache.ratis" level="ERROR"/>
   <!-- Its warnings repeat twice a second; a topic's reader logs each problem once. -->
   <logger name="org.apache.kafka" level="ERROR"/>
+  <!-- It quotes a broker's refusal of a login, which may quote the login. -->
+  <logger name="org.apache.kafka.clients.NetworkClient" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="queued"/>
   </root>

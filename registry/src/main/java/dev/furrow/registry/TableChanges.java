@@ -159,7 +159,27 @@ final class TableChanges {
     }
   }
 
+  /**
+   * In a Feast push a bare name is the source, or else version 1 of the stored view. A new table
+   * may neither take over the pushes of one that exists, nor leave its own to another team's.
+   */
+  private void requireUnambiguousName(Table table) {
+    boolean isSource = table.kind() == Table.Kind.SOURCE;
+    Table namesake = find(isSource ? table.name() + "@v1" : table.name().replaceFirst("@v1$", ""));
+    if (namesake != null
+        && (!namesake.team().equals(table.team())
+            || (isSource && decision.catalog.findTable(namesake.name()) != null))) {
+      plan.conflicts(
+          table.name(),
+          "Feast's pushes could not tell it from %s of team %s (choose another name)"
+              .formatted(namesake.name(), namesake.team()));
+    }
+  }
+
   private Table create(Table declared) {
+    if (decision.since(Edition.THIRD)) {
+      requireUnambiguousName(declared);
+    }
     TableSchema schema = declared.schema();
     StreamSettings stream = declared.stream();
     if (stream != null && stream.completeFrom() == Times.NEVER) {

@@ -29,7 +29,7 @@ class HandoverTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(3);
 
   private static final int BORROWERS = 100;
-  private static final String NEEDS_A_SECRET = "properties: {client.id: '${secret:client}'}";
+  private static final String NEEDS_A_SECRET = "properties: {ssl.key.password: '${secret:client}'}";
 
   private final List<Event> sent = new ArrayList<>();
   private final List<String> refusals = new CopyOnWriteArrayList<>();

@@ -20,15 +20,18 @@ public final class KafkaProperties {
   public static final String PRIVATE_KEY = "ssl.keystore.key";
   public static final String REGISTRY_LOGIN = "schema.registry.basic.auth.user.info";
 
+  private static final String CERTIFICATE_CHAIN = "ssl.keystore.certificate.chain";
   private static final List<String> SECRET =
       List.of(PASSWORD, PRIVATE_KEY, "ssl.key.password", REGISTRY_LOGIN);
+  private static final List<String> MAY_BE_SECRET =
+      List.of(USERNAME, TRUSTED_CERTIFICATES, CERTIFICATE_CHAIN);
   private static final List<String> OPEN =
       List.of(
           "security.protocol",
           MECHANISM,
           USERNAME,
           TRUSTED_CERTIFICATES,
-          "ssl.keystore.certificate.chain",
+          CERTIFICATE_CHAIN,
           "ssl.endpoint.identification.algorithm",
           "client.id",
           "client.rack",
@@ -44,6 +47,17 @@ public final class KafkaProperties {
     return reference.matches() ? reference.group(1) : null;
   }
 
+  /**
+   * Kafka's client repeats the values of other properties in its errors, logs and threads' names.
+   */
+  public static void requireCredential(String property) {
+    if (!SECRET.contains(property) && !MAY_BE_SECRET.contains(property)) {
+      throw FurrowException.badInput(
+          "'%s' is no credential, so it cannot take a secret; write its value in the definition"
+              .formatted(property));
+    }
+  }
+
   /** No message repeats a value, which may be a secret pasted by mistake. */
   public static Map<String, String> checked(Map<String, String> properties) {
     properties.forEach(
@@ -52,6 +66,9 @@ public final class KafkaProperties {
             throw FurrowException.badInput(
                 "the Kafka property '%s' cannot be set; these can: %s, %s"
                     .formatted(name, String.join(", ", OPEN), String.join(", ", SECRET)));
+          }
+          if (value.contains("${")) {
+            requireCredential(name);
           }
           if ((SECRET.contains(name) || value.contains("${")) && secretName(value) == null) {
             throw FurrowException.badInput(

@@ -74,6 +74,8 @@ public record DecisionId(long entityHash, long time, long serial)
   @JsonValue
   @Override
   public String toString() {
-    return HEX.toHexDigits(entityHash) + HEX.toHexDigits(checkAndTime()) + HEX.toHexDigits(serial, 12);
+    return HEX.toHexDigits(entityHash)
+        + HEX.toHexDigits(checkAndTime())
+        + HEX.toHexDigits(serial, 12);
   }
 }

@@ -2,6 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.core.FurrowException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,12 +20,28 @@ final class ReaderStatus {
   private final String table;
   private final Map<String, String> problems = new ConcurrentSkipListMap<>();
   private volatile List<String> undeclared = List.of();
+  private volatile List<String> secrets = List.of();
 
   ReaderStatus(String table) {
     this.table = table;
   }
 
-  void problem(String subject, String text) {
+  /** Any token can read the problems, and a broker or a library may quote what it was given. */
+  void conceal(Map<String, String> declared, Map<String, String> resolved) {
+    secrets =
+        resolved.entrySet().stream()
+            .filter(property -> !property.getValue().equals(declared.get(property.getKey())))
+            .map(property -> property.getValue().strip())
+            .filter(secret -> !secret.isEmpty())
+            .sorted(Comparator.comparingInt(String::length).reversed())
+            .toList();
+  }
+
+  void problem(String subject, String found) {
+    String text = found;
+    for (String secret : secrets) {
+      text = text.replace(secret, "[secret]");
+    }
     if (!text.equals(problems.put(subject, text))) {
       LOG.warn("{}: {}", table, text);
     }

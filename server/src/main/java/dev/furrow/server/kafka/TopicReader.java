@@ -80,6 +80,7 @@ final class TopicReader {
   private void readWhileDefinedAs(Assignment first) {
     Map<String, String> properties =
         Secrets.ofNode(node.dataFolder()).resolve(first.table().team(), first.kafka().properties());
+    status.conceal(first.kafka().properties(), properties);
     Clients clients = new Clients(first.kafka(), properties);
     for (Assignment next = first;
         !stopped && next != null && next.table().equals(first.table());

@@ -1,0 +1,55 @@
+package dev.furrow.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.catalog.definitions.KafkaProperties;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SecretsTest {
+  @TempDir Path folder;
+
+  @BeforeEach
+  void keepASecret() throws IOException {
+    Files.writeString(Files.createDirectory(folder.resolve("cards")).resolve("login"), "hunter2\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "security.protocol",
+        "sasl.mechanism",
+        "ssl.endpoint.identification.algorithm",
+        "client.id",
+        "client.rack",
+        "client.dns.lookup"
+      })
+  void onlyACredentialTakesASecretWhetherItsDefinitionIsNewOrStored(String property) {
+    Map<String, String> misplaced = Map.of(property, "${secret:login}");
+
+    assertThatThrownBy(() -> KafkaProperties.checked(misplaced))
+        .hasMessageContaining("is no credential");
+    assertThatThrownBy(() -> new Secrets(folder).resolve("cards", misplaced))
+        .hasMessageContaining("is no credential");
+  }
+
+  @Test
+  void aProblemThatQuotesACredentialDoesNotShowIt() {
+    Map<String, String> declared = Map.of("sasl.username", "${secret:login}", "client.id", "user");
+    ReaderStatus status = new ReaderStatus("events");
+    status.conceal(declared, new Secrets(folder).resolve("cards", declared));
+
+    status.failed(new SaslAuthenticationException("no user hunter2"));
+
+    assertThat(status.report().problems()).singleElement().asString().endsWith("no user [secret]");
+  }
+}
