@@ -18,6 +18,7 @@ from furrow._steering import RetryBudget, Rotation
 from furrow.errors import FurrowError
 from furrow.results import Json
 
+_REQUEST_ID = "Furrow-Request-Id"
 _RETRYABLE = {429, 503}
 _GATEWAY_FAILURES = {502, 503, 504}
 _PASSING = {"expired", "overloaded", "unavailable", "outcome_unknown"}
@@ -43,7 +44,11 @@ class _PerProcess:
         self.pid = os.getpid()
         self.nodes = Rotation([url.rstrip("/") for url in urls])
         self.budget = RetryBudget()
-        self.http = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=tls)
+        self.http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"},
+            verify=tls,
+            event_hooks={"request": [_name_request], "response": [_require_own_answer]},
+        )
 
 
 class Connection:
@@ -189,6 +194,17 @@ class Connection:
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
             free = False
+
+
+def _name_request(request: httpx.Request) -> None:
+    request.headers[_REQUEST_ID] = uuid.uuid4().hex
+
+
+def _require_own_answer(response: httpx.Response) -> None:
+    """Raising before the body is read also closes the connection. A proxy's own answers have no id."""
+    sent = response.request.headers[_REQUEST_ID]
+    if response.headers.get(_REQUEST_ID, sent) != sent:
+        raise httpx.RemoteProtocolError("its answer was to another request")
 
 
 def _given(body: Json) -> Json:

@@ -6,7 +6,7 @@ info:
   description: >-
     Every node serves every call. A security requirement names a role; an administrator has them all. Unknown
     fields in a request are refused, and answers may gain fields. `x-body-limit` is the largest body that a call
-    takes, in bytes.
+    takes, in bytes. Every answer repeats its request's `Furrow-Request-Id` header, if it had one.
 servers: [{url: /}]
 security: [{token: []}]
 paths:

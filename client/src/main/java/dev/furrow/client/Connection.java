@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** An HTTP/1.1 connection that carries one run of exchanges at a time, pipelined in one write. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach exceptionCaught or channelInactive.
@@ -27,6 +28,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString DEADLINE = AsciiString.cached("furrow-deadline");
   private static final AsciiString TIMEOUT = AsciiString.cached("furrow-timeout");
+  private static final AsciiString REQUEST_ID = AsciiString.cached("furrow-request-id");
 
   private final Pool pool;
   private final Channel channel;
@@ -34,6 +36,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private final AsciiString host;
   private final AsciiString authorization;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
+
+  /** Ids count up from a random start, so that no other connection's answer has the right one. */
+  private long oldestId = ThreadLocalRandom.current().nextLong();
 
   Connection(Pool pool, Channel channel, Endpoint node, AsciiString authorization) {
     this.pool = pool;
@@ -83,6 +88,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         .add(HttpHeaderNames.HOST, host)
         .add(HttpHeaderNames.AUTHORIZATION, authorization)
         .add(HttpHeaderNames.CONTENT_TYPE, request.body().contentType())
+        .add(REQUEST_ID, Long.toHexString(oldestId + unanswered.size()))
         .add(TIMEOUT, Math.max(1, NANOSECONDS.toMillis(exchange.nanosLeft())))
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     if (request.accept() != null) {
@@ -103,6 +109,13 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
       fail(new IOException("its answer was not HTTP, or was cut short"));
       return;
     }
+    // A proxy's own answers have none.
+    String id = http.headers().get(REQUEST_ID);
+    if (id != null && !id.equals(Long.toHexString(oldestId))) {
+      fail(new IOException("its answer was to another request"));
+      return;
+    }
+    oldestId++;
     Exchange exchange = unanswered.remove();
     int status = http.status().code();
     Response response =

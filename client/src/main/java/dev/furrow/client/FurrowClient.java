@@ -60,8 +60,7 @@ public final class FurrowClient implements AutoCloseable {
 
   /** Streams rows into a source or into {@code view@vN}, and returns once they are durable. */
   public Receipt write(String target, Body rows) {
-    Futures.await(orderOf(target).turnOf(rows));
-    return Futures.await(sendRows(target, rows));
+    return awaitWrite(writeAsync(target, rows));
   }
 
   /** Of two writes of one row, the one that is called later wins. */
@@ -69,10 +68,17 @@ public final class FurrowClient implements AutoCloseable {
     return orderOf(target).add(rows, () -> sendRows(target, rows));
   }
 
+  /** Sits out an interrupt, and keeps its flag: a write that has ended must take no more effect. */
+  static <T> T awaitWrite(CompletableFuture<T> write) {
+    write.exceptionally(failure -> null).join();
+    return Futures.await(write);
+  }
+
   private WriteOrder orderOf(String target) {
     Request ask = Request.get("/v1/tables/" + escape(target));
     return writeOrders.computeIfAbsent(
-        target, name -> new WriteOrder(() -> call(ask, Table.class).thenApply(Table::schema)));
+        target,
+        name -> new WriteOrder(new RowKeys(() -> call(ask, Table.class).thenApply(Table::schema))));
   }
 
   private CompletableFuture<Receipt> sendRows(String target, Body rows) {
@@ -148,12 +154,17 @@ public final class FurrowClient implements AutoCloseable {
   }
 
   public <T> T post(String path, Object body, Class<T> answer) {
-    return Futures.await(call(Request.post(path, Body.json(body)), answer));
+    Request request = Request.post(path, Body.json(body));
+    return await(request, call(request, answer));
   }
 
   /** Returns a node's answer whatever its status, and throws only if no node gave one. */
   public Response send(Request request) {
-    return Futures.await(sendAsync(request));
+    return await(request, sendAsync(request));
+  }
+
+  private static <T> T await(Request request, CompletableFuture<T> answer) {
+    return request.needsDeadline() ? awaitWrite(answer) : Futures.await(answer);
   }
 
   public CompletableFuture<Response> sendAsync(Request request) {

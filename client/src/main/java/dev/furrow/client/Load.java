@@ -102,7 +102,7 @@ public final class Load {
   }
 
   public Receipt stage(Body rows) {
-    return Futures.await(stageAsync(rows));
+    return FurrowClient.awaitWrite(stageAsync(rows));
   }
 
   public Report publish() {

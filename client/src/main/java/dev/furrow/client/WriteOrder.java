@@ -2,142 +2,169 @@ package dev.furrow.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.rows.JsonRows;
-import dev.furrow.core.rows.RowBatch;
-import dev.furrow.core.rows.RowReader;
-import dev.furrow.core.rows.TableSchema;
-import java.util.Arrays;
+import dev.furrow.core.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one target's asynchronous writes take effect in the order of the calls. They travel side by
- * side, to any node, so a write waits for the earlier ones that may hold one of its rows.
+ * Makes one target's writes take effect in the order of the calls. They travel side by side, to any
+ * node, so a write waits for the last earlier one of each of its rows.
+ *
+ * <p>The oldest write may always go, so rows are read only while writes overlap.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Every path ends in a write's result.
 final class WriteOrder {
-  private final Supplier<CompletableFuture<TableSchema>> askSchema;
+  static final int MAX_WRITES = 8_192;
+
+  private static final long[] NO_KEYS = {};
+
+  private final RowKeys rowKeys;
   private final Set<Write> underWay = new LinkedHashSet<>();
-  private @Nullable CompletableFuture<TableSchema> schema;
+  private final Set<Write> unread = new LinkedHashSet<>();
+  private final Map<Long, Write> lastOfKey = new HashMap<>();
 
-  WriteOrder(Supplier<CompletableFuture<TableSchema>> askSchema) {
-    this.askSchema = askSchema;
+  /** Its rows could not be read, so it may hold any. */
+  private @Nullable Write lastUnreadable;
+
+  private boolean isReading;
+
+  private static final class Write {
+    final @Nullable Body rows;
+    final Supplier<CompletableFuture<Receipt>> send;
+    final CompletableFuture<Receipt> result = new CompletableFuture<>();
+    final List<Write> followers = new ArrayList<>();
+    long[] keys = NO_KEYS;
+    int awaited;
+    boolean started;
+
+    Write(@Nullable Body rows, Supplier<CompletableFuture<Receipt>> send) {
+      this.rows = rows;
+      this.send = send;
+    }
   }
 
-  /** Sends rows in their turn, and has later writes wait for them. */
+  WriteOrder(RowKeys rowKeys) {
+    this.rowKeys = rowKeys;
+  }
+
+  /** Sends rows in their turn, and has later writes wait for them. Cancelling changes neither. */
   CompletableFuture<Receipt> add(Body rows, Supplier<CompletableFuture<Receipt>> send) {
-    Write write = new Write(rows);
-    List<Write> earlier;
-    synchronized (this) {
-      earlier = List.copyOf(underWay);
-      underWay.add(write);
-    }
-    // A copy, so that a caller who cancels it does not let later writes go too soon.
-    return turnOf(write, earlier)
-        .thenCompose(ready -> send.get())
-        .whenComplete((receipt, failure) -> end(write))
-        .copy();
+    return add(new Write(rows, send));
   }
 
-  /** For a blocking write. No call can follow that while it lasts, so it needs no place. */
-  CompletableFuture<?> turnOf(Body rows) {
-    return turnOf(new Write(rows), underWay());
-  }
-
+  /** Completes once the writes that are now under way have ended. */
   CompletableFuture<?> allEnded() {
-    return endOf(underWay());
+    return add(new Write(null, () -> completedFuture(null)));
   }
 
-  private synchronized List<Write> underWay() {
-    return List.copyOf(underWay);
-  }
-
-  private void end(Write write) {
+  private CompletableFuture<Receipt> add(Write write) {
     synchronized (this) {
-      underWay.remove(write);
-    }
-    write.ended.complete(null);
-  }
-
-  private CompletableFuture<?> turnOf(Write write, List<Write> earlier) {
-    if (earlier.isEmpty()) {
-      return completedFuture(null);
-    }
-    boolean binary = write.isBinary() && earlier.stream().allMatch(Write::isBinary);
-    CompletableFuture<TableSchema> known = binary ? completedFuture(null) : schema();
-    // Async, since reading rows would hold up the client's own threads.
-    CompletableFuture<?> unopposed =
-        known
-            .handleAsync(
-                (table, failure) ->
-                    earlier.stream().filter(other -> write.mayShareARow(other, table)).toList())
-            .thenCompose(WriteOrder::endOf);
-    return CompletableFuture.anyOf(unopposed, endOf(earlier));
-  }
-
-  private static CompletableFuture<Void> endOf(List<Write> writes) {
-    return CompletableFuture.allOf(
-        writes.stream().map(write -> write.ended).toArray(CompletableFuture[]::new));
-  }
-
-  private synchronized CompletableFuture<TableSchema> schema() {
-    if (schema == null || schema.isCompletedExceptionally()) {
-      schema = askSchema.get();
-    }
-    return schema;
-  }
-
-  private synchronized void forgetSchema() {
-    schema = null;
-  }
-
-  private final class Write {
-    final CompletableFuture<Void> ended = new CompletableFuture<>();
-    private final Body body;
-    private volatile long @Nullable [] keys;
-
-    Write(Body body) {
-      this.body = body;
-    }
-
-    boolean isBinary() {
-      return body.contentType().startsWith(RowBatch.MEDIA_TYPE);
-    }
-
-    boolean mayShareARow(Write other, @Nullable TableSchema table) {
-      long[] own = keys(table);
-      long[] others = other.keys(table);
-      return own == null
-          || others == null
-          || Arrays.stream(own).anyMatch(key -> Arrays.binarySearch(others, key) >= 0);
-    }
-
-    /** Sorted hashes of each row's entity and event time; null if the rows can't be read here. */
-    private long @Nullable [] keys(@Nullable TableSchema table) {
-      if (keys == null) {
-        try {
-          if (isBinary()) {
-            keys = keysOf(RowBatch.decode(body.bytes()));
-          } else if (table != null) {
-            keys = keysOf(new JsonRows(new RowReader(table)).readAll(body.bytes()));
-          }
-        } catch (FurrowException e) {
-          forgetSchema();
-        }
+      if (write.rows != null && underWay.size() >= MAX_WRITES) {
+        return CompletableFuture.failedFuture(
+            new FurrowException(
+                ErrorCode.OVERLOADED, "this client has too many writes to the target under way"));
       }
-      return keys;
+      underWay.add(write);
+      if (write.rows != null) {
+        unread.add(write);
+      }
+      if (underWay.size() > 1) {
+        readSoon();
+        return write.result;
+      }
+      write.started = true;
+    }
+    send(write);
+    return write.result;
+  }
+
+  /** Async, since reading rows would hold up the caller or the client's own threads. */
+  private void readSoon() {
+    if (!isReading && !unread.isEmpty() && underWay.size() > 1) {
+      isReading = true;
+      Write next = unread.iterator().next();
+      CompletableFuture.supplyAsync(() -> next.rows)
+          .thenCompose(rowKeys::of)
+          .whenCompleteAsync((keys, unreadable) -> place(next, keys));
     }
   }
 
-  private static long[] keysOf(RowBatch rows) {
-    return IntStream.range(0, rows.size())
-        .mapToLong(row -> rows.entityHash(row) + rows.eventTime(row))
-        .sorted()
-        .toArray();
+  private synchronized void place(Write write, long @Nullable [] keys) {
+    isReading = false;
+    if (unread.remove(write)) {
+      if (keys == null) {
+        lastUnreadable = write;
+      } else {
+        link(write, keys);
+      }
+    }
+    readSoon();
+  }
+
+  private void link(Write write, long[] keys) {
+    write.keys = keys;
+    Set<Write> earlier = new HashSet<>();
+    earlier.add(lastUnreadable);
+    for (long key : keys) {
+      earlier.add(lastOfKey.put(key, write));
+    }
+    earlier.remove(null);
+    earlier.remove(write);
+    earlier.forEach(other -> other.followers.add(write));
+    write.awaited = earlier.size();
+    if (write.awaited == 0) {
+      start(write);
+    }
+  }
+
+  /** Async, since each of a long line that fails at once would otherwise deepen the stack. */
+  private void start(Write write) {
+    if (!write.started) {
+      write.started = true;
+      CompletableFuture.runAsync(() -> send(write));
+    }
+  }
+
+  private void send(Write write) {
+    Futures.attempt(write.send)
+        .whenComplete(
+            (receipt, failure) -> {
+              end(write);
+              if (failure == null) {
+                write.result.complete(receipt);
+              } else {
+                write.result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void end(Write write) {
+    underWay.remove(write);
+    unread.remove(write);
+    for (long key : write.keys) {
+      lastOfKey.remove(key, write);
+    }
+    if (lastUnreadable == write) {
+      lastUnreadable = null;
+    }
+    for (Write follower : write.followers) {
+      if (--follower.awaited == 0) {
+        start(follower);
+      }
+    }
+    if (!underWay.isEmpty()) {
+      start(underWay.iterator().next());
+    }
   }
 }

@@ -20,10 +20,10 @@ public final class HealthRoutes {
   public HealthRoutes(NodeContext node, Routes routes, BooleanSupplier warm) {
     this.node = node;
     this.warm = warm;
-    routes.get("/health", Access.PUBLIC, _ -> Map.of("status", "ok"));
-    routes.get("/ready", Access.PUBLIC, _ -> whenReady(Map.of("status", "ready")));
-    routes.get("/v2/health/live", Access.PUBLIC, _ -> Map.of("live", true));
-    routes.get("/v2/health/ready", Access.PUBLIC, _ -> whenReady(Map.of("ready", true)));
+    routes.get("/health", Access.PUBLIC, _ -> Map.of("status", "ok")).vital();
+    routes.get("/ready", Access.PUBLIC, _ -> whenReady(Map.of("status", "ready"))).vital();
+    routes.get("/v2/health/live", Access.PUBLIC, _ -> Map.of("live", true)).vital();
+    routes.get("/v2/health/ready", Access.PUBLIC, _ -> whenReady(Map.of("ready", true))).vital();
   }
 
   private Object whenReady(Object answer) {

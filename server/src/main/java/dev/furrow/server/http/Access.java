@@ -3,7 +3,7 @@ package dev.furrow.server.http;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 
-/** Who may call a route. It is checked before the body is read. */
+/** Who may call a route. It is checked before the body is read, and again as the call starts. */
 @FunctionalInterface
 public interface Access {
   /** Needs no token. */

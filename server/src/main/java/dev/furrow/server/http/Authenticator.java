@@ -7,6 +7,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,14 @@ final class Authenticator {
 
   private final Supplier<Catalog> catalog;
   private final BooleanSupplier isUpToDate;
+  private final Consumer<String> onFirstTeam;
+  private boolean hasTeam;
   private String lastHeader = "";
   private String lastHash = "";
 
-  Authenticator(Supplier<Catalog> catalog, BooleanSupplier isUpToDate) {
+  Authenticator(
+      Supplier<Catalog> catalog, BooleanSupplier isUpToDate, Consumer<String> onFirstTeam) {
+    this.onFirstTeam = onFirstTeam;
     this.catalog = catalog;
     this.isUpToDate = isUpToDate;
   }
@@ -44,6 +49,10 @@ final class Authenticator {
     }
     if (actor == null) {
       throw new FurrowException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+    }
+    if (!hasTeam) {
+      hasTeam = true;
+      onFirstTeam.accept(actor.team());
     }
     access.check(actor);
     return actor;

@@ -11,10 +11,6 @@ import dev.furrow.server.node.DiskFailure;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.LoopQueue;
-import dev.furrow.server.scheduling.Room;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
@@ -26,22 +22,21 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's connection. Refuses a request before reading its body, makes changes in order, and
- * answers in order.
+ * One client's connection. Refuses a request before reading its body, and makes changes in order.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_PIPELINED = 1_024;
+  private static final int MAX_OFF_LOOP = 8;
+  private static final int MAX_SEATLESS = 4;
 
   private final Routes routes;
   private final Authenticator authenticator;
@@ -49,24 +44,28 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Accounts accounts;
   private final Berth berth;
   private final HttpServer.Observer observer;
-  private final Queue<Exchange> unanswered = new ArrayDeque<>();
+  private final RequestDecoder decoder;
   private final RequestOrder<Exchange> order =
       new RequestOrder<>(exchange -> exchange.route().changes, this::start);
   private final Backoff backoff = new Backoff();
   private @Nullable Exchange reading;
-  private @Nullable ChannelFuture lastWrite;
   private boolean closing;
 
   @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
   private ChannelHandlerContext context;
 
+  @SuppressWarnings("NullAway.Init")
+  private Outbox outbox;
+
   Connection(
+      RequestDecoder decoder,
       Routes routes,
       Authenticator authenticator,
       Admission admission,
       Accounts accounts,
       Berth berth,
       HttpServer.Observer observer) {
+    this.decoder = decoder;
     this.routes = routes;
     this.authenticator = authenticator;
     this.admission = admission;
@@ -78,32 +77,30 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    outbox = new Outbox(context, this::pace);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    if (closing) {
+    if (closing || outbox.isClosed()) {
       return;
     }
     if (part instanceof HttpRequest head) {
       reading = new Exchange(head);
-      unanswered.add(reading);
-      writeAnswers(); // A refusal that is being held must not hold up this one.
+      outbox.expect(reading);
+      outbox.send(); // A refusal that is being held must not hold up this one.
     }
     Exchange exchange = reading;
     if (exchange == null) {
       return; // The rest of a body that was refused.
     }
     try {
-      if (part.decoderResult().isFailure()) {
-        exchange.keepAlive = false;
-        throw FurrowException.badInput("the request is not valid HTTP, or its head is too long");
-      }
       if (part instanceof HttpRequest) {
         admit(exchange);
       }
       if (part instanceof HttpContent content) {
-        append(exchange, content.content());
+        requireValid(exchange, content);
+        exchange.append(content.content());
       }
     } catch (RuntimeException failure) {
       refuseUnread(exchange, failure);
@@ -112,10 +109,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof LastHttpContent) {
       stopReading(exchange);
       order.add(exchange);
-      if (order.hasWaiting()) {
-        exchange.waited = true;
-        pace();
-      }
+      pace();
+    }
+  }
+
+  private static void requireValid(Exchange exchange, HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      exchange.keepAlive = false;
+      throw FurrowException.badInput(
+          "the request is not valid HTTP, or its head is too long or has over %d lines"
+              .formatted(RequestDecoder.MOST_HEADERS));
     }
   }
 
@@ -130,16 +133,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void watchBody(Exchange exchange, BodyWatch watch) {
     long now = System.nanoTime();
-    if (!context.channel().config().isAutoRead()) {
+    if (decoder.isPaused()) {
       watch.restart(now);
     }
     if (watch.hasStalled(now)) {
       refuseUnread(exchange, BodyWatch.refusal());
     } else {
-      exchange.alarm =
-          context
-              .executor()
-              .schedule(() -> watchBody(exchange, watch), watch.nanosLeft(now), NANOSECONDS);
+      exchange.alarm = after(watch.nanosLeft(now), () -> watchBody(exchange, watch));
     }
   }
 
@@ -150,9 +150,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void stopReading(Exchange exchange) {
     reading = null;
-    if (exchange.alarm != null) {
-      exchange.alarm.cancel(false);
-    }
+    exchange.cancelAlarm();
   }
 
   private void admit(Exchange exchange) {
@@ -161,48 +159,35 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     // A client that holds its body back never sends it after a refusal, so the stream is lost.
     exchange.keepAlive &= !holdsBack;
     try {
-      exchange.match = routes.find(head.method(), head.uri());
-    } catch (IllegalArgumentException e) {
-      throw FurrowException.badInput("the URL has a malformed % escape");
+      requireValid(exchange, head);
+      seat(exchange);
+    } finally {
+      outbox.count(exchange);
     }
-    Actor actor = authenticate(exchange);
-    Account team = accounts.ofTeam(actor.team());
-    exchange.pass = new Exchange.Pass(actor, exchange.ticketFor(team), admission.new Seat(team));
-    exchange.watch = exchange.route().changes ? new BodyWatch(exchange.startedAt) : null;
-    reserve(exchange, HttpUtil.getContentLength(head, 0L));
     if (holdsBack) {
       exchange.keepAlive = HttpUtil.isKeepAlive(head);
       context.writeAndFlush(ResponseEncoder.goAhead());
     }
-    pace();
+  }
+
+  private void seat(Exchange exchange) {
+    HttpRequest head = exchange.head;
+    try {
+      exchange.match = routes.find(head.method(), head.uri());
+    } catch (IllegalArgumentException e) {
+      throw FurrowException.badInput("the URL has a malformed % escape");
+    }
+    Account team = accounts.ofTeam(authenticate(exchange).team());
+    exchange.pass =
+        new Exchange.Pass(exchange.ticketFor(team), admission.seat(team, exchange.route(), head));
+    exchange.watch = exchange.route().changes ? new BodyWatch(exchange.startedAt) : null;
+    exchange.reserve(HttpUtil.getContentLength(head, 0L));
+    exchange.isSeated = !exchange.route().isVital;
   }
 
   private Actor authenticate(Exchange exchange) {
     return authenticator.admit(
         exchange.route().access, exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION));
-  }
-
-  private void reserve(Exchange exchange, long capacity) {
-    int limit = exchange.route().bodyLimit;
-    if (capacity > limit) {
-      throw new FurrowException(
-          ErrorCode.TOO_LARGE, "the body is over this call's limit of " + limit + " bytes");
-    }
-    exchange.pass().seat().holdBody(capacity);
-    exchange.body = Arrays.copyOf(exchange.body, (int) capacity);
-  }
-
-  private void append(Exchange exchange, ByteBuf content) {
-    int size = content.readableBytes();
-    if (exchange.watch != null) {
-      exchange.watch.received(size, System.nanoTime());
-    }
-    int needed = exchange.length + size;
-    if (needed > exchange.body.length) {
-      reserve(exchange, Math.max(needed, Math.min(2L * needed, exchange.route().bodyLimit)));
-    }
-    content.readBytes(exchange.body, exchange.length, size);
-    exchange.length = needed;
   }
 
   private void start(Exchange exchange) {
@@ -218,9 +203,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         .whenComplete(
             (answer, failure) -> {
               if (context.executor().inEventLoop()) {
-                end(exchange, answer, failure);
+                guard(() -> end(exchange, answer, failure));
               } else {
-                context.executor().execute(() -> end(exchange, answer, failure));
+                context.executor().execute(() -> guard(() -> end(exchange, answer, failure)));
               }
             });
   }
@@ -230,62 +215,62 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (pass.ticket().whyEnded() instanceof FurrowException ended) {
       return Futures.refusal(ended);
     }
-    // The change that it waited for may have revoked its token.
-    Actor actor = exchange.waited ? authenticate(exchange) : pass.actor();
-    HttpRequest head = exchange.head;
-    byte[] body =
-        exchange.length == exchange.body.length
-            ? exchange.body
-            : Arrays.copyOf(exchange.body, exchange.length);
-    return exchange
-        .route()
-        .handler
-        .handle(
-            new Request(
-                actor,
-                head.uri(),
-                exchange.match().parameters(),
-                head.headers(),
-                body,
-                pass.seat().parsed,
-                pass.ticket()));
+    // Its token may have been revoked while its body came, or while it waited.
+    return exchange.route().handler.handle(exchange.requestOf(authenticate(exchange)));
+  }
+
+  /** Netty hears of a failure only in its own calls, and not in a future's or a timer's. */
+  private void guard(Runnable step) {
+    try {
+      step.run();
+    } catch (Throwable failure) {
+      exceptionCaught(context, failure);
+    }
+  }
+
+  private Future<?> after(long nanos, Runnable step) {
+    return context.executor().schedule(() -> guard(step), nanos, NANOSECONDS);
   }
 
   private void end(Exchange exchange, Response answer, @Nullable Throwable failure) {
-    if (failure != null
+    Throwable problem = failure;
+    Response response = failure == null ? answer : refusal(exchange, failure);
+    try {
+      exchange.pass().seat().holdAnswer(response);
+    } catch (FurrowException full) {
+      problem = exchange.route().changes ? answerLost() : full;
+      response = refusal(exchange, problem);
+    }
+    if (problem != null
         && exchange.route().changes
-        && FurrowException.of(failure).code() == ErrorCode.OUTCOME_UNKNOWN) {
+        && FurrowException.of(problem).code() == ErrorCode.OUTCOME_UNKNOWN) {
       // It may yet take effect, so nothing that was sent behind it can be sure of coming later.
       exchange.keepAlive = false;
       dropUnstarted();
     }
-    finish(exchange, failure == null ? sendable(exchange, answer) : refusal(exchange, failure));
+    finish(exchange, response);
     order.ended();
     pace();
   }
 
-  /** The answer to a read can be asked for again, so it is dropped if it has no room to wait in. */
-  private Response sendable(Exchange exchange, Response answer) {
-    try {
-      exchange.unsent = exchange.route().changes ? null : exchange.pass().seat().holdAnswer(answer);
-      return answer;
-    } catch (FurrowException full) {
-      return refusal(exchange, full);
-    }
+  private static FurrowException answerLost() {
+    return new FurrowException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "too many answers wait for their clients, so this change's was dropped; send it again");
   }
 
   private void dropUnstarted() {
     closing = true;
-    order.dropWaiting().forEach(Exchange::releaseMemory);
+    order.dropWaiting().forEach(Exchange::releaseAll);
     if (reading != null) {
-      reading.releaseMemory();
+      reading.releaseAll();
       stopReading(reading);
     }
   }
 
   private void finish(Exchange exchange, Response response) {
-    exchange.response = response;
-    exchange.releaseMemory();
+    outbox.put(exchange, response);
+    exchange.releaseRequest();
     long took = System.nanoTime() - exchange.startedAt;
     if (exchange.match != null) {
       observer.answered(exchange.route(), response.status(), took);
@@ -295,7 +280,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     long hold = holdFor(exchange, response);
     if (hold > 0) {
-      exchange.alarm = context.executor().schedule(this::release, hold, NANOSECONDS);
+      exchange.alarm = after(hold, this::release);
     } else {
       release();
     }
@@ -306,7 +291,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private long holdFor(Exchange exchange, Response response) {
     boolean isOverloaded = response.status() == ErrorCode.OVERLOADED.httpStatus();
     if ((isOverloaded || response.status() == ErrorCode.UNAVAILABLE.httpStatus())
-        && unanswered.size() == 1
+        && outbox.unanswered() == 1
         && exchange.match != null
         && !exchange.route().changes
         && exchange.route().access != Access.PUBLIC) {
@@ -319,32 +304,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void release() {
-    writeAnswers();
+    outbox.send();
     pace();
-  }
-
-  private void writeAnswers() {
-    for (Exchange next = unanswered.peek();
-        next != null && next.response != null;
-        next = unanswered.peek()) {
-      unanswered.remove();
-      if (next.alarm != null) {
-        next.alarm.cancel(false);
-      }
-      write(next, next.response);
-    }
-  }
-
-  private void write(Exchange exchange, Response response) {
-    ByteBuf answer =
-        ResponseEncoder.encode(response, exchange.head, exchange.keepAlive, context.alloc());
-    ChannelFuture written = context.writeAndFlush(answer);
-    lastWrite = written;
-    if (exchange.unsent instanceof Room.Share unsent) {
-      written.addListener(_ -> unsent.close());
-    }
-    written.addListener(
-        exchange.keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
   }
 
   /**
@@ -352,33 +313,43 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    * connection that is due on another loop also stops, until it has answered what it has.
    */
   private void pace() {
-    boolean isLeaving = reading == null && berth.isDueToMove();
-    if (isLeaving && unanswered.isEmpty()) {
-      berth.move(this::isIdle, this::pace);
+    if (outbox.isClosed()) {
+      return;
     }
+    boolean isLeaving = reading == null && berth.isDueToMove();
+    if (isLeaving && outbox.unanswered() == 0) {
+      berth.move(outbox::isEmpty, this::pace);
+    }
+    // A body has its room already, and the answer that would end the pause may be its own.
+    boolean hasRoom =
+        reading != null
+            || (outbox.unanswered() < MAX_PIPELINED
+                && outbox.offLoop() < MAX_OFF_LOOP
+                && outbox.seatless() < MAX_SEATLESS);
     boolean keepsUp =
-        unanswered.size() < MAX_PIPELINED
+        hasRoom
             && !addsToACrowd()
             && !order.hasWaiting()
             && context.channel().isWritable()
             && !isLeaving;
-    if (keepsUp != context.channel().config().isAutoRead()) {
+    if (keepsUp == decoder.isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());
       }
-      context.channel().config().setAutoRead(keepsUp);
+      if (keepsUp) {
+        decoder.resume();
+      } else {
+        decoder.pause();
+      }
     }
   }
 
   /** Reading and refusing take time too, which a team could otherwise have without limit. */
   private boolean addsToACrowd() {
-    return unanswered.size() > 1
-        && unanswered.element().pass instanceof Exchange.Pass first
+    return outbox.unanswered() > 1
+        && outbox.oldest() instanceof Exchange oldest
+        && oldest.pass instanceof Exchange.Pass first
         && LoopQueue.ofThisLoop().isCrowdedBy(first.ticket().team());
-  }
-
-  private boolean isIdle() {
-    return unanswered.isEmpty() && (lastWrite == null || lastWrite.isDone());
   }
 
   private static Response refusal(Exchange exchange, Throwable thrown) {
@@ -402,23 +373,24 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     dropUnstarted();
-    unanswered.forEach(Exchange::abandon);
+    outbox.close();
   }
 
   /** The connection was silent for long. Only a wait for this node's answer excuses that. */
   @Override
   @SuppressWarnings("ReferenceEquality")
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && unanswered.peek() == reading) {
-      context.close();
+    if (event instanceof IdleStateEvent && outbox.oldest() == reading) {
+      outbox.close();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    dropUnstarted();
+    outbox.close();
     if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.warn("Closing a client's connection", cause);
     }
-    context.close();
   }
 }

@@ -1,38 +1,45 @@
 package dev.furrow.server.http;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.scheduling.Account;
-import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A request on a {@link Connection}, from its head to its answer. */
 final class Exchange {
+  /** Comes back with the answer, so that a caller can tell that the answer is its own. */
+  static final String REQUEST_ID = "furrow-request-id";
+
   private static final String TIMEOUT = "Furrow-Timeout";
+  private static final byte[] NO_BODY = {};
 
   /** What a request gets once its caller is known. */
-  record Pass(Actor actor, Ticket ticket, Admission.Seat seat) {}
+  record Pass(Ticket ticket, Admission.Seat seat) {}
 
   final HttpRequest head;
+  final @Nullable String requestId;
   final long startedAt = System.nanoTime();
   boolean keepAlive;
   Routes.@Nullable Match match;
   @Nullable Pass pass;
-  byte[] body = {};
-  int length;
-  Room.@Nullable Share unsent;
-  boolean waited;
+  boolean isSeated;
   @Nullable BodyWatch watch;
   @Nullable Future<?> alarm;
   @Nullable Response response;
+  private byte[] body = NO_BODY;
+  private int length;
 
   Exchange(HttpRequest head) {
     this.head = head;
+    this.requestId = head.headers().get(REQUEST_ID);
     this.keepAlive = HttpUtil.isKeepAlive(head);
   }
 
@@ -60,14 +67,68 @@ final class Exchange {
         : Ticket.forRead(team, startedAt + timeoutNanos());
   }
 
+  /** Makes room for a body of this size. Throws TOO_LARGE or OVERLOADED. */
+  void reserve(long capacity) {
+    int limit = route().bodyLimit;
+    if (capacity > limit) {
+      throw new FurrowException(
+          ErrorCode.TOO_LARGE, "the body is over this call's limit of " + limit + " bytes");
+    }
+    pass().seat().holdBody(capacity);
+    body = Arrays.copyOf(body, (int) capacity);
+  }
+
+  void append(ByteBuf content) {
+    int size = content.readableBytes();
+    if (watch != null) {
+      watch.received(size, System.nanoTime());
+    }
+    int needed = length + size;
+    if (needed > body.length) {
+      reserve(Math.max(needed, Math.min(2L * needed, route().bodyLimit)));
+    }
+    content.readBytes(body, length, size);
+    length = needed;
+  }
+
+  Request requestOf(Actor actor) {
+    return new Request(
+        actor,
+        head.uri(),
+        match().parameters(),
+        head.headers(),
+        length == body.length ? body : Arrays.copyOf(body, length),
+        pass().seat().parsed,
+        pass().ticket());
+  }
+
+  void cancelAlarm() {
+    if (alarm != null) {
+      alarm.cancel(false);
+    }
+  }
+
   /** Its caller has gone. A change that has begun goes on. */
   void abandon() {
-    if (pass != null && !route().changes) {
+    if (response != null) {
+      releaseAll();
+    } else if (pass != null && !route().changes) {
       pass.ticket().cancel();
     }
   }
 
-  void releaseMemory() {
+  /** It has its answer, which keeps the rest of its room until it has left. */
+  void releaseRequest() {
+    body = NO_BODY;
+    if (!isSeated) {
+      head.headers().clear();
+    }
+    if (pass != null) {
+      pass.seat().releaseBody();
+    }
+  }
+
+  void releaseAll() {
     if (pass != null) {
       pass.seat().release();
     }

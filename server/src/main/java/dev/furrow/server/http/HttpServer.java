@@ -1,5 +1,6 @@
 package dev.furrow.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.net.Authority;
 import dev.furrow.net.Berth;
@@ -7,14 +8,15 @@ import dev.furrow.net.Crew;
 import dev.furrow.net.EventLoops;
 import dev.furrow.net.LocalNode;
 import dev.furrow.server.scheduling.Accounts;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,11 +34,17 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static final int IDLE_SECONDS = 120;
-  private static final int READ_CHUNK_BYTES = 64 << 10;
   private static final int ANSWERS_PER_FLUSH = 256;
   private static final int CORES_PER_HANDSHAKE = 2;
   private static final Duration DRAIN_TIME = Duration.ofSeconds(2);
 
+  /** A connection's buffers, TLS and unfinished head take under half of this. */
+  private static final int HEAP_PER_CONNECTION = 128 << 10;
+
+  private static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(64, 2 << 10, RequestDecoder.READ_BYTES);
+
+  private final ConnectionLimit limit = new ConnectionLimit(mostConnections());
   private final Crew crew = new Crew(Runtime.getRuntime().availableProcessors());
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoops loops;
@@ -71,6 +79,8 @@ public final class HttpServer implements AutoCloseable {
             self.listenHost(),
             self.address().port(),
             channel -> {
+              channel.config().setRecvByteBufAllocator(READS);
+              RequestDecoder decoder = new RequestDecoder();
               if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
               }
@@ -80,16 +90,26 @@ public final class HttpServer implements AutoCloseable {
                       new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true),
                       new IdleStateHandler(0, 0, IDLE_SECONDS),
                       new PieceWriter(channel),
-                      new HttpRequestDecoder(
-                          new HttpDecoderConfig().setMaxChunkSize(READ_CHUNK_BYTES)),
+                      decoder,
                       new Connection(
+                          decoder,
                           routes,
-                          new Authenticator(catalog, isUpToDate),
+                          new Authenticator(
+                              catalog, isUpToDate, team -> limit.belongsTo(channel, team)),
                           admission,
                           accounts,
                           new Berth(crew, channel, connections.getAndIncrement()),
                           observer));
+              limit.opened(channel);
             });
+  }
+
+  /** Half of the file descriptors are left for files and other nodes. */
+  private static int mostConnections() {
+    long descriptors =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return (int) Math.min(Runtime.getRuntime().maxMemory() / HEAP_PER_CONNECTION, descriptors / 2);
   }
 
   /** Stops accepting connections, and gives the requests under way a moment to finish. */

@@ -20,8 +20,9 @@ final class ResponseEncoder {
     return Unpooled.wrappedBuffer(CONTINUE);
   }
 
-  static ByteBuf encode(
-      Response response, HttpRequest request, boolean keepAlive, ByteBufAllocator allocator) {
+  static ByteBuf encode(Response response, Exchange exchange, ByteBufAllocator allocator) {
+    HttpRequest request = exchange.head;
+    boolean keepAlive = exchange.keepAlive;
     byte[] body = response.body();
     StringBuilder text = new StringBuilder(128);
     text.append("HTTP/1.1 ").append(response.status()).append(' ');
@@ -30,6 +31,9 @@ final class ResponseEncoder {
     text.append("\r\ncontent-length: ").append(body.length);
     if (keepAlive != request.protocolVersion().isKeepAliveDefault()) {
       text.append("\r\nconnection: ").append(keepAlive ? "keep-alive" : "close");
+    }
+    if (exchange.requestId != null) {
+      addHeader(Exchange.REQUEST_ID, exchange.requestId, text);
     }
     response.headers().forEach((name, value) -> addHeader(name, value, text));
     byte[] head = text.append("\r\n\r\n").toString().getBytes(ISO_8859_1);

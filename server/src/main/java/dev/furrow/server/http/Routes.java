@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,23 +40,30 @@ public final class Routes {
     final AsyncHandler handler;
     boolean runsOnLoop;
     boolean changes;
+    boolean isVital;
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
     private List<String> queryNames = List.of();
 
-    private Route(HttpMethod method, String pattern, Access access, AsyncHandler handler) {
+    private Route(
+        HttpMethod method, String pattern, Access access, Function<Route, AsyncHandler> handler) {
       this.method = method;
       this.pattern = pattern;
       this.segments = pattern.split("/", -1);
       this.access = access;
-      this.handler = handler;
       this.changes = method.equals(HttpMethod.POST);
+      this.handler = handler.apply(this);
     }
 
     /** Lets a POST run beside its connection's other requests, as a GET does. */
     public Route onlyReads() {
       changes = false;
       return this;
+    }
+
+    /** For a GET with next to no work and a tiny answer, which no crowd may hold up or refuse. */
+    public void vital() {
+      isVital = true;
     }
 
     public void bodyLimit(int bytes) {
@@ -131,26 +136,26 @@ public final class Routes {
 
   private final Absence absence;
   private final List<Route> routes = new ArrayList<>();
-  private final ExecutorService waiters = Executors.newVirtualThreadPerTaskExecutor();
+  private final Waiters waiters = new Waiters();
 
   public Routes(Absence absence) {
     this.absence = absence;
   }
 
   public Route get(String pattern, Access access, Handler handler) {
-    Route route = add(HttpMethod.GET, pattern, access, offLoop(handler));
+    Route route = add(HttpMethod.GET, pattern, access, self -> offLoop(self, handler));
     // Some need no token, and a body that is announced but never sent would hold its room.
     route.bodyLimit(0);
     return route;
   }
 
   public Route post(String pattern, Access access, Handler handler) {
-    return add(HttpMethod.POST, pattern, access, offLoop(handler));
+    return add(HttpMethod.POST, pattern, access, self -> offLoop(self, handler));
   }
 
   /** A call that only reads, and is quick enough for an event loop. */
   public Route postAsync(String pattern, Access access, AsyncHandler handler) {
-    Route route = add(HttpMethod.POST, pattern, access, handler);
+    Route route = add(HttpMethod.POST, pattern, access, _ -> handler);
     route.runsOnLoop = true;
     return route.onlyReads();
   }
@@ -195,24 +200,33 @@ public final class Routes {
     throw FurrowException.notFound("there is no call " + method + " " + path + hint);
   }
 
-  private Route add(HttpMethod method, String pattern, Access access, AsyncHandler handler) {
-    Route route =
-        new Route(
-            method, pattern, access, request -> absence.confirmed(() -> handler.handle(request)));
+  private Route add(
+      HttpMethod method, String pattern, Access access, Function<Route, AsyncHandler> handler) {
+    Route route = new Route(method, pattern, access, handler.andThen(this::confirmingAbsence));
     routes.add(route);
     return route;
   }
 
-  private AsyncHandler offLoop(Handler handler) {
+  private AsyncHandler confirmingAbsence(AsyncHandler handler) {
+    return request -> absence.confirmed(() -> handler.handle(request));
+  }
+
+  private AsyncHandler offLoop(Route route, Handler handler) {
     return request -> {
       CompletableFuture<Response> reply = new CompletableFuture<>();
-      waiters.execute(() -> request.ticket().run(() -> answer(handler, request, reply)));
+      Runnable call = () -> answer(handler, request, reply);
+      if (route.changes || route.isVital) {
+        waiters.startAtOnce(request.ticket(), call);
+      } else {
+        waiters.startInTurn(request.ticket(), call);
+      }
       return reply;
     };
   }
 
   private static void answer(Handler handler, Request request, CompletableFuture<Response> reply) {
     try {
+      request.ticket().check();
       Object result = handler.handle(request);
       reply.complete(result instanceof Response whole ? whole : Response.json(result));
     } catch (Throwable failure) {

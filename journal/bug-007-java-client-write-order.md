@@ -1,0 +1,16 @@
+# The Java client lost the order of blocking writes
+
+**How it showed.** A blocking `write` lost to an earlier value when another thread wrote the row after it, a heartbeat overtook it, and an
+interrupted one landed after the thread's next. `close()` left 975 of 2,500 futures open, and 8,000 `writeAsync` calls filled 1 GiB.
+
+**Cause.** A blocking write took no place in `WriteOrder`. Each waiting write was linked to all earlier ones, and each end started the next
+on the same stack.
+
+**Fix.** `write` awaits `writeAsync`. A write waits only for the last earlier write of each of its rows, and starts on another thread. A target
+has at most 8,192 writes under way. A blocking write of rows, or `stage`, sits out an interrupt and keeps the flag, since the docs promise that
+a write that has ended takes no more effect.
+
+**Test.** `OrderOfWritesTest`. The reproduction script passes.
+
+**Cost.** Blocking writes that overlap now have their bodies read by the client, on one thread a target. An interrupted write can take up to the
+client's timeout to return, after the writes that it waits for. Speed was not measured.

@@ -1,0 +1,12 @@
+# A request that was held open outlived its token
+
+**How it showed.** A write and a read were sent but for their last byte. The token was revoked, and both were then answered with 200, the read
+16 s later.
+
+**Cause.** The token was checked when the head came, and again only if the request had waited behind a change on its connection.
+
+**Fix.** Every request is authenticated again as it starts.
+
+**Test.** `UnrulyConnectionsTest.aRequestThatIsHeldOpenWhileItsTokenIsRevokedIsRefused`.
+
+**Cost.** A second look-up of the token's hash for each request; not measured.
