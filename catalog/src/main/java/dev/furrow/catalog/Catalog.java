@@ -58,6 +58,7 @@ public final class Catalog {
   final AuditLog audit;
   private final @Nullable NightlyRun nightlyRun;
   private final List<Load> pendingLoads;
+  private final CatalogSize size;
 
   private Catalog() {
     cluster = null;
@@ -75,6 +76,7 @@ public final class Catalog {
     audit = AuditLog.EMPTY;
     nightlyRun = null;
     pendingLoads = List.of();
+    size = CatalogSize.NONE;
   }
 
   Catalog(CatalogDraft draft, AuditLog audit, Catalog base) {
@@ -92,6 +94,7 @@ public final class Catalog {
     tokens = draft.tokens.finish();
     this.audit = audit;
     nightlyRun = draft.nightlyRun;
+    size = draft.size.finish();
     pendingLoads =
         loads.equals(base.loads)
             ? base.pendingLoads
@@ -138,6 +141,10 @@ public final class Catalog {
 
   public static Catalog decode(byte[] image) {
     return EMPTY.with(Changes.decode(image));
+  }
+
+  public CatalogSize size() {
+    return size;
   }
 
   public boolean created() {
@@ -393,7 +400,7 @@ public final class Catalog {
 
   private static <T> T found(@Nullable T value, String kind, Object name) {
     if (value == null) {
-      throw FurrowException.notFound("there is no " + kind + " " + name);
+      throw FurrowException.notFound("there is no %s %.400s".formatted(kind, name));
     }
     return value;
   }

@@ -49,6 +49,7 @@ final class CatalogDraft {
   final Index.Draft<String, Model> models;
   final Index.Draft<String, Gate> gates;
   final Index.Draft<String, Token> tokens;
+  final CatalogSize.Draft size;
 
   private record ModelDraft(
       List<ModelVersion> versions,
@@ -71,9 +72,11 @@ final class CatalogDraft {
     models = base.models.edit();
     gates = base.gates.edit();
     tokens = base.tokens.edit();
+    size = new CatalogSize.Draft(base.size());
   }
 
   void apply(Change change) {
+    weigh(change);
     switch (change) {
       case Change.PutCluster(var created) -> cluster = created;
       case Change.PutNode(var node) -> nodes.put(node.name(), node);
@@ -93,6 +96,38 @@ final class CatalogDraft {
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.AddAudit(var entry) -> newAudit.add(entry);
     }
+  }
+
+  /** Only what grows with use. The records of nodes and shards are few. */
+  private void weigh(Change change) {
+    switch (change) {
+      case Change.PutTable(var table) -> size.replace(table.team(), findTable(table.id()), table);
+      case Change.PutView(var view) ->
+          size.replace(view.definition().team(), views.get(view.id()), view);
+      case Change.PutLoad(var load) ->
+          size.replace(teamOf(load.tableId()), loads.get(load.id()), load);
+      case Change.PutGap(var gap) -> size.replace(teamOf(gap.tableId()), gaps.get(gap.id()), gap);
+      case Change.PutGate(var gate) ->
+          size.replace(gate.definition().team(), gates.get(gate.definition().model()), gate);
+      case Change.AddModelVersion(var added) -> size.add(added.spec().team(), added);
+      case Change.AddAliasMove(var move) -> size.add(teamOf(move.model()), move);
+      case Change.AddGateResult(var result) -> size.add(result.team(), result);
+      case Change.AddOverride(var override) -> size.add(teamOf(override.model()), override);
+      case Change.AddAudit(var entry) -> size.add(entry.team(), entry);
+      default -> {}
+    }
+  }
+
+  private @Nullable Table findTable(int id) {
+    return changedTables.getOrDefault(id, base.findTable(id));
+  }
+
+  private String teamOf(int tableId) {
+    return Objects.requireNonNull(findTable(tableId)).team();
+  }
+
+  private String teamOf(String model) {
+    return model(model).versions().getLast().spec().team();
   }
 
   Catalog finish() {

@@ -33,4 +33,26 @@ class RollbackTargetTest {
 
     assertThat(violations.containsKey(Promise.P7_PROMPT_ROLLBACK)).isEqualTo(violation);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "4, true"})
+  void aReturnToAVersionThatWasJumpedOverJumpsOverTheLaterOnes(int target, boolean violation) {
+    List<Fact> facts =
+        List.of(
+            new Fact.Began(History.FORMAT, "run", 1, 0, false, false),
+            new Fact.Move(Model.MOVING, false, false, 1, 0, 1, 0, 1),
+            new Fact.Move(Model.MOVING, false, false, 2, 0, 2, 1, 2),
+            new Fact.Move(Model.MOVING, false, false, 3, 0, 3, 2, 3),
+            new Fact.Move(Model.MOVING, true, false, 1, 0, 1, 3, 4),
+            new Fact.Move(Model.MOVING, false, false, 4, 0, 4, 1, 5),
+            new Fact.Move(Model.MOVING, false, false, 5, 0, 5, 4, 6),
+            new Fact.Move(Model.MOVING, true, false, 2, 0, 2, 5, 7),
+            new Fact.Move(Model.MOVING, true, false, 0, 0, target, 2, 8));
+    List<Op<Fact>> ops = new ArrayList<>();
+    facts.forEach(fact -> ops.add(new Op<>(ops.size(), ops.size(), null, null, null, fact)));
+
+    var violations = Checker.check(new History(ops)).violations();
+
+    assertThat(violations.containsKey(Promise.P7_PROMPT_ROLLBACK)).isEqualTo(violation);
+  }
 }

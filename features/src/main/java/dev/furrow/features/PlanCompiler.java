@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Gives each feature of a {@link Plan} a place among the values, and groups the work by table. */
@@ -98,19 +99,35 @@ final class PlanCompiler {
   }
 
   private FieldType placeDerived(Feature feature, DerivedView view, int index) {
+    String text = view.features().get(feature.index()).expr();
+    // Placed first, or the compiler's recursion for each level would stand on that of the next.
+    for (String name : ExprCompiler.names(text)) {
+      if (view.uses().containsKey(name) || findInput(view, name).isPresent()) {
+        placeOf(view, name);
+      }
+    }
     Set<Integer> uses = new LinkedHashSet<>();
     Expr expr =
         ExprCompiler.value(
-            view.features().get(feature.index()).expr(),
+            text,
             name -> {
-              FeatureRef used = view.uses().get(name);
-              int place = used != null ? placeOf(used) : placeOfInput(view, name);
+              int place = placeOf(view, name);
               uses.add(place);
               return new Expr.Variable(place, types.get(place));
             });
+
     derivations.add(new Plan.Derivation(index, expr, uses.stream().mapToInt(i -> i).toArray()));
     subjects.add(new Availability.Subject(index, feature.ref(), null));
     return expr.type();
+  }
+
+  private int placeOf(DerivedView view, String name) {
+    FeatureRef used = view.uses().get(name);
+    return used != null ? placeOf(used) : placeOfInput(view, name);
+  }
+
+  private static Optional<Field> findInput(DerivedView view, String name) {
+    return view.inputs().stream().filter(declared -> declared.name().equals(name)).findFirst();
   }
 
   private int placeOf(FeatureRef used) {
@@ -125,9 +142,7 @@ final class PlanCompiler {
 
   private int placeOfInput(DerivedView view, String name) {
     Field input =
-        view.inputs().stream()
-            .filter(declared -> declared.name().equals(name))
-            .findFirst()
+        findInput(view, name)
             .orElseThrow(
                 () -> FurrowException.badInput("'" + name + "' is in neither 'uses' nor 'inputs'"));
     return inputs.computeIfAbsent(input, _ -> newIndex(input.type()));

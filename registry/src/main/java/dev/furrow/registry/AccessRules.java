@@ -77,7 +77,7 @@ final class AccessRules {
     decision.actor.require(Role.ADMINISTRATOR);
     Token token = decision.catalog.findToken(command.name());
     if (token == null) {
-      throw FurrowException.notFound("there is no token " + command.name());
+      throw FurrowException.notFound("there is no token %.140s".formatted(command.name()));
     }
     if (!token.active()) {
       return new Result.Done(token.revokedAt());

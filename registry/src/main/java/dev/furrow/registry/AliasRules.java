@@ -117,8 +117,16 @@ final class AliasRules {
     String summary = "alias %s of %s was not rolled back".formatted(command.alias(), model.name());
     Decision.failFor(
         ErrorCode.REFUSED, summary, unexpectedHolder(command.expect(), alias.version()));
-    Decision.failFor(ErrorCode.REFUSED, summary, unfitTarget(alias, command.to()));
-    int target = command.to() == null ? alias.rollbackTargets().getFirst() : command.to();
+    List<Integer> steps = RollbackTargets.of(alias, decision);
+    if (command.to() != null) {
+      Decision.failFor(ErrorCode.REFUSED, summary, unfitTarget(alias, command.to()));
+    } else if (steps.isEmpty()) {
+      Decision.failFor(
+          ErrorCode.REFUSED,
+          summary,
+          List.of("there is no earlier version to return to (promote a good one instead)"));
+    }
+    int target = command.to() == null ? steps.getFirst() : command.to();
 
     RollbackReadiness readiness =
         RollbackReadiness.of(
@@ -178,13 +186,8 @@ final class AliasRules {
         .toList();
   }
 
-  private static List<String> unfitTarget(Alias alias, @Nullable Integer named) {
-    if (named == null) {
-      return alias.rollbackTargets().isEmpty()
-          ? List.of("there is no earlier version to return to (promote a good one instead)")
-          : List.of();
-    }
-    int target = named;
+  private static List<String> unfitTarget(Alias alias, int target) {
+
     if (alias.moves().stream().noneMatch(move -> move.version() == target)) {
       return List.of(
           "version %d has never held the alias (promote it through the gate instead)"

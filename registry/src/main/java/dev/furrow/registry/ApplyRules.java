@@ -20,8 +20,9 @@ final class ApplyRules {
     TableChanges tables = new TableChanges(plan, command.newestEvents());
     definitions.sources().forEach(tables::define);
     new ViewChanges(plan, tables).defineAll();
+    Forbiddance names = new Forbiddance(decision.catalog);
     for (GateDefinition gate : definitions.gates()) {
-      String change = GateRules.define(decision, gate);
+      String change = GateRules.define(decision, gate, names);
       plan.record("gate " + gate.model(), change == null ? List.of() : List.of(change));
     }
     List<String> changes = plan.finish();
@@ -40,9 +41,11 @@ final class ApplyRules {
   /** Only of the gates that change, since a folder may hold other teams' files. */
   private static void requireKnownNames(Decision decision, Definitions definitions, Catalog after) {
     List<String> problems = new ArrayList<>();
+    Forbiddance names = new Forbiddance(after);
     for (GateDefinition gate : definitions.gates()) {
       if (!Objects.equals(decision.catalog.findGate(gate.model()), after.findGate(gate.model()))) {
-        Forbiddance.unmatched(after, gate)
+        names
+            .unmatched(gate)
             .forEach(
                 name ->
                     problems.add(

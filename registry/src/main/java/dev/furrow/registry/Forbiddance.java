@@ -9,14 +9,22 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.core.FeatureRef;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the names in a gate's {@code forbidden} list stand for. */
 final class Forbiddance {
-  private Forbiddance() {}
+  private final Catalog catalog;
+  private @Nullable Set<String> known;
+
+  /** For any number of gates: the catalog's names are gathered once. */
+  Forbiddance(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
   /**
    * @param edition in the first, sources and fields forbade nothing
@@ -27,7 +35,9 @@ final class Forbiddance {
     breaches(catalog, check, spec, edition)
         .forEach(breach -> objections.add(breach + " (register a version without it)"));
     if (edition != Edition.FIRST) {
-      unmatched(catalog, check).forEach(name -> objections.add(matchesNothing(name)));
+      new Forbiddance(catalog)
+          .unmatched(check)
+          .forEach(name -> objections.add(matchesNothing(name)));
     }
     return objections;
   }
@@ -35,12 +45,13 @@ final class Forbiddance {
   static List<String> breaches(
       Catalog catalog, Check.Forbidden check, ModelSpec spec, Edition edition) {
     List<String> breaches = new ArrayList<>();
+    Set<String> forbidden = new HashSet<>(check.features());
     for (Feature feature : catalog.pinned(spec.refs())) {
-      if (namesOf(feature.ref()).anyMatch(check.features()::contains)) {
+      if (namesOf(feature.ref()).anyMatch(forbidden::contains)) {
         breaches.add("feature %s is forbidden to this model".formatted(feature.ref()));
       } else if (edition != Edition.FIRST) {
         originsOf(catalog, feature)
-            .filter(check.features()::contains)
+            .filter(forbidden::contains)
             .findFirst()
             .map(
                 origin ->
@@ -52,13 +63,22 @@ final class Forbiddance {
     return breaches;
   }
 
-  static List<String> unmatched(Catalog catalog, GateDefinition gate) {
-    return gate.check("forbidden") instanceof Check.Forbidden check
-        ? unmatched(catalog, check)
-        : List.of();
+  List<String> unmatched(GateDefinition gate) {
+    return gate.check("forbidden") instanceof Check.Forbidden check ? unmatched(check) : List.of();
   }
 
-  static List<String> unmatched(Catalog catalog, Check.Forbidden check) {
+  List<String> unmatched(Check.Forbidden check) {
+    return check.features().stream().filter(name -> !isKnown(name)).toList();
+  }
+
+  boolean isKnown(String name) {
+    if (known == null) {
+      known = allNames();
+    }
+    return known.contains(name);
+  }
+
+  private Set<String> allNames() {
     Stream<String> features =
         catalog.views().stream()
             .flatMap(
@@ -72,8 +92,7 @@ final class Forbiddance {
             .flatMap(
                 table ->
                     namesOf(table, table.schema().fields().stream().map(field -> field.name())));
-    Set<String> known = Stream.concat(features, sources).collect(Collectors.toSet());
-    return check.features().stream().filter(name -> !known.contains(name)).toList();
+    return Stream.concat(features, sources).collect(Collectors.toSet());
   }
 
   static String matchesNothing(String name) {

@@ -28,7 +28,7 @@ final class GateRules {
   private GateRules() {}
 
   /** Replaces a model's gate, and says what changed; null if nothing did. */
-  static @Nullable String define(Decision decision, GateDefinition declared) {
+  static @Nullable String define(Decision decision, GateDefinition declared, Forbiddance names) {
     Gate before = decision.catalog.findGate(declared.model());
     String subject = "the gate of " + declared.model();
     if (before == null) {
@@ -47,7 +47,7 @@ final class GateRules {
       decision.change(new Change.PutGate(new Gate(declared, before.version(), decision.time)));
       return "team changed to " + declared.team();
     }
-    List<String> weakenings = weakenings(decision, old, declared);
+    List<String> weakenings = weakenings(decision, old, declared, names);
     if (!decision.actor.administrator()) {
       Decision.failFor(
           ErrorCode.FORBIDDEN, "only an administrator can weaken " + subject, weakenings);
@@ -63,15 +63,13 @@ final class GateRules {
   }
 
   private static List<String> weakenings(
-      Decision decision, GateDefinition old, GateDefinition declared) {
+      Decision decision, GateDefinition old, GateDefinition declared, Forbiddance names) {
     List<String> weakenings = new ArrayList<>();
     for (Check check : old.checks()) {
       Check next = declared.check(check.name());
       if (check instanceof Check.Forbidden forbidden && decision.since(Edition.SECOND)) {
         // Correcting a name that forbade nothing weakens nothing.
-        List<String> real = new ArrayList<>(forbidden.features());
-        real.removeAll(Forbiddance.unmatched(decision.catalog, forbidden));
-        check = new Check.Forbidden(real);
+        check = new Check.Forbidden(forbidden.features().stream().filter(names::isKnown).toList());
       }
       if (next == null || !next.atLeastAsStrictAs(check)) {
         weakenings.add(check.name() + (next == null ? " is dropped" : " is loosened"));

@@ -7,19 +7,29 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The results of the newest commands that came with an idempotency key. Refusals are kept too, or a
  * late duplicate could succeed after its sender was told that it had failed.
+ *
+ * <p>Large results give way sooner than their keys do. A retry changes nothing either way, so this
+ * holds for the entries of every edition.
  */
 final class RememberedResults {
   static final int CAPACITY = 10_000;
 
-  private final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
+  private static final int SMALL_BYTES = 1 << 10;
+  private static final int ROOM_FOR_LARGE_BYTES = 8 << 20;
 
-  private record Entry(String fingerprint, Result result) {}
+  private final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
+  private final SequencedMap<String, Entry> large = new LinkedHashMap<>();
+  private long largeBytes;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Entry(String fingerprint, byte[] result) {}
 
   /** Hashes of an actor's key and of what it asked for, so that neither's size matters. */
   record Request(String key, String fingerprint) {
@@ -44,20 +54,51 @@ final class RememberedResults {
           "this idempotency key was used for a different request; use a new key",
           List.of());
     }
-    return entry.result();
+    return Result.decode(entry.result());
   }
 
   void add(Request request, Result result) {
-    entries.put(request.key(), new Entry(request.fingerprint(), result));
-    if (entries.size() > CAPACITY) {
-      entries.pollFirstEntry();
+    Entry entry = new Entry(request.fingerprint(), result.encode());
+    entries.put(request.key(), entry);
+    if (entry.result().length > SMALL_BYTES) {
+      large.put(request.key(), entry);
+      largeBytes += entry.result().length;
     }
+    if (entries.size() > CAPACITY) {
+      release(entries.pollFirstEntry().getKey());
+    }
+    while (largeBytes > ROOM_FOR_LARGE_BYTES && large.size() > 1) {
+      Map.Entry<String, Entry> oldest = large.firstEntry();
+      Result shorter = summaryOf(Result.decode(oldest.getValue().result()));
+      entries.put(oldest.getKey(), new Entry(oldest.getValue().fingerprint(), shorter.encode()));
+      release(oldest.getKey());
+    }
+  }
+
+  private void release(String key) {
+    if (large.remove(key) instanceof Entry entry) {
+      largeBytes -= entry.result().length;
+    }
+  }
+
+  /** The same outcome without its details. */
+  private static Result summaryOf(Result result) {
+    List<String> note = List.of("the details of the first answer are no longer kept");
+    return switch (result) {
+      case Result.Refused refused ->
+          new Result.Refused(refused.code(), "%.120s...".formatted(refused.message()), note);
+      case Result.Moved move ->
+          new Result.Moved(move.version(), move.previous(), move.acceptedAt(), List.of(), note);
+      case Result.Applied applied -> new Result.Applied(applied.acceptedAt(), note, List.of());
+      case Result.Recorded recorded -> new Result.Recorded(recorded.acceptedAt(), List.of());
+      default -> result;
+    };
   }
 
   void writeTo(Bytes.Writer out) {
     out.varint(entries.size());
     entries.forEach(
-        (key, entry) -> out.string(key).string(entry.fingerprint()).sized(entry.result().encode()));
+        (key, entry) -> out.string(key).string(entry.fingerprint()).sized(entry.result()));
   }
 
   static RememberedResults readFrom(Bytes.Reader in) {

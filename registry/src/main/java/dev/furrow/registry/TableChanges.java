@@ -119,11 +119,12 @@ final class TableChanges {
     if (kafka == null) {
       return;
     }
+    NameIndex fields = NameIndex.ofFields(table.schema());
     for (String name :
         Stream.of(kafka.renamed().values(), kafka.optional(), kafka.required())
             .flatMap(Collection::stream)
             .toList()) {
-      if (table.schema().indexOf(name) < 0) {
+      if (fields.of(name) < 0) {
         throw FurrowException.badInput(
             "%s has no field '%s'; write `renamed: {NEW_NAME: FIELD}`, `optional: [FIELD]` or `required: [FIELD]`"
                 .formatted(table.name(), name));
@@ -231,8 +232,9 @@ final class TableChanges {
     plan.requireSame(name, "id", before.idColumn(), declared.idColumn());
     plan.requireSame(name, "time", before.timeColumn(), declared.timeColumn());
     List<Field> fields = new ArrayList<>(before.fields());
+    NameIndex known = NameIndex.ofFields(before);
     for (Field field : declared.fields()) {
-      int index = before.indexOf(field.name());
+      int index = known.of(field.name());
       if (index < 0) {
         fields.add(field);
       } else {

@@ -27,10 +27,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and extends the views of one apply. What a file leaves out stays as it is. */
@@ -46,46 +47,35 @@ final class ViewChanges {
   private final Decision decision;
   private final Map<ViewId, View> changed = new HashMap<>();
   private final Map<FeatureRef, Integer> depths = new HashMap<>();
+  private final Map<String, View> newestVersions = new HashMap<>();
+  private final Map<ViewId, NameIndex> featureIndexes = new HashMap<>();
+  private final Map<Integer, NameIndex> fieldIndexes = new HashMap<>();
 
   ViewChanges(ApplyPlan plan, TableChanges tables) {
     this.plan = plan;
     this.tables = tables;
     this.decision = plan.decision;
-  }
-
-  /** Defines each view after those that it uses, which also rules out cycles. */
-  void defineAll() {
-    List<ViewDefinition> waiting = plan.definitions.views();
-    while (!waiting.isEmpty()) {
-      List<ViewDefinition> blocked = new ArrayList<>();
-      for (ViewDefinition view : waiting) {
-        if (missingUses(view).isEmpty()) {
-          define(view);
-        } else {
-          blocked.add(view);
-        }
-      }
-      if (blocked.size() == waiting.size()) {
-        blocked.forEach(
-            view ->
-                missingUses(view)
-                    .forEach(
-                        ref ->
-                            plan.invalid(
-                                view.id(),
-                                "it uses "
-                                    + ref
-                                    + ", which is not defined, or is itself derived from this view")));
-        return;
-      }
-      waiting = blocked;
+    for (View view : decision.catalog.views()) {
+      newestVersions.merge(
+          view.id().name(),
+          view,
+          BinaryOperator.maxBy(Comparator.comparingInt(one -> one.id().version())));
     }
   }
 
-  private List<FeatureRef> missingUses(ViewDefinition view) {
-    return view instanceof DerivedView derived
-        ? derived.uses().values().stream().filter(ref -> findFeature(ref) == null).toList()
-        : List.of();
+  void defineAll() {
+    Predicate<FeatureRef> exists = ref -> findFeature(ref) != null;
+    for (ViewDefinition view : ViewOrder.define(plan.definitions.views(), exists, this::define)) {
+      ViewOrder.uses(view).stream()
+          .filter(exists.negate())
+          .forEach(
+              ref ->
+                  plan.invalid(
+                      view.id(),
+                      "it uses "
+                          + ref
+                          + ", which is not defined, or is itself derived from this view"));
+    }
   }
 
   private void define(ViewDefinition declared) {
@@ -107,6 +97,7 @@ final class ViewChanges {
     }
     ViewRules.requireOwner(decision.actor, owner(declared), id);
     changed.put(id, view);
+    featureIndexes.remove(id);
     decision.change(new Change.PutView(view));
     describe(before, view, edits);
     plan.record(id, edits);
@@ -115,16 +106,8 @@ final class ViewChanges {
   /** A new version belongs to the team that has the view's newest one. */
   private String owner(ViewDefinition declared) {
     View same = decision.catalog.findView(declared.id());
-    Stream<View> versions =
-        same != null
-            ? Stream.of(same)
-            : decision.catalog.views().stream()
-                .filter(view -> view.id().name().equals(declared.id().name()));
-    return versions
-        .max(Comparator.comparingInt(view -> view.id().version()))
-        .map(View::definition)
-        .orElse(declared)
-        .team();
+    View known = same != null ? same : newestVersions.get(declared.id().name());
+    return (known == null ? declared : known.definition()).team();
   }
 
   private static void describe(@Nullable View before, View view, List<String> edits) {
@@ -181,7 +164,8 @@ final class ViewChanges {
           "without a window it covers all time, so source %s must declare its origin"
               .formatted(source.name()));
     }
-    int last = aggregate.of() == null ? TableHistory.NO_FIELD : schema.indexOf(aggregate.of());
+    NameIndex fields = fieldIndexes.computeIfAbsent(source.id(), _ -> NameIndex.ofFields(schema));
+    int last = aggregate.of() == null ? TableHistory.NO_FIELD : fields.of(aggregate.of());
     if (aggregate.of() != null && last < 0) {
       plan.invalid(ref, "source %s has no field %s".formatted(source.name(), aggregate.of()));
     } else if (last >= 0
@@ -194,7 +178,7 @@ final class ViewChanges {
     }
     return aggregate.where() == null
         ? last
-        : ExpressionNames.in(aggregate.where()).map(schema::indexOf).reduce(last, Math::max);
+        : ExpressionNames.in(aggregate.where()).map(fields::of).reduce(last, Math::max);
   }
 
   private View stored(StoredView declared, @Nullable View before, List<String> edits) {
@@ -314,7 +298,12 @@ final class ViewChanges {
 
   private @Nullable Feature findFeature(FeatureRef ref) {
     View view = find(ref.view());
-    int index = view == null ? -1 : view.definition().featureNames().indexOf(ref.feature());
+    int index =
+        view == null
+            ? -1
+            : featureIndexes
+                .computeIfAbsent(view.id(), _ -> new NameIndex(view.definition().featureNames()))
+                .of(ref.feature());
     return view == null || index < 0 ? null : new Feature(ref, view, index);
   }
 

@@ -38,7 +38,7 @@ final class ViewRules {
     }
     // Other views are computed from events at each read, so stopping them makes no answer wrong.
     List<String> dependents =
-        view.definition() instanceof StoredView ? dependents(decision.catalog, view) : List.of();
+        view.definition() instanceof StoredView ? dependents(decision, view) : List.of();
     if (!command.force()) {
       Decision.failFor(
           ErrorCode.REFUSED,
@@ -73,7 +73,8 @@ final class ViewRules {
     actor.require(actor.has(Role.MODEL_OWNER) ? Role.MODEL_OWNER : Role.WRITER, team, view);
   }
 
-  private static List<String> dependents(Catalog catalog, View view) {
+  private static List<String> dependents(Decision decision, View view) {
+    Catalog catalog = decision.catalog;
     List<String> dependents = new ArrayList<>();
     for (Model model : catalog.models()) {
       Predicate<Integer> pins =
@@ -89,7 +90,7 @@ final class ViewRules {
                       "%s version %d pins it and holds the alias %s"
                           .formatted(model.name(), alias.version(), name));
                 }
-                alias.rollbackTargets().stream()
+                RollbackTargets.of(alias, decision).stream()
                     .filter(pins)
                     .forEach(
                         version ->

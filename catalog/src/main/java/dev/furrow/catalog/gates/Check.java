@@ -3,6 +3,7 @@ package dev.furrow.catalog.gates;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -194,7 +195,7 @@ public sealed interface Check {
 
     @Override
     public boolean atLeastAsStrictAs(Check earlier) {
-      return earlier instanceof Forbidden old && features.containsAll(old.features);
+      return earlier instanceof Forbidden old && new HashSet<>(features).containsAll(old.features);
     }
   }
 

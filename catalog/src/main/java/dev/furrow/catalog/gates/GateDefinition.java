@@ -1,6 +1,7 @@
 package dev.furrow.catalog.gates;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,10 @@ public record GateDefinition(
     List<String> callers) {
   public static final Duration DEFAULT_VALIDITY = Duration.ofDays(30);
 
+  private static final Comparator<Check> BY_NAME = Comparator.comparing(Check::name);
+
   public GateDefinition {
-    checks = checks.stream().sorted(Comparator.comparing(Check::name)).toList();
+    checks = checks.stream().sorted(BY_NAME).toList();
     holdout = holdout == null ? HoldoutRule.DEFAULT : holdout;
     callers = callers == null ? List.of() : callers.stream().distinct().sorted().toList();
   }
@@ -33,6 +36,7 @@ public record GateDefinition(
   }
 
   public @Nullable Check check(String name) {
-    return checks.stream().filter(check -> check.name().equals(name)).findAny().orElse(null);
+    int index = Collections.binarySearch(checks, new Check.Recorded(name, null), BY_NAME);
+    return index < 0 ? null : checks.get(index);
   }
 }

@@ -15,6 +15,9 @@ public final class Alias {
 
   static final Alias UNSET = new Alias(List.of());
 
+  /** A version's time as the holder. One that was jumped over still marks its place. */
+  private record Spell(int version, boolean jumpedOver) {}
+
   private final List<AliasMove> moves;
   private final long[] times;
 
@@ -50,15 +53,24 @@ public final class Alias {
    * rolled back from, or over, and not promoted again.
    */
   public List<Integer> rollbackTargets() {
-    List<Integer> stack = new ArrayList<>();
+    List<Spell> spells = new ArrayList<>();
     for (AliasMove move : moves) {
-      if (move.kind() == AliasMove.Kind.ROLLBACK) {
-        int place = stack.indexOf(move.version());
-        stack.subList(place < 0 ? stack.size() - 1 : place, stack.size()).clear();
+      boolean back = move.kind() == AliasMove.Kind.ROLLBACK;
+      int forgotten = back ? move.previous() : move.version();
+      spells.removeIf(spell -> spell.version() == forgotten);
+      for (int i = spells.size() - 1;
+          back && i >= 0 && spells.get(i).version() != move.version();
+          i--) {
+        spells.set(i, new Spell(spells.get(i).version(), true));
       }
-      stack.removeIf(version -> version == move.version());
-      stack.add(move.version());
+      spells.add(new Spell(move.version(), false));
     }
-    return stack.reversed().stream().skip(1).toList();
+
+    return spells.reversed().stream()
+        .filter(spell -> !spell.jumpedOver())
+        .map(Spell::version)
+        .distinct()
+        .skip(1)
+        .toList();
   }
 }

@@ -34,6 +34,9 @@ public final class DefinitionParser {
   /** The most features of a view or a manifest, and the most fields of a source. */
   static final int MAX_COLUMNS = 5_000;
 
+  /** The most sources, views and gates of one apply. Each has an entry in the audit log. */
+  private static final int MAX_DEFINITIONS = 5_000;
+
   private static final Pattern VARIABLE = Pattern.compile("[A-Za-z_]\\w{0,127}");
 
   private final List<SourceDefinition> sources = new ArrayList<>();
@@ -68,6 +71,10 @@ public final class DefinitionParser {
       GateDefinition gate = GateParser.parse(element);
       declare("gate " + gate.model(), element);
       gates.add(gate);
+    }
+    if (sources.size() + views.size() + gates.size() > MAX_DEFINITIONS) {
+      throw document.error(
+          "one apply takes at most " + MAX_DEFINITIONS + " sources, views and gates");
     }
   }
 
@@ -163,6 +170,9 @@ public final class DefinitionParser {
     if (view.optional("uses").isEmpty() && view.optional("inputs").isEmpty()) {
       throw view.error(
           "a view needs `source` (aggregated), `entity` (stored), or `uses` or `inputs` (derived)");
+    }
+    if (view.entriesOf("uses").size() + view.entriesOf("inputs").size() > MAX_COLUMNS) {
+      throw view.error("a view has at most " + MAX_COLUMNS + " uses and inputs");
     }
     Map<String, FeatureRef> uses = new HashMap<>();
     view.entriesOf("uses")

@@ -87,6 +87,13 @@ final class Element {
     throw error("expected a list");
   }
 
+  List<Element> items(int most) {
+    if (items().size() > most) {
+      throw error("a list of at most " + most + " is expected here");
+    }
+    return items();
+  }
+
   /** In the file's order. */
   Map<String, Element> entries() {
     if (content instanceof Entries(var map)) {
@@ -126,9 +133,9 @@ final class Element {
     return optional(key).orElseThrow(() -> error("'" + key + "' is required"));
   }
 
-  /** The items of a list that may be absent. */
+  /** The items of a list that may be absent. It is no longer than a view's list of features. */
   List<Element> itemsOf(String key) {
-    return optional(key).map(Element::items).orElse(List.of());
+    return optional(key).map(list -> list.items(DefinitionParser.MAX_COLUMNS)).orElse(List.of());
   }
 
   /** The entries of a map that may be absent. */

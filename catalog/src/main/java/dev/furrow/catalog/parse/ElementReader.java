@@ -31,6 +31,11 @@ final class ElementReader {
   static final int MAX_CHARACTERS = 8 << 20;
   private static final int MAX_DEPTH = 16;
   private static final int MAX_VALUES = 500_000;
+  private static final int MAX_FILE_NAME = 1_000;
+
+  /** So many characters cost as much as a value, with the copies that are made of them. */
+  private static final int CHARACTERS_PER_VALUE = 32;
+
   private static final Set<String> NULLS = Set.of("", "~", "null");
   private static final LoadSettings SETTINGS =
       LoadSettings.builder().setCodePointLimit(MAX_CHARACTERS).setBufferSize(1 << 16).build();
@@ -40,8 +45,9 @@ final class ElementReader {
   private final Map<String, Anchored> anchors = new HashMap<>();
   private final IntConsumer onValues;
   private int values;
+  private long characters;
 
-  private record Anchored(Element element, int values) {}
+  private record Anchored(Element element, int values, long characters) {}
 
   private ElementReader(SourceFile source, IntConsumer onValues) {
     this.onValues = onValues;
@@ -55,9 +61,14 @@ final class ElementReader {
   /**
    * The file's documents, but for empty ones.
    *
-   * @param onValues is told of values as they are read, with aliases expanded, and may throw
+   * @param onValues is told of values as they are read, with aliases expanded and long texts
+   *     counted as several, and may throw
    */
   static List<Element> read(SourceFile source, IntConsumer onValues) {
+    if (source.name().length() > MAX_FILE_NAME) {
+      throw FurrowException.badInput(
+          "a file's name takes at most " + MAX_FILE_NAME + " characters");
+    }
     if (source.text().length() > MAX_CHARACTERS) {
       throw new FurrowException(
           ErrorCode.TOO_LARGE,
@@ -97,8 +108,9 @@ final class ElementReader {
     if (depth > MAX_DEPTH) {
       throw here.error("nested more than " + MAX_DEPTH + " deep");
     }
-    int valuesBefore = values++;
-    onValues.accept(1);
+    int valuesBefore = values;
+    long charactersBefore = characters;
+    charge(here, 1, text == null ? 0 : text.length());
     Element element =
         switch (start) {
           case AliasEvent alias -> resolve(here, alias.getAlias().getValue());
@@ -106,15 +118,15 @@ final class ElementReader {
           case MappingStartEvent _ -> here.withEntries(entries(here, depth + 1));
           default -> here.withItems(items(label, depth + 1));
         };
-    if (values > MAX_VALUES) {
-      throw here.error("a file holds at most " + MAX_VALUES + " values, counting those of aliases");
-    }
+
     if (!(start instanceof AliasEvent)) {
       start
           .getAnchor()
           .ifPresent(
               anchor ->
-                  anchors.put(anchor.getValue(), new Anchored(element, values - valuesBefore)));
+                  anchors.put(
+                      anchor.getValue(),
+                      new Anchored(element, values - valuesBefore, characters - charactersBefore)));
     }
     return element;
   }
@@ -124,9 +136,23 @@ final class ElementReader {
     if (anchored == null) {
       throw here.error("no anchor &" + anchor + " ends before this line");
     }
-    values += anchored.values();
-    onValues.accept(anchored.values());
+    charge(here, anchored.values(), anchored.characters());
     return here.withContentOf(anchored.element());
+  }
+
+  private void charge(Element here, int moreValues, long moreCharacters) {
+    values += moreValues;
+    characters += moreCharacters;
+    if (values > MAX_VALUES) {
+      throw here.error("a file holds at most " + MAX_VALUES + " values, counting those of aliases");
+    }
+    if (characters > MAX_CHARACTERS) {
+      throw here.error(
+          "a file holds at most " + MAX_CHARACTERS + " characters, counting those of aliases");
+    }
+    // The place of each value has the file's name in it.
+    long copied = moreCharacters + (long) moreValues * file.length();
+    onValues.accept(moreValues + (int) (copied / CHARACTERS_PER_VALUE));
   }
 
   private List<Element> items(String label, int depth) {
@@ -145,6 +171,7 @@ final class ElementReader {
       if (!(event instanceof ScalarEvent key)) {
         throw map.error("a key must be a single value");
       }
+      charge(map, 0, key.getValue().length());
       String label = "%.140s".formatted(key.getValue());
       Element value = element((NodeEvent) events.next(), key, label, depth);
       if (entries.put(key.getValue(), value) != null) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 final class GateParser {
   private static final Duration DEFAULT_MISMATCH_WINDOW = Duration.ofDays(7);
   private static final int DEFAULT_SHADOW_REQUESTS = 100;
+  private static final int MAX_RECORDED = 100;
 
   /** The four-fifths rule. */
   private static final double DEFAULT_IMPACT_RATIO = 0.8;
@@ -45,7 +46,7 @@ final class GateParser {
             (kind, settings) -> {
               for (Check check :
                   kind.equals("recorded")
-                      ? settings.items().stream().map(GateParser::recorded).toList()
+                      ? settings.items(MAX_RECORDED).stream().map(GateParser::recorded).toList()
                       : List.of(check(kind, settings))) {
                 if (checks.put(check.name(), check) != null) {
                   throw settings.error("two checks are named " + check.name());
@@ -152,7 +153,7 @@ final class GateParser {
       throw check.error("name at least one view, feature, source or field");
     }
     return new Check.Forbidden(
-        check.items().stream()
+        check.items(DefinitionParser.MAX_COLUMNS).stream()
             .map(item -> item.text(DefinitionParser.MAX_TEXT))
             .distinct()
             .sorted()

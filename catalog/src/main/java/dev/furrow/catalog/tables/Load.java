@@ -45,7 +45,7 @@ public record Load(
   }
 
   public Load {
-    files = List.copyOf(files);
+    files = state.abandoned() ? FileList.abridged(files) : FileList.whole(files);
   }
 
   public long id() {
@@ -73,6 +73,20 @@ public record Load(
 
   public Load withCount(Count count) {
     return new Load(state, tableId, author, begunAt, expiresAt, fieldCount, files, count, report);
+  }
+
+  /** Only resuming needs every file's name. */
+  public Load withFilesAbridged() {
+    return new Load(
+        state,
+        tableId,
+        author,
+        begunAt,
+        expiresAt,
+        fieldCount,
+        FileList.abridged(files),
+        count,
+        report);
   }
 
   public Load sealed(long time) {

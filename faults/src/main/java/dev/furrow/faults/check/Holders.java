@@ -7,40 +7,46 @@ import java.util.List;
 /**
  * The alias after some moves, by the rules of docs/promotion.md.
  *
- * @param held the versions that held it and were not rolled back from since, the holder last
- * @param steps the same without those that a rollback to a named version jumped over
+ * @param spells one for each move, oldest first, but for those of a version that has since been
+ *     promoted again or rolled back from
  */
-record Holders(List<Integer> held, List<Integer> steps) {
-  static final Holders NONE = new Holders(List.of(), List.of());
+record Holders(List<Spell> spells) {
+  static final Holders NONE = new Holders(List.of());
+
+  record Spell(int version, boolean jumpedOver) {}
 
   int holder() {
-    return held.isEmpty() ? 0 : held.getLast();
+    return spells.isEmpty() ? 0 : spells.getLast().version();
   }
 
   Holders after(Fact.Move move) {
-    int version = move.version();
-    List<Integer> newHeld = new ArrayList<>(held);
-    List<Integer> newSteps = new ArrayList<>(steps);
-    if (move.rollback()) {
-      newHeld.removeAll(List.of(holder()));
-      newSteps.removeAll(List.of(holder()));
-      if (newSteps.contains(version)) {
-        newSteps.subList(newSteps.indexOf(version), newSteps.size()).clear();
+    int forgotten = move.rollback() ? holder() : move.version();
+    int jumpsFrom = move.rollback() ? versions().lastIndexOf(move.version()) + 1 : spells.size();
+    List<Spell> next = new ArrayList<>();
+    for (int i = 0; i < spells.size(); i++) {
+      Spell spell = spells.get(i);
+      if (spell.version() != forgotten) {
+        next.add(new Spell(spell.version(), spell.jumpedOver() || i >= jumpsFrom));
       }
     }
-    for (List<Integer> versions : List.of(newHeld, newSteps)) {
-      versions.removeAll(List.of(version));
-      versions.add(version);
-    }
-    return new Holders(newHeld, newSteps);
+    next.add(new Spell(move.version(), false));
+    return new Holders(next);
   }
 
   /** Where a rollback must go; 0 stands for a refusal. */
   int target(Fact.Move rollback) {
     int asked = rollback.asked();
-    if (asked == 0) {
-      return steps.size() < 2 ? 0 : steps.get(steps.size() - 2);
+    if (asked != 0) {
+      return asked != holder() && versions().contains(asked) ? asked : 0;
     }
-    return asked != holder() && held.contains(asked) ? asked : 0;
+    return spells.reversed().stream()
+        .filter(spell -> !spell.jumpedOver() && spell.version() != holder())
+        .mapToInt(Spell::version)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private List<Integer> versions() {
+    return spells.stream().map(Spell::version).toList();
   }
 }

@@ -63,7 +63,8 @@ public enum Comparison {
     return switch (right) {
       case Expr.Null _ when this == EQUAL -> new Not(new Present(left));
       case Expr.Null _ -> equality ? new Present(left) : Condition.never();
-      case Expr.Text text when equality -> equalOrNot(left, new Condition.Is(left, text));
+      case Expr.Text text when this == EQUAL || (equality && left instanceof Expr.Variable) ->
+          equalOrNot(left, new Condition.Is(left, text));
       case Expr.Constant(long value, FieldType type) when !type.numeric() ->
           withKeys(left, BigInteger.valueOf(value), BigInteger.valueOf(value));
       default -> new Condition.Compare(this, left, right);
@@ -82,7 +83,14 @@ public enum Comparison {
   }
 
   private Condition equalOrNot(Expr operand, Condition equal) {
-    return this == EQUAL ? equal : new All(List.of(new Present(operand), new Not(equal)));
+    if (this == EQUAL) {
+      return equal;
+    }
+    // Columns answer the pair quickly. Any other operand is named once, or each level would double.
+    if (operand instanceof Expr.Variable) {
+      return new All(List.of(new Present(operand), new Not(equal)));
+    }
+    return equal instanceof Between range ? new Condition.Outside(range) : new Present(operand);
   }
 
   private static Condition between(Expr operand, BigInteger low, BigInteger high) {

@@ -108,6 +108,19 @@ public interface Condition extends Expr {
     }
   }
 
+  /** The range's operand is neither null nor within it. */
+  record Outside(Between range) implements Condition {
+    @Override
+    public List<? extends Expr> operands() {
+      return List.of(range);
+    }
+
+    @Override
+    public boolean test(Frame frame) {
+      return !range.test(frame);
+    }
+  }
+
   /** The operand is this string. */
   record Is(Expr operand, Text literal) implements Condition {
     @Override
@@ -121,7 +134,7 @@ public interface Condition extends Expr {
     }
   }
 
-  /** A comparison in which neither side is a literal. */
+  /** A comparison that is no range. */
   record Compare(Comparison comparison, Expr left, Expr right) implements Condition {
     @Override
     public List<? extends Expr> operands() {

@@ -30,6 +30,11 @@ public final class ExprCompiler {
     return compiler.compile(compiler.syntax.root());
   }
 
+  /** The names that compiling would ask its scope for, in that order. */
+  public static List<String> names(String text) {
+    return Syntax.parse(text).names();
+  }
+
   /** Compiles a filter. */
   public static Condition condition(String text, Function<String, Expr.Variable> scope) {
     return asCondition(value(text, scope));

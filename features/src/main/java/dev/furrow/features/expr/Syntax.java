@@ -9,8 +9,13 @@ import dev.cel.parser.CelParser;
 import dev.cel.parser.CelParserFactory;
 import dev.furrow.core.FurrowException;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +39,22 @@ record Syntax(String text, CelAbstractSyntaxTree tree) {
   /** Parsing costs more than the rest of compiling a plan, and plans repeat their expressions. */
   private static final Map<String, Syntax> PARSED = new ConcurrentHashMap<>();
 
-  private static final int MAX_PARSED = 8192;
+  /** A tree takes up to a few hundred bytes for each character. */
+  private static final int MAX_PARSED_CHARACTERS = 1 << 17;
+
+  private static final AtomicInteger PARSED_CHARACTERS = new AtomicInteger();
 
   static Syntax parse(String text) {
-    if (PARSED.size() > MAX_PARSED) {
+    if (PARSED.get(text) instanceof Syntax known) {
+      return known;
+    }
+    Syntax syntax = parseAnew(text);
+    if (PARSED_CHARACTERS.addAndGet(text.length()) > MAX_PARSED_CHARACTERS) {
+      PARSED_CHARACTERS.set(text.length());
       PARSED.clear();
     }
-    return PARSED.computeIfAbsent(text, Syntax::parseAnew);
+    PARSED.put(text, syntax);
+    return syntax;
   }
 
   private static Syntax parseAnew(String text) {
@@ -60,6 +74,25 @@ record Syntax(String text, CelAbstractSyntaxTree tree) {
     return text.contains("//")
         && PARSER.parse(text.replace("//", "/ /")).hasError()
         && !PARSER.parse(text.replace("//", "/")).hasError();
+  }
+
+  /** The variables, from left to right. */
+  List<String> names() {
+    List<String> names = new ArrayList<>();
+    Deque<CelExpr> waiting = new ArrayDeque<>(List.of(root()));
+    while (!waiting.isEmpty()) {
+      CelExpr expr = waiting.pop();
+      switch (expr.getKind()) {
+        case IDENT -> names.add(expr.ident().name());
+        case LIST -> List.copyOf(expr.list().elements()).reversed().forEach(waiting::push);
+        case CALL -> {
+          List.copyOf(expr.call().args()).reversed().forEach(waiting::push);
+          expr.call().target().ifPresent(waiting::push);
+        }
+        default -> {}
+      }
+    }
+    return names;
   }
 
   CelExpr root() {

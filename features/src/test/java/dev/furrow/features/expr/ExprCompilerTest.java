@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** These results are frozen: a feature version must mean the same after an upgrade. */
 class ExprCompilerTest {
@@ -67,6 +68,14 @@ class ExprCompilerTest {
           n in [1, 7.0]                          => true
           n in []                                => false
           none > 0 || none <= 0 || none != 0     => false
+          n + 1 != 8 || none + 1 != 8            => false
+          n + 1 != 9 && n + 1 != 8.5             => true
+          none + 1 != 8.5                        => false
+          x * 0 != -0.0                          => false
+          (n > 7) != true                        => true
+          (yes ? kind : blank) != 'a'            => true
+          (yes ? kind : blank) != 'fee'          => false
+          (yes ? blank : kind) != 'a'            => false
           none < n || none != n                  => false
           !(none > 0)                            => true
           none == null && n != null              => true
@@ -149,6 +158,18 @@ class ExprCompilerTest {
   void takesLongSumsAndLists() {
     assertThat(compile("n" + " + n".repeat(99)).bits(new Variables())).isEqualTo(700);
     assertThat(compile("n in [" + "1234, ".repeat(600) + "7]").bits(new Variables())).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s != false", "(%s ? 1 : 2) != 2", "(%s ? kind : 'a') != 'a'"})
+  void anOperandOfNotEqualIsEvaluatedOnce(String level) {
+    String text = "yes";
+    for (int depth = 0; depth < 12; depth++) {
+      text = level.formatted(text);
+    }
+
+    assertThat(compile(text).variables().count()).isLessThanOrEqualTo(14);
+    assertThat(compile(text).bits(new Variables())).isOne();
   }
 
   private static void assertRefused(String text, String message) {

@@ -3,6 +3,7 @@ package dev.furrow.server.admin;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
@@ -60,7 +61,9 @@ public final class DefinitionRoutes {
                 Integer.class,
                 Long.class,
                 (_, store, tableId) -> store.newestEventTime(tableId));
-    routes.post("/v1/apply", Access.ANY_TOKEN, this::apply).bodyLimit(MAX_APPLY_BYTES);
+    Access definers =
+        actor -> actor.require(actor.has(Role.MODEL_OWNER) ? Role.MODEL_OWNER : Role.WRITER);
+    routes.post("/v1/apply", definers, this::apply).bodyLimit(MAX_APPLY_BYTES);
     routes.get("/v1/catalog", Access.ANY_TOKEN, _ -> list());
     routes.post("/v1/views/{view}/stop", Access.ANY_TOKEN, this::stop);
     routes.post("/v1/views/{view}/resume", Access.ANY_TOKEN, this::resume);

@@ -1,11 +1,13 @@
 package dev.furrow.server.node;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Futures;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
+import dev.furrow.registry.CatalogBudget;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Shards;
@@ -48,8 +50,15 @@ public record NodeContext(
   /** Makes a change on a request's behalf, once for each idempotency key, and waits for it. */
   public <R extends Result> R submit(Request request, Command command, Class<R> type) {
     changeRate.admit(request.actor());
+    requireRoom(request.actor(), command);
     return Futures.await(timeline.submit(request.actor(), request.idempotencyKey(), command))
         .result(type);
+  }
+
+  /** See {@link CatalogBudget#admit}. */
+  public void requireRoom(Actor actor, Command command) {
+    CatalogBudget.OF_THIS_NODE.admit(
+        catalog(), this::currentCatalog, timeline.now(), actor, command);
   }
 
   /**

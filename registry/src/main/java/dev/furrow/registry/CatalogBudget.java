@@ -1,0 +1,67 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.CatalogSize;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the catalog, which every node holds for good, to a part of the heap. A node asks before it
+ * proposes a command, since heaps may differ and the registry's decisions must not.
+ */
+public record CatalogBudget(long bytes) {
+  public static final CatalogBudget OF_THIS_NODE =
+      new CatalogBudget(Runtime.getRuntime().maxMemory() / 16);
+
+  private static final int LARGE_COMMAND_BYTES = 64 << 10;
+
+  /**
+   * Throws if the command is not to be proposed. A large one is tried first, so that it is judged
+   * by what it adds, and stays out of the log if it would be refused.
+   *
+   * @param current waits for a catalog with every committed change
+   */
+  public void admit(
+      Catalog known, Supplier<Catalog> current, long time, Actor actor, Command command) {
+    Catalog after = known;
+    if (Json.bytes(command).length > LARGE_COMMAND_BYTES && !(command instanceof Command.OnLoad)) {
+      Catalog before = current.get();
+      Outcome preview = Registry.preview(before, time, actor, command);
+      preview.result(Result.class);
+      if (preview.changes().isEmpty()) {
+        return;
+      }
+      after = before.with(preview.changes());
+    }
+    if (!hasRoom(after.size(), actor, command)) {
+      throw FurrowException.refused(
+          "the catalog has no room for more from team %s, whose records take %d KiB of %d in all; this node's heap allows %d KiB (give the nodes more memory)"
+              .formatted(
+                  actor.team(),
+                  after.size().of(actor.team()) >> 10,
+                  after.size().total() >> 10,
+                  bytes >> 10));
+    }
+  }
+
+  private boolean hasRoom(CatalogSize size, Actor actor, Command command) {
+    long own = size.of(actor.team());
+    return switch (command) {
+      // Each undoes something that was admitted, and only once.
+      case Command.Rollback _, Command.RevokeToken _, Command.AbandonLoad _, Command.RevertLoad _ ->
+          true;
+      case Command.Apply _,
+          Command.BeginLoad _,
+          Command.RegisterModel _,
+          Command.RecordResult _,
+          Command.RecordGateRun _ ->
+          actor.administrator()
+              ? size.total() <= bytes
+              : own <= (bytes - (size.total() - own)) / 4 * 3;
+      // The rest finish what has begun, or deal with an incident.
+      default -> actor.administrator() || (own <= bytes / 8 * 7 && size.total() <= bytes / 4 * 5);
+    };
+  }
+}

@@ -1,0 +1,29 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.models.Alias;
+import dev.furrow.catalog.models.AliasMove;
+import java.util.ArrayList;
+import java.util.List;
+
+/** {@link Alias#rollbackTargets} under an entry's own edition. */
+final class RollbackTargets {
+  private RollbackTargets() {}
+
+  static List<Integer> of(Alias alias, Decision decision) {
+    return decision.since(Edition.THIRD) ? alias.rollbackTargets() : former(alias);
+  }
+
+  /** A return to a version that had been jumped over jumped over nothing. */
+  private static List<Integer> former(Alias alias) {
+    List<Integer> stack = new ArrayList<>();
+    for (AliasMove move : alias.moves()) {
+      if (move.kind() == AliasMove.Kind.ROLLBACK) {
+        int place = stack.indexOf(move.version());
+        stack.subList(place < 0 ? stack.size() - 1 : place, stack.size()).clear();
+      }
+      stack.removeIf(version -> version == move.version());
+      stack.add(move.version());
+    }
+    return stack.reversed().stream().skip(1).toList();
+  }
+}

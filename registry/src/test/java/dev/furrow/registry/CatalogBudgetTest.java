@@ -1,0 +1,80 @@
+package dev.furrow.registry;
+
+import static dev.furrow.registry.Harness.ADMIN;
+import static dev.furrow.registry.RegistrySizeTest.patching;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.tables.Load;
+import dev.furrow.core.FurrowException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CatalogBudgetTest {
+  private static final CatalogBudget BUDGET = new CatalogBudget(200_000);
+  private static final Load.File FILE = new Load.File("f".repeat(900), "0".repeat(64));
+
+  private final Harness cluster = Harness.lending();
+  private final Actor loader = cluster.token("loader", "platform", Role.WRITER);
+
+  @Test
+  void aTeamThatFillsItsPartLeavesRoomForOthersAndGetsItBackByAbandoning() {
+    Actor other = cluster.token("other", "risk", Role.WRITER);
+    Command load = patching("events", Collections.nCopies(50, FILE));
+    fill(loader, load);
+
+    assertThat(cluster.catalog().size().total()).isBetween(150_000L, 220_000L);
+    cluster
+        .catalog()
+        .pendingLoads()
+        .forEach(pending -> run(loader, new Command.AbandonLoad(pending.id())));
+    run(other, patching("bureau@v1", List.of(FILE)));
+    run(loader, load);
+    assertThat(Catalog.decode(cluster.catalog().encode()).size())
+        .isEqualTo(cluster.catalog().size());
+  }
+
+  @Test
+  void aFullCatalogStillTakesRollbacksAndRevocations() {
+    Actor owner = cluster.token("owner", "cards", Role.MODEL_OWNER);
+    cluster.promoteNew("spend@v1:purchases_1h");
+    cluster.promoteNew("spend@v1:purchases_1h");
+    fill(
+        owner,
+        new Command.OverrideLag(
+            "risk", Duration.ofHours(1), Duration.ofHours(1), "r".repeat(2_000)));
+    run(loader, patching("events", List.of()));
+    fill(ADMIN, new Command.RecordResult("risk", 2, "load_test", true, "e".repeat(16_000)));
+
+    run(owner, Harness.rollingBack(null, false));
+    run(ADMIN, new Command.RevokeToken("owner", null));
+  }
+
+  @Test
+  void aLargeCommandIsJudgedByWhatItWouldDo() {
+    assertThatThrownBy(() -> admit(loader, patching("events", Collections.nCopies(300, FILE))))
+        .hasMessageContaining("no room");
+    assertThatThrownBy(() -> admit(loader, patching("n".repeat(100_000), List.of())))
+        .hasMessageContaining("there is no source");
+  }
+
+  private void fill(Actor actor, Command command) {
+    assertThatThrownBy(() -> Collections.nCopies(100, command).forEach(each -> run(actor, each)))
+        .isInstanceOf(FurrowException.class)
+        .hasMessageContaining("no room for more from team " + actor.team());
+  }
+
+  private void run(Actor actor, Command command) {
+    admit(actor, command);
+    cluster.run(actor, command);
+  }
+
+  private void admit(Actor actor, Command command) {
+    BUDGET.admit(cluster.catalog(), cluster::catalog, cluster.now() + 1, actor, command);
+  }
+}
