@@ -35,9 +35,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The registry has no leader, so writes and scoring have stopped"}
       - alert: FurrowTimeAhead
-        expr: max(furrow_time_ahead_seconds) > 10
+        expr: max(abs(furrow_time_ahead_seconds)) > 10
         labels: {severity: page}
-        annotations: {summary: "The cluster's time is far ahead of most nodes' clocks, so scores are stale"}
+        annotations: {summary: "The cluster's time is far from most nodes' clocks, so scores are stale"}
       - alert: FurrowNodeDown
         expr: min(furrow_nodes_down) > 0
         for: 2m

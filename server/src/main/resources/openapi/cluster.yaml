@@ -15,7 +15,7 @@ paths:
                 properties:
                   cluster: {type: string}
                   time: {$ref: '#/components/schemas/Time'}
-                  time_problem: {type: string, description: Present while that time is far ahead of most nodes' clocks.}
+                  time_problem: {type: string, description: Present while that time is far from most nodes' clocks.}
                   registry_problem: {type: string, description: Present while a member of the registry can't vote.}
                   shards: {type: integer}
                   copies: {type: integer}
@@ -72,6 +72,25 @@ paths:
                     type: array
                     items: {type: array, items: {type: string}}
                     description: The nodes of each shard, its primary first.
+  /v1/time/confirm:
+    post:
+      operationId: confirmTime
+      tags: [Cluster]
+      summary: Let the cluster's time follow clocks that have leapt
+      description: It can't be undone. It does nothing while the two agree, and is refused while the clocks are far behind.
+      security: [{token: [administrator]}]
+      parameters:
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {reason: {type: string}}
+      responses:
+        '200':
+          description: The change is committed, and the time leaps within a second.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
   /v1/nodes/{name}/drain:
     post:
       operationId: drainNode

@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.furrow.core.Durations;
@@ -9,8 +10,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * When the cluster's time was ahead of most nodes' clocks. It can't go back, so it then runs at
- * half speed until they catch up. Both shape a lag, which must read the same on every replay.
+ * When the cluster's time and most nodes' clocks disagreed. Time can't go back, so while it is ahead
+ * it runs at half speed, and while it is far behind it waits for leave to leap. Each shapes a lag,
+ * which must read the same on every replay.
  */
 public record ClockHistory(@JsonValue List<Spell> spells) {
   public static final ClockHistory NONE = new ClockHistory(List.of());
@@ -18,11 +20,19 @@ public record ClockHistory(@JsonValue List<Spell> spells) {
   /** How many times slower than real time the cluster's runs while it is ahead. */
   public static final int SLOWDOWN = 2;
 
-  /** Any further ahead, a window that ends "now" lacks too much of what its caller means. */
+  /** Any further off, a window that ends "now" lacks too much of what its caller means. */
   public static final long FAR = 10 * Times.SECOND;
 
-  /** From this acceptance time until the next spell, time was {@code ahead} microseconds ahead. */
-  public record Spell(@Micros long from, long ahead) {}
+  /**
+   * From this acceptance time until the next spell, time was {@code ahead} microseconds ahead.
+   *
+   * @param ahead negative if it was far behind
+   * @param confirmed whether an administrator said that the clocks were right
+   */
+  public record Spell(
+      @Micros long from,
+      long ahead,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed) {}
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public ClockHistory {
@@ -42,10 +52,32 @@ public record ClockHistory(@JsonValue List<Spell> spells) {
     return 0;
   }
 
-  /** Like {@link #ahead}, but 0 unless that is over {@link #FAR}. */
+  /** Like {@link #ahead}, but 0 unless that is over {@link #FAR} either way. */
   public long farAhead(long asOf) {
     long ahead = ahead(asOf);
-    return ahead > FAR ? ahead : 0;
+    return Math.abs(ahead) > FAR ? ahead : 0;
+  }
+
+  /**
+   * The leap that would bring time back to the clocks, as far as there is a reason to believe them:
+   * an administrator's word, or else what time gave up when it last ran slow.
+   */
+  public long vouchedLeap() {
+    int first = spells.size();
+    while (first > 0 && spells.get(first - 1).ahead() < 0) {
+      first--;
+    }
+    if (first == spells.size()) {
+      return 0;
+    } else if (spells.getLast().confirmed()) {
+      return -spells.getLast().ahead();
+    }
+    int end = first > 0 && spells.get(first - 1).ahead() == 0 ? first - 1 : first;
+    int start = end;
+    while (start > 0 && spells.get(start - 1).ahead() > 0) {
+      start--;
+    }
+    return (spells.get(end).from() - spells.get(start).from()) * (SLOWDOWN - 1);
   }
 
   /** The real time that the last {@code lag} microseconds before {@code asOf} took to pass. */
@@ -67,7 +99,11 @@ public record ClockHistory(@JsonValue List<Spell> spells) {
   }
 
   public static String describe(long ahead) {
-    return "the cluster's time is %s ahead of most nodes' clocks"
-        .formatted(Durations.formatMicros(ahead));
+    String form =
+        ahead >= 0
+            ? "the cluster's time is %s ahead of most nodes' clocks"
+            : "most nodes' clocks have leapt %s past the cluster's time (if they are right, an"
+                + " administrator says so with `furrow confirm-time`)";
+    return form.formatted(Durations.formatMicros(Math.abs(ahead)));
   }
 }

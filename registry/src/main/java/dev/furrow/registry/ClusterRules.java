@@ -1,5 +1,6 @@
 package dev.furrow.registry;
 
+import dev.furrow.core.Durations;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClockHistory;
@@ -136,16 +137,35 @@ final class ClusterRules {
   static Result recordTimeAhead(Decision decision, Command.RecordTimeAhead ahead) {
     ClusterRecord cluster = decision.catalog.cluster();
     ClockHistory clock =
-        cluster.clock().plus(new ClockHistory.Spell(decision.time, ahead.micros()));
+        cluster.clock().plus(new ClockHistory.Spell(decision.time, ahead.micros(), false));
     decision.change(new Change.PutCluster(cluster.withClock(clock)));
-    boolean far = clock.farAhead(decision.time) > 0;
-    if (far != (cluster.clock().farAhead(decision.time) > 0)) {
+    int side = Long.signum(clock.farAhead(decision.time));
+    if (side != Long.signum(cluster.clock().farAhead(decision.time))) {
       decision.audit(
-          far ? "time_ahead" : "time_in_step",
+          side == 0 ? "time_in_step" : side > 0 ? "time_ahead" : "time_behind",
           cluster.id(),
           ClockHistory.describe(ahead.micros()),
           null);
     }
+    return decision.done();
+  }
+
+  static Result confirmTime(Decision decision, Command.ConfirmTime command) {
+    decision.actor.require(Role.ADMINISTRATOR);
+    ClusterRecord cluster = decision.catalog.cluster();
+    long ahead = cluster.clock().ahead(decision.time);
+    if (ahead > ClockHistory.FAR) {
+      throw FurrowException.refused(ClockHistory.describe(ahead) + ", and it never goes back");
+    } else if (ahead >= 0) {
+      return decision.done();
+    }
+    ClockHistory clock = cluster.clock().plus(new ClockHistory.Spell(decision.time, ahead, true));
+    decision.change(new Change.PutCluster(cluster.withClock(clock)));
+    decision.audit(
+        "confirm_time",
+        cluster.id(),
+        "a leap of " + Durations.formatMicros(-ahead),
+        command.reason());
     return decision.done();
   }
 

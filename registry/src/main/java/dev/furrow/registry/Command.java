@@ -110,6 +110,9 @@ public sealed interface Command {
   /** Says how many microseconds the cluster's time is ahead of most nodes' clocks. */
   record RecordTimeAhead(long micros) implements Internal {}
 
+  /** Says that clocks which have leapt are right, so that the cluster's time may follow them. */
+  record ConfirmTime(@Nullable String reason) implements Command {}
+
   /** Starts, or calls off, moving everything away from a node. */
   record DrainNode(String name, boolean draining) implements Command {}
 

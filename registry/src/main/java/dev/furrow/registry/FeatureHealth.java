@@ -50,8 +50,9 @@ final class FeatureHealth {
           .forEach(objections::add);
     }
     long ahead = catalog.cluster().clock().farAhead(time);
-    if (ahead > Times.of(spec.tolerateLag())) {
-      objections.add(ClockHistory.describe(ahead) + " (correct them, or let them catch up)");
+    if (Math.abs(ahead) > Times.of(spec.tolerateLag())) {
+      String advice = ahead > 0 ? " (correct them, or let them catch up)" : "";
+      objections.add(ClockHistory.describe(ahead) + advice);
     }
     return List.copyOf(objections);
   }

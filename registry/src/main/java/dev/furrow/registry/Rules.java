@@ -52,6 +52,7 @@ final class Rules {
       case Command.RemoveNode remove -> ClusterRules.remove(decision, remove);
       case Command.RecordNightlyRun run -> ClusterRules.recordNightlyRun(decision, run);
       case Command.RecordTimeAhead ahead -> ClusterRules.recordTimeAhead(decision, ahead);
+      case Command.ConfirmTime confirm -> ClusterRules.confirmTime(decision, confirm);
       case Command.Place place -> PlacementRules.place(decision, ledger, place);
       case Command.ReportPartitions report -> PlacementRules.report(decision, report);
       case Command.ReportMisKeying report -> PlacementRules.report(decision, report);

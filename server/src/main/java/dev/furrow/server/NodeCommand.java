@@ -81,7 +81,7 @@ final class NodeCommand implements Callable<Integer> {
             : null;
     TimelineSettings settings = timelineSettings(halted);
     if (simulated != null) {
-      settings = settings.withWallClock(simulated::now);
+      settings = settings.withSimulatedClock(simulated::now);
     }
     Node node = new Node(localNode(), dataFolder, settings, nightlyAt, simulated);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));

@@ -105,7 +105,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
 
   private Heartbeat heartbeat() {
     // The nonce is read first: whoever began to wait before it is then known to be waiting.
-    long nonce = System.nanoTime();
+    long nonce = feed.newNonce();
     Bookmark applied = feed.entry();
     return new Heartbeat(
         feed.processId(),

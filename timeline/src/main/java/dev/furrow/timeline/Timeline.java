@@ -43,7 +43,7 @@ public interface Timeline {
   long processId();
 
   /**
-   * How long ago, on this machine's steady clock, {@code asOf} was proved to include everything
+   * How long ago, by the faster of this machine's two clocks, {@code asOf} was proved to include everything
    * committed. Takes no lock. With no proof it is beyond any limit, but safe to add to.
    */
   long proofAgeNanos(long asOf);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param tick the shortest time between two cuts
  * @param replaceAfter how long a node may be silent before its copies and its seat are replaced
  * @param snapshotEvery registry entries between snapshots
+ * @param isSimulated whether the wall clock leaps by design
  * @param contact any node of the cluster, to ask for the leader beside the founders
  */
 public record TimelineSettings(
@@ -27,6 +28,7 @@ public record TimelineSettings(
     Duration replaceAfter,
     int snapshotEvery,
     LongSupplier wallClock,
+    boolean isSimulated,
     @Nullable NodeAddress contact) {
 
   public static TimelineSettings of(Path identityFolder, Path folder, Consumer<String> onHalt) {
@@ -38,31 +40,37 @@ public record TimelineSettings(
         Duration.ofMinutes(2),
         8_192,
         Times::wallClock,
+        false,
         null);
   }
 
   public TimelineSettings withTick(Duration tick) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, contact);
+        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
   }
 
   public TimelineSettings withReplaceAfter(Duration replaceAfter) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, contact);
+        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
   }
 
   public TimelineSettings withSnapshotEvery(int snapshotEvery) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, contact);
+        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
   }
 
   public TimelineSettings withContact(NodeAddress contact) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, contact);
+        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
   }
 
   public TimelineSettings withWallClock(LongSupplier wallClock) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, contact);
+        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
+  }
+
+  public TimelineSettings withSimulatedClock(LongSupplier clock) {
+    return new TimelineSettings(
+        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, clock, true, contact);
   }
 }

@@ -34,6 +34,9 @@ class SlowedTimeTest {
         Cable cable = new Cable(port, nodes.node("n1").port());
         FurrowClient writer = FurrowClient.connect("http://127.0.0.1:" + port, nodes.token())) {
       restart("-Dfurrow.clockSkewSeconds=3600");
+      eventually().until(() -> accounts.client.get("/v1/status").toString().contains("leapt"));
+      CLUSTER.cli().text("confirm-time", "--reason", "a mistake");
+      eventually().until(() -> !accounts.client.get("/v1/status").has("time_problem"));
       restart();
       eventually()
           .until(() -> accounts.client.get("/v1/status").toString().contains("ahead of most"));

@@ -1,5 +1,7 @@
 package dev.furrow.acceptance.ingest;
 
+import java.util.List;
+import dev.furrow.client.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -11,6 +13,7 @@ import dev.furrow.client.Score;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,7 @@ class WrongClocksTest {
   private final LocalCluster nodes = CLUSTER.nodes();
 
   @Test
-  void timeLeapsOnlyWithAMajorityAndIsNotFreshWhileItIsFarAhead() throws InterruptedException {
+  void timeLeapsOnlyWithAConfirmedMajorityAndIsNotFreshWhileItIsFarOff() throws InterruptedException {
     try (Accounts accounts = new Accounts(CLUSTER, "events", "watermark: caught_up")) {
       accounts.register("strict");
       accounts.promote("strict");
@@ -48,14 +51,21 @@ class WrongClocksTest {
       assertThat(sound.degraded()).isFalse();
 
       restart("n3", A_DAY_AHEAD);
+      awaitRefusal(accounts, "have leapt");
+      assertThat(time(accounts)).isCloseTo(Times.wallClock(), within(Times.HOUR));
+      assertThat(statusOfARowIn(accounts, Times.HOUR)).as("if the clocks are right").isEqualTo(503);
+      assertThat(statusOfARowIn(accounts, 2 * Times.DAY)).as("by any clock").isEqualTo(400);
+      restart("n3");
+      Accounts.eventually()
+          .untilAsserted(() -> assertThat(accounts.score("strict", 1).degraded()).isFalse());
+
+      restart("n3", A_DAY_AHEAD);
+      awaitRefusal(accounts, "have leapt");
+      CLUSTER.cli().text("confirm-time", "--reason", "a mistake");
       Accounts.eventually().until(() -> time(accounts) > Times.wallClock() + 23 * Times.HOUR);
       restart("n3");
 
-      Accounts.eventually()
-          .untilAsserted(
-              () ->
-                  assertThatThrownBy(() -> accounts.score("strict", 1))
-                      .hasMessageContaining("ahead of most nodes' clocks"));
+      awaitRefusal(accounts, "ahead of most nodes' clocks");
       assertThatThrownBy(() -> accounts.totals(1)).hasMessageContaining("event_time");
       accounts.register("tolerant");
       assertThatThrownBy(() -> accounts.promote("tolerant"))
@@ -75,6 +85,18 @@ class WrongClocksTest {
       assertThat(degraded.degraded()).isTrue();
       assertThat(degraded.lagMs()).isGreaterThan(23.0 * Times.HOUR / Times.MILLISECOND);
     }
+  }
+
+  private static void awaitRefusal(Accounts accounts, String why) {
+    Accounts.eventually()
+        .untilAsserted(
+            () -> assertThatThrownBy(() -> accounts.score("strict", 1)).hasMessageContaining(why));
+  }
+
+  private int statusOfARowIn(Accounts accounts, long micros) {
+    Event event = new Event(2, 1, Times.wallClock() + micros, 1);
+    Request write = Request.post("/v1/sources/events/events", Accounts.lines(List.of(event)));
+    return accounts.client.send(write.onlyTo(URI.create(nodes.urls().getLast()))).status();
   }
 
   private void restart(String node, String... options) {

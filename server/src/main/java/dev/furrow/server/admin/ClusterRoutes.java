@@ -87,6 +87,7 @@ public final class ClusterRoutes {
     routes.get("/v1/status", Access.ANY_TOKEN, _ -> status());
     routes.post("/v1/nodes/{name}/drain", Access.role(Role.ADMINISTRATOR), this::drain);
     routes.post("/v1/nodes/{name}/remove", Access.role(Role.ADMINISTRATOR), this::remove);
+    routes.post("/v1/time/confirm", Access.role(Role.ADMINISTRATOR), this::confirmTime);
   }
 
   /** A node that is forgotten while it has a seat would weaken the registry unseen. */
@@ -106,6 +107,11 @@ public final class ClusterRoutes {
     boolean draining = !request.json(Drain.class).cancel();
     return node.submit(
         request, new Command.DrainNode(request.parameter("name"), draining), Result.Done.class);
+  }
+
+  private Object confirmTime(Request request) {
+    Command confirm = new Command.ConfirmTime(request.json(Reason.class).reason());
+    return node.submit(request, confirm, Result.Done.class);
   }
 
   private Topology topology() {

@@ -115,14 +115,12 @@ public final class IngestRoutes {
 
   private WriteReply store(Table table, RowBodies.Rows body, Deadline deadline) {
     RowBatch rows = body.batch();
-    long now = node.timeline().now();
     RowChecks.eachRow(
         rows,
-        row -> {
-          RowChecks.requireNotFuture(table.schema(), rows.eventTime(row), now);
-          RowChecks.requireFromOrigin(
-              table.schema(), table.origin(), rows.eventTime(row), rows.isRetraction(row));
-        });
+        row ->
+            RowChecks.requireFromOrigin(
+                table.schema(), table.origin(), rows.eventTime(row), rows.isRetraction(row)));
+    long now = Present.requireNotFuture(node.timeline(), table.schema(), rows);
     if (rows.hasAvailableAt()) {
       throw RowChecks.inField(RowReader.AVAILABLE_AT, "belongs to imports only");
     }
@@ -188,13 +186,11 @@ public final class IngestRoutes {
     }
     HeartbeatBody body = request.json(HeartbeatBody.class);
     Watermark rule = stream.watermark();
+    JsonNode time = Bodies.required(body.time(), "time");
     Heartbeat beat =
-        Heartbeat.read(
-            table.schema(),
-            rule,
-            Bodies.required(body.time(), "time"),
-            body.producer(),
-            node.timeline().now());
+        Present.judge(
+            node.timeline(),
+            now -> Heartbeat.read(table.schema(), rule, time, body.producer(), now));
     if (rule.kind() == Watermark.Kind.CAUGHT_UP) {
       return new HeartbeatReply(node.timeline().time(), null);
     }

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.server.ingest.Present;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.ingest.DefinitionLease;
@@ -124,7 +125,7 @@ final class Session implements AutoCloseable {
     if (!catalog.table(tableId()).equals(context.assignment().table())) {
       return false;
     }
-    context.destination().count(cursor.take(records, node.timeline().now()));
+    context.destination().count(cursor.take(records, Present.undisputed(node.timeline())));
     return true;
   }
 

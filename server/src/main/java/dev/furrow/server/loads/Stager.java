@@ -1,5 +1,6 @@
 package dev.furrow.server.loads;
 
+import dev.furrow.server.ingest.Present;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -110,17 +111,16 @@ final class Stager {
     RowBodies.Rows rows =
         RowBodies.read(request, importing ? RowReader.forImport(schema) : new RowReader(schema));
     RowBatch batch = rows.batch();
-    long now = node.timeline().now();
     long origin = node.catalog().table(schema.id()).origin();
     RowChecks.eachRow(
         batch,
         row -> {
           RowChecks.requireWithin(schema, batch.eventTime(row), load.range());
-          RowChecks.requireNotFuture(schema, batch.eventTime(row), now);
           RowChecks.requireFromOrigin(
               schema, origin, batch.eventTime(row), batch.isRetraction(row));
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
         });
+    Present.requireNotFuture(node.timeline(), schema, batch);
     return new Chunk(rows, batch.splitByShard(node.shardCount()));
   }
 

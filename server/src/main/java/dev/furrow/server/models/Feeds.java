@@ -21,15 +21,19 @@ public final class Feeds {
   /**
    * The lag of the feed that is furthest behind. A batch feed counts only once past its max lag.
    *
-   * @param table empty if the cluster's time is further ahead of the clocks than any feed is behind
+   * @param table empty if the cluster's time is further from the clocks than any feed is behind
    * @param micros {@code Long.MAX_VALUE} if the feed has never delivered
    */
-  public record Lag(String table, long micros) {
+  public record Lag(String table, long micros, boolean clocksLeapt) {
     static final Lag NONE = new Lag("", 0);
+
+    Lag(String table, long micros) {
+      this(table, micros, false);
+    }
 
     public String describe() {
       if (table.isEmpty()) {
-        return ClockHistory.describe(micros);
+        return ClockHistory.describe(clocksLeapt ? -micros : micros);
       }
       return micros == Long.MAX_VALUE
           ? table + " has delivered nothing yet"
@@ -64,7 +68,7 @@ public final class Feeds {
       Catalog catalog, ShardStore store, @Nullable EntityKey entity, long asOf, long snapshot) {
     ClockHistory clock = catalog.cluster().clock();
     long ahead = clock.farAhead(asOf);
-    Lag worst = ahead == 0 ? Lag.NONE : new Lag("", ahead);
+    Lag worst = ahead == 0 ? Lag.NONE : new Lag("", Math.abs(ahead), ahead < 0);
     for (int feed = 0; feed < tableIds.length; feed++) {
       TableHistory history = catalog.history(tableIds[feed]);
       Table table = history.table();

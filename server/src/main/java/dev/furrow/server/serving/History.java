@@ -154,9 +154,9 @@ public final class History {
         Access.role(Role.READER),
         request -> {
           Query query = request.json(Query.class);
-          long time = Instants.toAwait(node.timeline(), query.asOf());
-          return onAnyCopy
-              .on(query.entity().shard(node.shardCount()), time, request.body())
+          int shard = query.entity().shard(node.shardCount());
+          return Instants.unlessUncommitted(
+                  node.timeline(), query.asOf(), time -> onAnyCopy.on(shard, time, request.body()))
               .thenApply(answer -> Response.of(Response.JSON, answer));
         });
   }

@@ -1,5 +1,7 @@
 package dev.furrow.server.serving;
 
+import java.util.function.LongFunction;
+import java.util.concurrent.CompletableFuture;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -15,22 +17,31 @@ public final class Instants {
   private Instants() {}
 
   /**
-   * The time to wait for before reading.
+   * Starts a read with the time that it must wait for.
    *
    * @param asked {@link Times#NEVER} for the newest
    */
-  public static long toAwait(Timeline timeline, long asked) {
+  static <T> CompletableFuture<T> unlessUncommitted(
+      Timeline timeline, long asked, LongFunction<CompletableFuture<T>> read) {
     if (asked == Times.NEVER) {
-      return 0;
+      return read.apply(0);
     }
     if (asked == Times.BEGINNING) {
       throw FurrowException.badInput("as_of must be an instant");
     }
-    if (asked > timeline.now() + FURTHEST_AHEAD && Currency.isInTouch(timeline)) {
-      throw FurrowException.refused(
-          "as_of is not committed yet; the newest instant is " + Times.format(timeline.time()));
+    if (asked <= timeline.now() + FURTHEST_AHEAD || !Currency.isInTouch(timeline)) {
+      return read.apply(asked);
     }
-    return asked;
+    // A node that has just woken takes an old update for the present, so it asks before it refuses.
+    return timeline
+        .barrier()
+        .thenApply(
+            newest -> {
+              throw asked > newest
+                  ? FurrowException.refused(
+                      "as_of is not committed yet; the newest instant is " + Times.format(newest))
+                  : FurrowException.unavailable("this node had yet to hear of as_of; try again");
+            });
   }
 
   public static long toRead(Timeline timeline, ShardStore store, long asked) {

@@ -96,14 +96,16 @@ public final class Reading {
 
   /** Completes with the answer in JSON. Never blocks. */
   public CompletableFuture<byte[]> read(Query query) {
-    long time = Instants.toAwait(node.timeline(), query.asOf());
-    return onAnyCopy.on(query.entity().shard(node.shardCount()), time, Json.bytes(query));
+    return Instants.unlessUncommitted(
+        node.timeline(),
+        query.asOf(),
+        time -> onAnyCopy.on(query.entity().shard(node.shardCount()), time, Json.bytes(query)));
   }
 
   /** A read reports no lag, so it must not pass a time far ahead off as now. */
   private void requireThePresent(long asOf) {
     long ahead = node.catalog().cluster().clock().farAhead(asOf);
-    if (ahead > 0) {
+    if (ahead != 0) {
       throw new FurrowException(
           ErrorCode.STALE, ClockHistory.describe(ahead) + ", so a read must name its event_time");
     }

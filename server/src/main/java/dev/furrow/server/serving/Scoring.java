@@ -91,8 +91,12 @@ public final class Scoring {
   }
 
   private CompletableFuture<byte[]> route(Question question) {
+    return Instants.unlessUncommitted(
+        node.timeline(), question.request().asOf(), time -> route(question, time));
+  }
+
+  private CompletableFuture<byte[]> route(Question question, long time) {
     int shard = question.request().entity().shard(node.shardCount());
-    long time = Instants.toAwait(node.timeline(), question.request().asOf());
     ShardStore local = node.shards().local(shard);
     if (local != null
         && local.readableAt() >= time

@@ -40,7 +40,7 @@ public final class Feed {
 
   private final long processId;
   private final List<Consumer<TimelineUpdate>> listeners = new CopyOnWriteArrayList<>();
-  private final Proofs proofs = new Proofs();
+  private final Proofs proofs = new Proofs(System::nanoTime, Times::wallClock);
   private final Waiters timeWaiters = new Waiters();
   private final Waiters proofWaiters = new Waiters();
   private volatile View view = new View(Catalog.EMPTY, Bookmark.NONE, 0);
@@ -166,8 +166,13 @@ public final class Feed {
     return roll.voters();
   }
 
+  /** For a heartbeat. It is the steady clock's reading. */
+  public long newNonce() {
+    return proofs.newNonce();
+  }
+
   public long proofAgeNanos(long asOf) {
-    return proofs.ageNanos(asOf, System.nanoTime());
+    return proofs.ageNanos(asOf);
   }
 
   /** Completes with {@link #time} once the listeners have had the entry at {@code time}. */

@@ -1,5 +1,9 @@
 package dev.furrow.timeline.feed;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
 import dev.furrow.catalog.models.ModelSpec;
 
 /**
@@ -14,28 +18,59 @@ public final class Proofs {
   /** Proofs this much older than the newest are past the limit on lag, like no proof at all. */
   private static final long KEPT_NANOS = ModelSpec.STRICT_LAG.toNanos();
 
-  /** Pairs of entry time and sending moment, newest first. */
-  private volatile long[] pairs = {};
+  /** No echo is waited for any longer. */
+  private static final long LONGEST_ECHO_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  public void add(long entryTime, long sentNanos) {
-    long[] before = pairs;
-    int kept = before.length;
-    while (kept > 0 && sentNanos - before[kept - 1] > KEPT_NANOS) {
-      kept -= 2;
-    }
-    long[] after = new long[kept + 2];
-    after[0] = entryTime;
-    after[1] = sentNanos;
-    System.arraycopy(before, 0, after, 2, kept);
-    pairs = after;
+  private record Proof(long entryTime, long sentNanos, long sentWallMicros) {}
+
+  private final LongSupplier steadyNanos;
+  private final LongSupplier wallMicros;
+
+  /** The wall clock's reading at each nonce that is yet to be echoed. */
+  private final NavigableMap<Long, Long> sent = new ConcurrentSkipListMap<>();
+
+  /** Newest first. */
+  private volatile Proof[] proofs = {};
+
+  Proofs(LongSupplier steadyNanos, LongSupplier wallMicros) {
+    this.steadyNanos = steadyNanos;
+    this.wallMicros = wallMicros;
   }
 
-  /** How long ago {@code asOf} was last known to be current, or {@link #NONE}. */
-  public long ageNanos(long asOf, long nowNanos) {
-    long[] known = pairs;
-    for (int i = 0; i < known.length; i += 2) {
-      if (known[i] <= asOf) {
-        return nowNanos - known[i + 1];
+  long newNonce() {
+    long wall = wallMicros.getAsLong();
+    long nonce = steadyNanos.getAsLong();
+    sent.headMap(nonce - LONGEST_ECHO_NANOS).clear();
+    sent.put(nonce, wall);
+    return nonce;
+  }
+
+  void add(long entryTime, long nonce) {
+    if (!(sent.get(nonce) instanceof Long wall)) {
+      return;
+    }
+    sent.headMap(nonce).clear();
+    Proof[] before = proofs;
+    int kept = before.length;
+    while (kept > 0 && nonce - before[kept - 1].sentNanos() > KEPT_NANOS) {
+      kept--;
+    }
+    Proof[] after = new Proof[kept + 1];
+    after[0] = new Proof(entryTime, nonce, wall);
+    System.arraycopy(before, 0, after, 1, kept);
+    proofs = after;
+  }
+
+  /**
+   * How long ago {@code asOf} was last known to be current, or {@link #NONE}. The steady clock stops
+   * while a machine is suspended, and the wall clock can be set back, so the greater age counts.
+   */
+  long ageNanos(long asOf) {
+    for (Proof proof : proofs) {
+      if (proof.entryTime() <= asOf) {
+        return Math.max(
+            steadyNanos.getAsLong() - proof.sentNanos(),
+            Math.min(NONE / 1_000, wallMicros.getAsLong() - proof.sentWallMicros()) * 1_000);
       }
     }
     return NONE;

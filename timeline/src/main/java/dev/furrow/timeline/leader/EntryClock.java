@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 /**
  * Chooses the times of one leader's entries. Time passes by the leader's steady clock. It leaps
  * only to where a majority of all nodes' clocks are, and slows only while a majority are behind it.
- * It never goes back.
+ * It never goes back, so over time that the steady clock has measured, a long leap needs leave.
  *
  * <p>All arguments are microseconds; {@code monotonic} is the leader's own steady clock.
  */
@@ -32,6 +32,7 @@ final class EntryClock {
   private boolean ready;
   private boolean begun;
   private long recordedAhead;
+  private long longestLeap = ClockHistory.FAR;
   private OptionalLong furtherAheadSince = OptionalLong.empty();
 
   /**
@@ -69,6 +70,11 @@ final class EntryClock {
     return ready;
   }
 
+  /** Lets time leap by this much more than it always may. */
+  void allowLeap(long micros) {
+    longestLeap = ClockHistory.FAR + micros;
+  }
+
   /** The time for the next entry, later than all before it. */
   long next(long monotonic) {
     lastTime = timeAt(monotonic, clocks.bounds(monotonic));
@@ -88,17 +94,30 @@ final class EntryClock {
           recordedAhead > 0 ? elapsed / ClockHistory.SLOWDOWN : elapsed - elapsed / SLEW_DIVISOR;
       time = Math.max(bounds.latest(), lastTime + slowed);
     }
-    return Math.max(bounds.earliest(), Math.max(time, lastTime + 1));
+    time = Math.max(time, lastTime + 1);
+    boolean measured = begun || gapKnown;
+    return measured && bounds.earliest() - time > longestLeap
+        ? time
+        : Math.max(bounds.earliest(), time);
   }
 
   /**
    * How far ahead of the clocks the catalog should say that time is, given what it says. The answer
-   * moves in few steps, and it takes a majority to raise it, or to bring it down from far ahead.
+   * moves in few steps, and it takes a majority to raise it, or to bring it back from far off. It is negative while time is far behind.
    */
   long aheadToRecord(long recorded, long monotonic) {
     recordedAhead = recorded;
     Clocks.Bounds bounds = clocks.bounds(monotonic);
     long time = timeAt(monotonic, bounds);
+    long behind = Math.clamp(-recorded, bounds.earliest() - time, bounds.latest() - time);
+    if (behind > ClockHistory.FAR) {
+      furtherAheadSince = OptionalLong.empty();
+      return recorded < 0 && Math.abs(behind + recorded) < ClockHistory.FAR / 2
+          ? recorded
+          : -behind;
+    } else if (recorded < 0) {
+      return 0;
+    }
     long atLeast = Math.max(0, time - bounds.latest());
     long ahead = Math.clamp(recorded, atLeast, time - bounds.earliest());
     if (ahead <= ClockHistory.FAR && atLeast < (recorded > 0 ? CAUGHT_UP : WORTH_A_SPELL)) {

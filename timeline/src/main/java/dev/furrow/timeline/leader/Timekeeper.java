@@ -57,6 +57,7 @@ final class Timekeeper {
             gapKnown,
             state.ahead());
     countNodes();
+    allowLeap();
   }
 
   EntryClock clock() {
@@ -73,16 +74,27 @@ final class Timekeeper {
 
   void step(Proposer proposer) {
     countNodes();
+    allowLeap();
     if (!clock.isReady()) {
       giveWayInTime();
     } else if (state.catalog().created() && recording.isDone()) {
       long ahead = clock.aheadToRecord(state.ahead(), monotonic());
       if (ahead != state.ahead()) {
-        if (ahead > ClockHistory.FAR) {
+        if (Math.abs(ahead) > ClockHistory.FAR) {
           LOG.warn("Scores are stale: {}", ClockHistory.describe(ahead));
         }
         recording = proposer.propose(new Command.RecordTimeAhead(ahead));
       }
+    }
+  }
+
+  private void allowLeap() {
+    if (node.settings().isSimulated() || !state.catalog().created()) {
+      clock.allowLeap(Long.MAX_VALUE / 2);
+    } else if (state.ahead() < 0) {
+      clock.allowLeap(state.catalog().cluster().clock().vouchedLeap() + Suspensions.totalMicros());
+    } else {
+      clock.allowLeap(0);
     }
   }
 

@@ -36,7 +36,7 @@ class EntryClockTest {
 
     Term(int nodes, boolean gapKnown, long ahead) {
       if (ahead > 0) {
-        history = history.plus(new ClockHistory.Spell(NOON, ahead));
+        history = history.plus(new ClockHistory.Spell(NOON, ahead, false));
       }
       clocks.setNodes(IntStream.range(0, nodes).mapToObj(node -> "n" + node).toList());
       clock = new EntryClock(clocks, Math.min(2, nodes), NOON, 0, gapKnown, ahead);
@@ -56,15 +56,20 @@ class EntryClockTest {
       for (long end = now + duration; now < end; ) {
         now += TICK;
         hear(errors);
+        clock.allowLeap(history.vouchedLeap());
         long ahead = clock.aheadToRecord(history.ahead(time), now);
         long next = clock.next(now);
         assertThat(next).isGreaterThan(time);
         if (ahead != history.ahead(time)) {
-          history = history.plus(new ClockHistory.Spell(next, ahead));
+          history = history.plus(new ClockHistory.Spell(next, ahead, false));
         }
         time = next;
         momentOfTime.put(time, now);
       }
+    }
+
+    void confirm() {
+      history = history.plus(new ClockHistory.Spell(time, history.ahead(time), true));
     }
 
     long error() {
@@ -123,12 +128,60 @@ class EntryClockTest {
   }
 
   @Test
-  void aLeapThatAMajorityAgreeOnIsTakenAtOnce() {
+  void aShortLeapThatAMajorityAgreeOnIsTakenAtOnce() {
     Term term = new Term(5, true);
     term.run(SECOND, 0, 0, 0, 0, 0);
-    term.run(TICK, DAY, DAY, DAY, 0, SILENT);
+    term.run(TICK, 9 * SECOND, 9 * SECOND, 9 * SECOND, 0, SILENT);
 
+    assertThat(term.error()).isEqualTo(9 * SECOND);
+  }
+
+  @Test
+  void clocksThatLeapFarMoveNothingAndAreRecordedUntilMostHaveReturned() {
+    Term term = new Term(3, true);
+    term.run(TICK, DAY, DAY, 0);
+    assertThat(term.history.farAhead(term.time)).isEqualTo(-DAY);
+
+    term.run(MINUTE, DAY, DAY, 0);
+    term.run(MINUTE, DAY, SILENT, 0);
+    assertThat(term.history.farAhead(term.time)).as("without a majority").isEqualTo(-DAY);
+
+    term.run(SECOND, DAY, 0, 0);
+    assertThat(term.history.spells()).extracting(ClockHistory.Spell::ahead).containsExactly(-DAY, 0L);
+    assertThat(term.error()).isZero();
+  }
+
+  @Test
+  void aConfirmationAllowsThatLeapAndNoOther() {
+    Term term = new Term(3, true);
+    term.run(SECOND, HOUR, HOUR, 0);
+    term.confirm();
+    term.run(SECOND, DAY, DAY, 0);
+    assertThat(term.error()).isZero();
+
+    term.confirm();
+    term.run(SECOND, DAY, DAY, 0);
     assertThat(term.error()).isEqualTo(DAY);
+    assertThat(term.history.ahead(term.time)).isZero();
+
+    term.run(SECOND, DAY + HOUR, DAY + HOUR, 0);
+    assertThat(term.error()).isEqualTo(DAY);
+  }
+
+  @Test
+  void timeThatRanSlowForWrongClocksIsMadeUpOnceWithNoOperator() {
+    for (long wrongFor : new long[] {2 * MINUTE, HOUR}) {
+      Term term = new Term(3, true);
+      term.run(wrongFor, -10 * MINUTE, -10 * MINUTE, 0);
+      assertThat(term.error()).isLessThan(-50 * SECOND);
+
+      term.run(SECOND, 0, 0, 0);
+      assertThat(term.error()).isZero();
+      assertThat(term.history.ahead(term.time)).isZero();
+
+      term.run(SECOND, 30 * SECOND, 30 * SECOND, 0);
+      assertThat(term.error()).isZero();
+    }
   }
 
   @Test
@@ -142,6 +195,8 @@ class EntryClockTest {
   @Test
   void timeThatIsAheadSaysSoUntilTheClocksHaveCaughtUp() {
     Term term = new Term(3, true);
+    term.run(SECOND, HOUR, HOUR, 0);
+    term.confirm();
     term.run(SECOND, HOUR, HOUR, 0);
     term.run(2 * SECOND, 0, 0, 0);
     assertThat(term.history.farAhead(term.time)).isCloseTo(HOUR, within(SECOND));
