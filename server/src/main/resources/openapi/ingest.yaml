@@ -277,7 +277,7 @@ components:
         accepted_at: {$ref: '#/components/schemas/Time'}
         rows: {type: integer}
         undeclared_fields: {type: array, items: {type: string}}
-        hidden_rows: {type: integer, description: 'Rows that no read will see, since a load or import owns their event times.'}
+        hidden_rows: {type: integer, description: 'Rows that no read will see, since a load or import owns their event times, or a patch has the same row.'}
         warning: {type: string, description: What to do about the hidden rows.}
     Heartbeat:
       type: object

@@ -76,8 +76,11 @@ public interface ShardStore extends AutoCloseable {
    */
   long newestEventTime(int tableId);
 
-  /** How many streamed rows arrived for a range that a load already owned. */
+  /** How many streamed rows arrived for a range that a load owned, or a row that a patch had. */
   long hiddenRows(int tableId);
+
+  /** How many others arrived for a load's range once it was sealed, and before it was published. */
+  long rowsWhileSealed(long loadId);
 
   /**
    * Visits every version of an entity's rows that was accepted by the sight's time, in order of

@@ -12,7 +12,9 @@ import dev.furrow.store.engine.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,8 @@ class StoreModelTest {
   private ModelChecks checks;
   private boolean hasIds;
   private long hiddenRows;
+
+  private final Map<Long, List<Written>> patches = new HashMap<>();
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 30));
@@ -143,7 +147,11 @@ class StoreModelTest {
       assertThat(stored).isEqualTo(load == null || load.sealedAt() == Times.NEVER);
       if (stored) {
         batch.forEach(row -> model.add(row, harness.now + 1, loadId));
-        hiddenRows += load == null ? batch.stream().filter(this::isOwned).count() : 0;
+        if (load != null && !load.ownsRange()) {
+          patches.computeIfAbsent(loadId, _ -> new ArrayList<>()).addAll(batch);
+        }
+        hiddenRows +=
+            load == null ? batch.stream().filter(row -> isOwned(row) || isPatched(row)).count() : 0;
       }
     }
     harness.tick(1);
@@ -173,6 +181,17 @@ class StoreModelTest {
                 load.ownsRange()
                     && load.visibleAt(harness.now + 1)
                     && load.range().contains(row.time()));
+  }
+
+  private boolean isPatched(Written row) {
+    return harness.loads.of(TABLE).stream()
+        .filter(load -> load.visibleAt(harness.now + 1))
+        .flatMap(load -> patches.getOrDefault(load.id(), List.of()).stream())
+        .anyMatch(
+            patched ->
+                patched.entity().equals(row.entity())
+                    && patched.time() == row.time()
+                    && patched.id().equals(row.id()));
   }
 
   private Sight anySight() {

@@ -1,7 +1,5 @@
 package dev.furrow.acceptance.ingest;
 
-import java.util.List;
-import dev.furrow.client.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -9,12 +7,14 @@ import static org.assertj.core.api.Assertions.within;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.Request;
 import dev.furrow.client.Score;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -28,7 +28,8 @@ class WrongClocksTest {
   private final LocalCluster nodes = CLUSTER.nodes();
 
   @Test
-  void timeLeapsOnlyWithAConfirmedMajorityAndIsNotFreshWhileItIsFarOff() throws InterruptedException {
+  void timeLeapsOnlyWithAConfirmedMajorityAndIsNotFreshWhileItIsFarOff()
+      throws InterruptedException {
     try (Accounts accounts = new Accounts(CLUSTER, "events", "watermark: caught_up")) {
       accounts.register("strict");
       accounts.promote("strict");

@@ -235,12 +235,17 @@ public final class ShardHost implements Shards, AutoCloseable {
         Peers.body(payload.length).varint(shard).varint(epoch.epoch()).sized(payload);
     return peers
         .call(epoch.primary(), kind.messageType(), request, kind.patience())
-        .thenApply(reply -> new Receipt(reply.int64(), reply.int8() == 1));
+        .thenApply(reply -> new Receipt(reply.int64(), reply.int8() == 1, reply.count()));
   }
 
   private CompletableFuture<Bytes.Writer> onForwardedWrite(WriteKind kind, Bytes.Reader request) {
     return writeAsPrimary(request.count(), request.count(), kind, request.sized())
-        .thenApply(done -> Peers.body(0).int64(done.acceptedAt()).int8(done.applied() ? 1 : 0));
+        .thenApply(
+            done ->
+                Peers.body(0)
+                    .int64(done.acceptedAt())
+                    .int8(done.applied() ? 1 : 0)
+                    .varint(done.hiddenRows()));
   }
 
   private CompletableFuture<Receipt> writeAsPrimary(

@@ -6,6 +6,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
@@ -158,15 +159,18 @@ final class StoreFolder implements CopyStore {
   }
 
   @Override
-  public boolean apply(long position, long acceptedAt, byte[] payload) {
+  public Receipt apply(long position, long acceptedAt, byte[] payload) {
     Generation generation = requireNonNull(working);
     ShardWrite write = ShardWrite.decode(payload);
     timedSnapshots.beforeApply(generation.store, acceptedAt);
     try {
       // The cut's time is the same on every copy, so they all decide alike, however late they do.
       boolean inTime = acceptedAt <= write.deadline();
-      return generation.store.apply(position, acceptedAt, inTime ? write : write.emptied())
-          && inTime;
+      ShardStore store = generation.store;
+      long hiddenBefore = store.hiddenRows(write.tableId());
+      boolean stored = store.apply(position, acceptedAt, inTime ? write : write.emptied());
+      return new Receipt(
+          acceptedAt, stored && inTime, (int) (store.hiddenRows(write.tableId()) - hiddenBefore));
     } catch (RuntimeException | Error e) {
       // Only a refusal promises that nothing was stored. Otherwise go back to the last flush.
       generation.mustReopen = !(e instanceof FurrowException refusal && refusal.code().retryable());

@@ -265,9 +265,9 @@ final class Applier {
       for (Cut cut : cuts) {
         for (; next < entries.size() && entries.get(next).position() <= cut.to(); next++) {
           Logged entry = entries.get(next);
-          boolean stored = store.apply(entry.position(), cut.time(), entry.payload());
+          Receipt receipt = store.apply(entry.position(), cut.time(), entry.payload());
           entry.slot().retire();
-          receipts.add(new Receipt(cut.time(), stored));
+          receipts.add(receipt);
         }
         store.advance(cut.time());
         reached = cut.time();

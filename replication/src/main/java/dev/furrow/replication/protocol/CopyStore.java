@@ -1,5 +1,6 @@
 package dev.furrow.replication.protocol;
 
+import dev.furrow.replication.Receipt;
 import dev.furrow.store.Progress;
 import java.io.IOException;
 
@@ -18,7 +19,7 @@ public interface CopyStore {
   boolean needsOpening();
 
   /** Returns the store's verdict on the write. Stores nothing if it throws. */
-  boolean apply(long position, long acceptedAt, byte[] payload) throws IOException;
+  Receipt apply(long position, long acceptedAt, byte[] payload) throws IOException;
 
   /** Lets readers see everything up to {@code time}. */
   void advance(long time);

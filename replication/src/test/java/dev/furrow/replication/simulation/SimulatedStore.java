@@ -1,5 +1,6 @@
 package dev.furrow.replication.simulation;
 
+import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.simulation.SimulatedDisk.Flushed;
 import dev.furrow.store.Progress;
@@ -53,7 +54,7 @@ final class SimulatedStore implements CopyStore {
   }
 
   @Override
-  public boolean apply(long position, long acceptedAt, byte[] payload) throws IOException {
+  public Receipt apply(long position, long acceptedAt, byte[] payload) throws IOException {
     maybeFail();
     Invariant.READS_NEVER_CHANGE.require(
         position == rows.size() + 1 && acceptedAt > readable.time(),
@@ -64,7 +65,7 @@ final class SimulatedStore implements CopyStore {
       stored &= cluster.leader.registry.time() <= write.deadline();
     }
     rows.add(new Write.Accepted(write, acceptedAt, stored));
-    return stored;
+    return new Receipt(acceptedAt, stored);
   }
 
   @Override

@@ -2,46 +2,45 @@ package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
-import java.util.BitSet;
-import java.util.List;
+import dev.furrow.store.ShardStore;
+import java.util.Arrays;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** The rows of a streamed write that no read will see, since a load or import owns their time. */
-public record HiddenRows(int count, @Nullable String warning) {
+/** Streamed rows that no read will see, since a batch beats the stream. */
+public final class HiddenRows {
   public static final String ADVICE =
-      "streamed rows don't count where a load or import owns their event times; if it lacks them,"
-          + " send them as a patch (`furrow patch`)";
+      "streamed rows don't count where a load or import owns their event times, or a patch has the"
+          + " same row; if they should, send them as a patch (`furrow patch`)";
 
-  private static final HiddenRows NONE = new HiddenRows(0, null);
+  private HiddenRows() {}
 
-  static HiddenRows among(RowBatch rows, TableHistory table, long asOf) {
-    LongSummaryStatistics times =
-        IntStream.range(0, rows.size()).mapToLong(rows::eventTime).summaryStatistics();
-    if (times.getMin() >= table.loadedThrough(asOf)) {
-      return NONE;
-    }
-    List<LoadState> owners =
-        table.loadStates().stream()
-            .filter(load -> load.ownsRange() && load.visibleAt(asOf))
-            .filter(load -> load.range().from() <= times.getMax())
-            .filter(load -> load.range().to() > times.getMin())
-            .toList();
-    BitSet hidden = new BitSet();
-    LoadState example = null;
-    for (LoadState owner : owners) {
-      for (int row = 0; row < rows.size(); row++) {
-        if (owner.range().contains(rows.eventTime(row))) {
-          hidden.set(row);
-          example = owner;
-        }
-      }
-    }
-    return example == null ? NONE : new HiddenRows(hidden.cardinality(), advice(example));
+  /** In one shard. A load's report may lack the rows that came while it was compared. */
+  public static long inShard(TableHistory table, ShardStore store) {
+    return store.hiddenRows(table.table().id())
+        + table.loadStates().stream()
+            .filter(load -> load.publishedAt() != Times.NEVER)
+            .mapToLong(load -> store.rowsWhileSealed(load.id()))
+            .sum();
+  }
+
+  /** For a write that has some. It names an owner of their times, if there is one. */
+  static String warning(RowBatch rows, TableHistory table, long asOf) {
+    long[] times = IntStream.range(0, rows.size()).mapToLong(rows::eventTime).sorted().toArray();
+    return table.loadStates().stream()
+        .filter(load -> load.ownsRange() && load.visibleAt(asOf) && hasAny(load.range(), times))
+        .findFirst()
+        .map(HiddenRows::advice)
+        .orElse(ADVICE);
+  }
+
+  private static boolean hasAny(TimeRange range, long[] sortedTimes) {
+    int found = Arrays.binarySearch(sortedTimes, range.from());
+    int first = found < 0 ? -found - 1 : found;
+    return first < sortedTimes.length && range.contains(sortedTimes[first]);
   }
 
   private static String advice(LoadState owner) {

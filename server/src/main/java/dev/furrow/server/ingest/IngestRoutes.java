@@ -141,7 +141,8 @@ public final class IngestRoutes {
       spread.merge(table.id(), watermark, Math::max);
       others = markShards(table, marks, writes.keySet());
     }
-    long acceptedAt = ShardWrites.await(node, writes.values(), deadline).acceptedAt();
+    Receipt receipt = ShardWrites.await(node, writes.values(), deadline);
+    long acceptedAt = receipt.acceptedAt();
     node.metrics()
         .counter("furrow.ingest.rows", "table", table.name(), "via", "http")
         .increment(rows.size());
@@ -158,9 +159,12 @@ public final class IngestRoutes {
       }
     }
     visibility.await(writes.keySet(), shownAt);
-    HiddenRows hidden = HiddenRows.among(rows, node.catalog().history(table.id()), acceptedAt);
+    String warning =
+        receipt.hiddenRows() == 0
+            ? null
+            : HiddenRows.warning(rows, node.catalog().history(table.id()), acceptedAt);
     return new WriteReply(
-        acceptedAt, rows.size(), body.undeclared(), hidden.count(), hidden.warning());
+        acceptedAt, rows.size(), body.undeclared(), receipt.hiddenRows(), warning);
   }
 
   /** Rows sent over HTTP say nothing about a topic, nor about what a producer still holds. */

@@ -36,7 +36,8 @@ public final class LagGauges {
   private long hiddenRows(int tableId) {
     return IntStream.range(0, node.shardCount())
         .mapToObj(node.shards()::local)
-        .mapToLong(store -> store == null ? 0 : store.hiddenRows(tableId))
+        .mapToLong(
+            store -> store == null ? 0 : HiddenRows.inShard(node.catalog().history(tableId), store))
         .sum();
   }
 

@@ -1,11 +1,11 @@
 package dev.furrow.server.ingest;
 
-import dev.furrow.core.rows.TableSchema;
-import dev.furrow.core.rows.RowChecks;
-import dev.furrow.core.rows.RowBatch;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.RowChecks;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.timeline.Timeline;
 import java.util.function.LongFunction;
 

@@ -94,6 +94,7 @@ public final class ShardWrites {
     }
     long acceptedAt = writes.isEmpty() ? node.timeline().time() : 0;
     boolean applied = true;
+    int hiddenRows = 0;
     List<FurrowException> failures = new ArrayList<>();
     for (CompletableFuture<Receipt> write : writes) {
       try {
@@ -103,12 +104,13 @@ public final class ShardWrites {
         }
         acceptedAt = Math.max(acceptedAt, receipt.acceptedAt());
         applied &= receipt.applied();
+        hiddenRows += receipt.hiddenRows();
       } catch (FurrowException e) {
         failures.add(e);
       }
     }
     if (failures.isEmpty()) {
-      return new Receipt(acceptedAt, applied);
+      return new Receipt(acceptedAt, applied, hiddenRows);
     }
     if (failures.size() == writes.size()
         && failures.stream().noneMatch(failure -> failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {

@@ -1,9 +1,9 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.server.ingest.Present;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.ingest.DefinitionLease;
+import dev.furrow.server.ingest.Present;
 import dev.furrow.server.node.NodeContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;

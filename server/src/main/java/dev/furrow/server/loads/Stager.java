@@ -1,6 +1,5 @@
 package dev.furrow.server.loads;
 
-import dev.furrow.server.ingest.Present;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -17,6 +16,7 @@ import dev.furrow.replication.Receipt;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.ingest.Deadline;
 import dev.furrow.server.ingest.Erasures;
+import dev.furrow.server.ingest.Present;
 import dev.furrow.server.ingest.RegistryContact;
 import dev.furrow.server.ingest.RowBodies;
 import dev.furrow.server.ingest.RowMemory;

@@ -65,7 +65,7 @@ public final class TableRoutes {
                 (_, store, asked) ->
                     new Standing(
                         Watermarks.of(node.catalog().table(asked.tableId()), store, asked.time()),
-                        store.hiddenRows(asked.tableId())));
+                        HiddenRows.inShard(node.catalog().history(asked.tableId()), store)));
     routes.get(
         "/v1/tables/{target}", Access.ANY_TOKEN, request -> describe(request.parameter("target")));
   }

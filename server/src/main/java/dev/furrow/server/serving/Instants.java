@@ -1,13 +1,13 @@
 package dev.furrow.server.serving;
 
-import java.util.function.LongFunction;
-import java.util.concurrent.CompletableFuture;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.server.node.Currency;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Chooses the acceptance time of a read: the one asked for, never clamped, or else the newest. */
 public final class Instants {

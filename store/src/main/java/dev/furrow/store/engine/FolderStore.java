@@ -72,7 +72,7 @@ public final class FolderStore implements ShardStore {
             storage.upkeep(),
             storage.fileBytes());
     Flusher flusher = new Flusher(segments, jobs, health, loads, storage.flushThreads());
-    applier = new LogApplier(segments.state(), tables, loads, flusher, storage.budget());
+    applier = new LogApplier(segments.state(), tables, loads, flusher, storage.budget(), health);
     compactor = new Compactor(segments, tables, jobs, health, loads, storage::threadsFor);
     summaries = new SummaryShelf(path, flushed().time(), storage.fileBytes(), health);
     health.reportTo(listener);
@@ -175,6 +175,11 @@ public final class FolderStore implements ShardStore {
   @Override
   public long hiddenRows(int tableId) {
     return tables.get(tableId).hiddenRows.get();
+  }
+
+  @Override
+  public long rowsWhileSealed(long loadId) {
+    return applier.rowsWhileSealed(loadId);
   }
 
   /** The table, provided that this copy has everything that the sight sees. */

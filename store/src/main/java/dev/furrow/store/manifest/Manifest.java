@@ -25,12 +25,20 @@ public record Manifest(
     List<SegmentInfo> segments,
     List<DictionaryFiles.Entry> dictionaries) {
   static final Manifest EMPTY =
-      new Manifest(new State(Progress.START, List.of(), Map.of()), 0, List.of(), List.of());
+      new Manifest(
+          new State(Progress.START, List.of(), Map.of(), Map.of()), 0, List.of(), List.of());
   private static final int VERSION = 2;
 
   /** What a flush saves along with its rows. */
   public record State(
-      Progress progress, List<StreamState> streams, Map<Integer, Long> hiddenRows) {}
+      Progress progress,
+      List<StreamState> streams,
+      Map<Integer, Long> hiddenRows,
+      Map<Long, Long> rowsWhileSealed) {
+    public State {
+      rowsWhileSealed = rowsWhileSealed == null ? Map.of() : rowsWhileSealed;
+    }
+  }
 
   byte[] encode() {
     Bytes.Writer out = new Bytes.Writer().int8(VERSION).sized(Json.bytes(state));

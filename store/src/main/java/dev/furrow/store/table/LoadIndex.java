@@ -17,6 +17,8 @@ public final class LoadIndex {
   private final Owners ownersEver;
   private final Owners ownersNow;
   private final long lastChange;
+  private final boolean hasPatches;
+  private final List<LoadState> sealedOwnersNow;
 
   public LoadIndex(List<LoadState> loads) {
     lastChange =
@@ -31,6 +33,26 @@ public final class LoadIndex {
         loads.stream().filter(load -> load.ownsRange() && isPublished(load)).toList();
     ownersEver = Owners.ever(owners);
     ownersNow = Owners.now(owners);
+    hasPatches = loads.stream().anyMatch(load -> !load.ownsRange() && isPublished(load));
+    sealedOwnersNow = sealedOwnersAmong(loads, Times.NEVER - 1);
+  }
+
+  private static List<LoadState> sealedOwnersAmong(List<LoadState> loads, long at) {
+    return loads.stream()
+        .filter(load -> load.ownsRange() && !load.abandoned())
+        .filter(load -> load.sealedAt() < at && at < load.publishedAt())
+        .toList();
+  }
+
+  /** The loads and imports that were being compared at an instant, or waited to be published. */
+  public List<LoadState> sealedOwnersAt(long at) {
+    return at >= lastChange && sealedOwnersNow.isEmpty()
+        ? List.of()
+        : sealedOwnersAmong(at >= lastChange ? sealedOwnersNow : source, at);
+  }
+
+  public boolean hasPatches() {
+    return hasPatches;
   }
 
   public static boolean isPublished(LoadState load) {

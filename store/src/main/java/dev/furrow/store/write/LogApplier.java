@@ -1,7 +1,6 @@
 package dev.furrow.store.write;
 
 import dev.furrow.core.LoadState;
-import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
@@ -12,7 +11,6 @@ import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
-import dev.furrow.store.table.Visibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +30,7 @@ public final class LogApplier {
   private final Flusher flusher;
   private final MemoryBudget budget;
   private final Appender appender;
-  private final Visibility visibility = new Visibility();
+  private final HiddenCounts hidden;
   private final Map<Integer, Lanes> streams = new ConcurrentHashMap<>();
   private final AtomicLong frozenBytes = new AtomicLong();
   private @Nullable CompletableFuture<Progress> requestedFlush;
@@ -45,12 +43,18 @@ public final class LogApplier {
   private volatile long fillingBytes;
 
   public LogApplier(
-      Manifest.State state, Tables tables, Loads loads, Flusher flusher, MemoryBudget budget) {
+      Manifest.State state,
+      Tables tables,
+      Loads loads,
+      Flusher flusher,
+      MemoryBudget budget,
+      Health health) {
     this.tables = tables;
     this.loads = loads;
     this.flusher = flusher;
     this.budget = budget;
     appender = new Appender(budget, tables);
+    hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
     lastFrozen = state.progress();
     lastFlush = CompletableFuture.completedFuture(lastFrozen);
     position = lastFrozen.position();
@@ -100,19 +104,10 @@ public final class LogApplier {
     if (write.rows().size() > 0 && (load == null || !load.abandoned())) {
       appender.append(table, write.loadId(), write.rows(), acceptedAt);
     }
-    if (load == null && index.hasOwners()) {
-      visibility.reset(index, acceptedAt, acceptedAt);
-      table.hiddenRows.addAndGet(countHidden(write.rows()));
+    if (load == null && write.rows().size() > 0) {
+      hidden.count(table, write.rows(), acceptedAt);
     }
     return true;
-  }
-
-  private int countHidden(RowBatch rows) {
-    int hidden = 0;
-    for (int row = 0; row < rows.size(); row++) {
-      hidden += visibility.isHidden(null, rows.eventTime(row)) ? 1 : 0;
-    }
-    return hidden;
   }
 
   public synchronized void advance(long time) {
@@ -182,7 +177,7 @@ public final class LogApplier {
         hiddenRows.put(table.id(), table.hiddenRows.get());
       }
     }
-    return new Manifest.State(progress, saved, hiddenRows);
+    return new Manifest.State(progress, saved, hiddenRows, new TreeMap<>(hidden.whileSealed()));
   }
 
   public void close() {
@@ -202,6 +197,10 @@ public final class LogApplier {
 
   public @Nullable Lanes lanes(int tableId) {
     return streams.get(tableId);
+  }
+
+  public long rowsWhileSealed(long loadId) {
+    return hidden.whileSealed().getOrDefault(loadId, 0L);
   }
 
   public long position() {
