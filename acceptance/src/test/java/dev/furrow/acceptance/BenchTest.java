@@ -19,7 +19,7 @@ class BenchTest {
   @Test
   void everyAnswerEqualsTheOraclesWhileEventsStreamAndLoadsArePublished() {
     String command =
-        "bench --borrowers 500 --rate 50 --backfill-rate 250 --warmup 3s --duration 6s"
+        "bench --borrowers 500 --rate 50 --backfill-rate 250 --warmup 3s --duration 20s"
             + " --timeout 10s --check-every 1 --partitions 3 --node-memory 3";
     JsonNode figures = Cli.in(dir).json((Object[]) command.split(" "));
 
@@ -29,6 +29,7 @@ class BenchTest {
     assertThat(figures.path("wrong").asInt()).isZero();
     assertThat(figures.path("checked").asInt()).isPositive();
     assertThat(figures.path("loads_published").asInt()).isPositive();
+    assertThat(figures.path("checked_after_a_load").asInt()).isPositive();
   }
 
   @Test

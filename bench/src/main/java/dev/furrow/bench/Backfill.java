@@ -52,10 +52,7 @@ final class Backfill {
                 edition));
   }
 
-  /**
-   * Works until the measured time ends, and abandons the load that is under way then, unless it is
-   * the first and overdue.
-   */
+  /** Works until the measured time ends, and abandons the load that is under way then. */
   void run(long start, TimeRange measured) {
     long perLoad = (long) (data.borrowersInBackfill() / rate * Times.SECOND);
     for (int number = 0; Clock.now() < measured.to(); number++) {
@@ -63,9 +60,7 @@ final class Backfill {
       long begin = start + number * perLoad;
       Clock.sleepUntil(Math.min(begin, measured.to()));
       Load load = patiently(() -> client.begin(LoadRequest.load(view.target(), data.range())));
-      // Loads yield to scoring, so on a small machine even the first can be late.
-      boolean isOwed = number == 0 && begin + perLoad <= measured.to();
-      if (stagesAll(load, view, begin, measured, isOwed ? Times.NEVER : measured.to())) {
+      if (stagesAll(load, view, begin, measured)) {
         published.add(new Reload(view.name(), load.id(), patiently(load::publish).acceptedAt()));
       } else {
         patiently(
@@ -78,11 +73,10 @@ final class Backfill {
   }
 
   /** False if the time ran out, or no node took a batch: such a load can't be published. */
-  private boolean stagesAll(
-      Load load, StoredView view, long begin, TimeRange measured, long until) {
+  private boolean stagesAll(Load load, StoredView view, long begin, TimeRange measured) {
     try {
-      stage(load, view, begin, measured, until);
-      return Clock.now() < until;
+      stage(load, view, begin, measured);
+      return Clock.now() < measured.to();
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.UNAVAILABLE) {
         throw e;
@@ -91,7 +85,7 @@ final class Backfill {
     }
   }
 
-  private void stage(Load load, StoredView view, long begin, TimeRange measured, long until) {
+  private void stage(Load load, StoredView view, long begin, TimeRange measured) {
     Stager.Rows rows = rows(data, view, load.id(), data.storedRowTime());
     // Twice the threads that the rate needs, to make up for the pause while a load is published.
     int threads = 2 * (int) Math.ceil(rate / ROWS_PER_BATCH / BATCHES_PER_THREAD_SECOND);
@@ -102,7 +96,7 @@ final class Backfill {
           int first = (int) batch * ROWS_PER_BATCH;
           int end = Math.min(first + ROWS_PER_BATCH, data.borrowersInBackfill());
           Clock.sleepUntil(Math.min(begin + (long) (first / rate * Times.SECOND), measured.to()));
-          if (Clock.now() >= until) {
+          if (Clock.now() >= measured.to()) {
             return;
           }
           Stager stager = new Stager(load::stage, view.fields());

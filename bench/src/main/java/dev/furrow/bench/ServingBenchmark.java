@@ -226,6 +226,11 @@ final class ServingBenchmark {
     return notes.runsOf(0).stream().allMatch(Run::finished);
   }
 
+  private static long checkedAfterALoad(Traffic traffic, Backfill backfill) {
+    long first = backfill.published().stream().mapToLong(Run.Reload::publishedAt).min().orElse(Times.NEVER);
+    return traffic.kept().stream().filter(answer -> answer.score().asOf() >= first).count();
+  }
+
   private Report report(
       Traffic traffic,
       EventFeed feed,
@@ -258,6 +263,7 @@ final class ServingBenchmark {
             .put("worst_span_p99_ms", traffic.worstSpanP99Millis())
             .put("backfill_rows_per_s", backfill.measuredRows() / seconds)
             .put("loads_published", backfill.published().size())
+            .put("checked_after_a_load", checkedAfterALoad(traffic, backfill))
             .put("disk_reads_per_request", usage.diskReads() / answeredByCluster)
             .put("broker_cpu_s", usage.broker())
             .put("driver_cpu_s", usage.driver())

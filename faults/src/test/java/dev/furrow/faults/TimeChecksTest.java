@@ -1,5 +1,7 @@
 package dev.furrow.faults;
 
+import static dev.furrow.faults.check.Promise.P6_GATED_PROMOTION;
+import static dev.furrow.faults.check.Promise.HONEST_ERRORS;
 import static dev.furrow.faults.MadeUp.seconds;
 import static dev.furrow.faults.check.Promise.CLUSTER_TIME;
 import static dev.furrow.faults.check.Promise.JUSTIFIED_REFUSALS;
@@ -27,10 +29,11 @@ class TimeChecksTest {
   }
 
   @Test
-  void aWrongMajorityExcusesOnlyItsOwnTime() {
+  void aWrongMajorityExcusesOnlyTimeThatIsBehindWhileItLasts() {
     MadeUp history = new MadeUp().during(10, 50, new Fact.Fault("WRONG_MAJORITY", "", false));
-    assertThat(history.at(20, write(50)).objections(CLUSTER_TIME)).isEmpty();
-    assertThat(history.at(60, write(90)).objections(CLUSTER_TIME)).contains("30 s ahead");
+    assertThat(history.at(40, write(20)).objections(CLUSTER_TIME)).isEmpty();
+    assertThat(history.at(60, write(30)).objections(CLUSTER_TIME)).contains("30 s behind");
+    assertThat(history.at(20, write(50)).objections(CLUSTER_TIME)).contains("30 s ahead");
   }
 
   @Test
@@ -44,25 +47,47 @@ class TimeChecksTest {
   }
 
   @Test
-  void slowTimeExcusesOnlyARefusalThatNamesTheBatchViewsLag() {
-    String late = "run_daily@v1 is 6s40ms behind, and run_batch_fed accepts a lag of 5s";
-    assertThat(refusalAfterSlowTime(15, late)).isEmpty();
-    assertThat(refusalAfterSlowTime(15, "run_topic is 6s behind")).contains("was refused");
-    assertThat(refusalAfterSlowTime(15, "run_daily@v1 is stopped")).contains("was refused");
-    assertThat(refusalAfterSlowTime(21, late)).contains("was refused");
+  void aRefusalForABatchViewsLagIsJudgedByTheRecordersClock() {
+    assertThat(refusalInSlowTime(17)).isEmpty();
+    assertThat(refusalInSlowTime(15)).contains("was refused");
   }
 
-  /** By the cluster's time, the view is never late. */
-  private static String refusalAfterSlowTime(int moment, String why) {
-    Fact load = new Fact.Batch(1, Table.DAILY, false, 0, seconds(30), List.of(), 0, 1, null);
+  @Test
+  void soIsAMoveOntoIt() {
+    assertThat(promotionInSlowTime(15)).isEmpty();
+    assertThat(promotionInSlowTime(17)).contains("past its max_lag");
+  }
+
+  private static String refusalInSlowTime(int moment) {
     Fact back = new Fact.Move(Model.BATCH_FED, false, false, Model.FED, 0, 0, 0, 0);
-    Fact next = new Fact.Move(Model.BATCH_FED, false, false, Model.UNFED, 0, 2, 0, seconds(30));
-    return new MadeUp()
-        .at(1, load)
-        .during(5, 10, new Fact.Fault("WRONG_MAJORITY", "", false))
-        .with(new Op<>(seconds(moment), seconds(moment), null, ErrorCode.REFUSED, why, back))
-        .at(30, next)
+    Fact next = new Fact.Move(Model.BATCH_FED, false, false, Model.UNFED, 0, 2, 0, seconds(15));
+    return slowTime()
+        .with(new Op<>(seconds(moment), seconds(moment), null, ErrorCode.REFUSED, "late", back))
+        .at(20, next)
         .objections(JUSTIFIED_REFUSALS);
+  }
+
+  private static String promotionInSlowTime(int moment) {
+    long instant = seconds(10) + seconds(moment - 10) / 2 + 1;
+    Fact move = new Fact.Move(Model.BATCH_FED, false, false, Model.FED, 0, Model.FED, 0, instant);
+    return slowTime().at(moment, move).objections(P6_GATED_PROMOTION);
+  }
+
+  /** The view is loaded at 10 s, and time then runs at half speed, by which it is never late. */
+  private static MadeUp slowTime() {
+    MadeUp history = new MadeUp();
+    for (int moment = 10; moment <= 20; moment++) {
+      long instant = seconds(10) + seconds(moment - 10) / 2;
+      history.at(moment, new Fact.Write(Table.EVENTS, List.of(), false, instant));
+    }
+    return history.at(
+        10, new Fact.Batch(1, Table.DAILY, false, 0, seconds(10), List.of(), 0, seconds(10), null));
+  }
+
+  @Test
+  void anInternalErrorIsAViolation() {
+    MadeUp history = new MadeUp().with(new Op<>(1, 2, null, ErrorCode.INTERNAL, "oops", write(0)));
+    assertThat(history.objections(HONEST_ERRORS)).contains("oops");
   }
 
   @Test

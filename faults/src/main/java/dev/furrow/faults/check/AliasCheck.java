@@ -114,9 +114,8 @@ final class AliasCheck {
       }
     }
     if (needsItsFeed(move)
-        && (wrongMajorities.mayStretchTheLagOf(op)
-            || wrongMajorities.explain(op)
-            || deliveries.isLateWithin(history.knownBefore(op.start()), instantAfter(op)))) {
+        && (wrongMajorities.explain(op)
+            || deliveries.mayBeLateDuring(op, history.knownBefore(op.start()), instantAfter(op)))) {
       return;
     }
     if (move.rollback()

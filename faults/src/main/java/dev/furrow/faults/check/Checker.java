@@ -52,7 +52,7 @@ public final class Checker {
         .all(Fact.Incident.class)
         .forEach(op -> findings.add(Promise.RECOVERY, op, op.fact().what()));
     for (Op<?> op : history.all()) {
-      if (CALLERS_MISTAKES.contains(op.error())) {
+      if (CALLERS_MISTAKES.contains(op.error()) || op.error() == ErrorCode.INTERNAL) {
         findings.add(
             Promise.HONEST_ERRORS, op, kind(op) + " got " + op.error() + ": " + op.message());
       }

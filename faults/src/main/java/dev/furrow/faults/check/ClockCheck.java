@@ -9,7 +9,7 @@ import dev.furrow.faults.history.Op;
 
 /** Holds every instant that a client saw against the recorder's own clock. */
 final class ClockCheck {
-  /** But for a wrong majority, most clocks are never further off than this in one direction. */
+  /** Only a wrong majority may take the time further off than this, and only by slowing it. */
   private static final long MOST_ERROR = 10 * Times.SECOND;
 
   private ClockCheck() {}
@@ -18,14 +18,11 @@ final class ClockCheck {
     long zero = history.began().wallClock();
     WrongMajorities wrongMajorities = WrongMajorities.of(history);
     for (Op<?> op : history.all()) {
-      if (wrongMajorities.overlap(op)) {
-        continue;
-      }
       long ahead = op.fact().instant() - (zero + op.end());
       long behind = zero + op.start() - op.fact().instant();
       if (ahead > MOST_ERROR) {
         findings.add(CLUSTER_TIME, op, "its instant is " + ahead / Times.SECOND + " s ahead");
-      } else if (behind > MOST_ERROR && op.succeeded() && op.fact() instanceof Fact.Write) {
+      } else if (behind > MOST_ERROR && op.succeeded() && op.fact() instanceof Fact.Write && !wrongMajorities.overlap(op)) {
         findings.add(CLUSTER_TIME, op, "its instant is " + behind / Times.SECOND + " s behind");
       }
     }

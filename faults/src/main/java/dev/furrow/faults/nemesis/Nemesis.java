@@ -230,8 +230,7 @@ public final class Nemesis {
         return ", with the clocks of " + minority() + " off by " + seconds + " s";
       }
       case WRONG_MAJORITY, WRONG_MAJORITY_AND_OUTAGE -> {
-        // The cluster's time never goes back, so a lead takes twice its length to wear off.
-        int seconds = random.nextBoolean() ? random.nextInt(15, 40) : -random.nextInt(60, 600);
+        int seconds = random.nextBoolean() ? random.nextInt(60, 600) : -random.nextInt(60, 600);
         setMostClocks(seconds);
         sleepMillis(3000, 8000);
         if (kind == FaultKind.WRONG_MAJORITY) {
