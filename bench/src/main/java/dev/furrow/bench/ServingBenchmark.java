@@ -227,7 +227,8 @@ final class ServingBenchmark {
   }
 
   private static long checkedAfterALoad(Traffic traffic, Backfill backfill) {
-    long first = backfill.published().stream().mapToLong(Run.Reload::publishedAt).min().orElse(Times.NEVER);
+    long first =
+        backfill.published().stream().mapToLong(Run.Reload::publishedAt).min().orElse(Times.NEVER);
     return traffic.kept().stream().filter(answer -> answer.score().asOf() >= first).count();
   }
 

@@ -1,7 +1,7 @@
 package dev.furrow.catalog;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.furrow.core.Durations;
 import dev.furrow.core.Micros;
@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * When the cluster's time and most nodes' clocks disagreed. Time can't go back, so while it is ahead
- * it runs at half speed, and while it is far behind it waits for leave to leap. Each shapes a lag,
- * which must read the same on every replay.
+ * When the cluster's time and most nodes' clocks disagreed. Time can't go back, so while it is
+ * ahead it runs at half speed, and while it is far behind it waits for leave to leap. Each shapes a
+ * lag, which must read the same on every replay.
  */
 public record ClockHistory(@JsonValue List<Spell> spells) {
   public static final ClockHistory NONE = new ClockHistory(List.of());

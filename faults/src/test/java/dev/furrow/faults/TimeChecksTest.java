@@ -1,10 +1,10 @@
 package dev.furrow.faults;
 
-import static dev.furrow.faults.check.Promise.P6_GATED_PROMOTION;
-import static dev.furrow.faults.check.Promise.HONEST_ERRORS;
 import static dev.furrow.faults.MadeUp.seconds;
 import static dev.furrow.faults.check.Promise.CLUSTER_TIME;
+import static dev.furrow.faults.check.Promise.HONEST_ERRORS;
 import static dev.furrow.faults.check.Promise.JUSTIFIED_REFUSALS;
+import static dev.furrow.faults.check.Promise.P6_GATED_PROMOTION;
 import static dev.furrow.faults.check.Promise.WRITE_DEADLINES;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,5 @@
 package dev.furrow.registry;
 
-import dev.furrow.core.Durations;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClockHistory;
@@ -12,6 +11,7 @@ import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.util.List;

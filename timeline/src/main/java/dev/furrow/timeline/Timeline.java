@@ -43,8 +43,8 @@ public interface Timeline {
   long processId();
 
   /**
-   * How long ago, by the faster of this machine's two clocks, {@code asOf} was proved to include everything
-   * committed. Takes no lock. With no proof it is beyond any limit, but safe to add to.
+   * How long ago, by the faster of this machine's two clocks, {@code asOf} was proved to include
+   * everything committed. Takes no lock. With no proof it is beyond any limit, but safe to add to.
    */
   long proofAgeNanos(long asOf);
 

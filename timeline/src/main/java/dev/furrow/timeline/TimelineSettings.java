@@ -46,27 +46,67 @@ public record TimelineSettings(
 
   public TimelineSettings withTick(Duration tick) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
+        identityFolder,
+        folder,
+        onHalt,
+        tick,
+        replaceAfter,
+        snapshotEvery,
+        wallClock,
+        isSimulated,
+        contact);
   }
 
   public TimelineSettings withReplaceAfter(Duration replaceAfter) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
+        identityFolder,
+        folder,
+        onHalt,
+        tick,
+        replaceAfter,
+        snapshotEvery,
+        wallClock,
+        isSimulated,
+        contact);
   }
 
   public TimelineSettings withSnapshotEvery(int snapshotEvery) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
+        identityFolder,
+        folder,
+        onHalt,
+        tick,
+        replaceAfter,
+        snapshotEvery,
+        wallClock,
+        isSimulated,
+        contact);
   }
 
   public TimelineSettings withContact(NodeAddress contact) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
+        identityFolder,
+        folder,
+        onHalt,
+        tick,
+        replaceAfter,
+        snapshotEvery,
+        wallClock,
+        isSimulated,
+        contact);
   }
 
   public TimelineSettings withWallClock(LongSupplier wallClock) {
     return new TimelineSettings(
-        identityFolder, folder, onHalt, tick, replaceAfter, snapshotEvery, wallClock, isSimulated, contact);
+        identityFolder,
+        folder,
+        onHalt,
+        tick,
+        replaceAfter,
+        snapshotEvery,
+        wallClock,
+        isSimulated,
+        contact);
   }
 
   public TimelineSettings withSimulatedClock(LongSupplier clock) {

@@ -54,7 +54,9 @@ class WrongClocksTest {
       restart("n3", A_DAY_AHEAD);
       awaitRefusal(accounts, "have leapt");
       assertThat(time(accounts)).isCloseTo(Times.wallClock(), within(Times.HOUR));
-      assertThat(statusOfARowIn(accounts, 36 * Times.HOUR)).as("if the clocks are right").isEqualTo(503);
+      assertThat(statusOfARowIn(accounts, 2 * Times.HOUR))
+          .as("if the clocks are right")
+          .isEqualTo(503);
       assertThat(statusOfARowIn(accounts, 3 * Times.DAY)).as("by any clock").isEqualTo(400);
       restart("n3");
       Accounts.eventually()

@@ -22,7 +22,10 @@ final class ClockCheck {
       long behind = zero + op.start() - op.fact().instant();
       if (ahead > MOST_ERROR) {
         findings.add(CLUSTER_TIME, op, "its instant is " + ahead / Times.SECOND + " s ahead");
-      } else if (behind > MOST_ERROR && op.succeeded() && op.fact() instanceof Fact.Write && !wrongMajorities.overlap(op)) {
+      } else if (behind > MOST_ERROR
+          && op.succeeded()
+          && op.fact() instanceof Fact.Write
+          && !wrongMajorities.overlap(op)) {
         findings.add(CLUSTER_TIME, op, "its instant is " + behind / Times.SECOND + " s behind");
       }
     }

@@ -1,18 +1,18 @@
 package dev.furrow.faults.check;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongBinaryOperator;
-import dev.furrow.faults.history.Op;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
+import dev.furrow.faults.history.Op;
 import dev.furrow.faults.history.Table;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells when {@link Table#DAILY} was past its {@code max_lag}. The cluster's time may run slow, so a
- * lag is also measured on the recorder's clock, between the moments at which time passed two
+ * Tells when {@link Table#DAILY} was past its {@code max_lag}. The cluster's time may run slow, so
+ * a lag is also measured on the recorder's clock, between the moments at which time passed two
  * instants. Writes bound those moments, since each is accepted during its call.
  */
 final class Deliveries {

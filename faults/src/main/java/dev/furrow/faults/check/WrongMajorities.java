@@ -1,13 +1,10 @@
 package dev.furrow.faults.check;
 
-import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Op;
-import dev.furrow.faults.history.Table;
 import dev.furrow.faults.nemesis.FaultKind;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** The stretches in which most clocks were wrong, or the cluster's time had yet to recover. */
 record WrongMajorities(List<Op<Fact.Fault>> faults) {

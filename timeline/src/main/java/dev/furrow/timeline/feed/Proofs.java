@@ -1,10 +1,10 @@
 package dev.furrow.timeline.feed;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
 import dev.furrow.catalog.models.ModelSpec;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * A node's evidence of being current. At a moment on its steady clock the node sent a nonce, and
@@ -62,8 +62,9 @@ public final class Proofs {
   }
 
   /**
-   * How long ago {@code asOf} was last known to be current, or {@link #NONE}. The steady clock stops
-   * while a machine is suspended, and the wall clock can be set back, so the greater age counts.
+   * How long ago {@code asOf} was last known to be current, or {@link #NONE}. The steady clock
+   * stops while a machine is suspended, and the wall clock can be set back, so the greater age
+   * counts.
    */
   long ageNanos(long asOf) {
     for (Proof proof : proofs) {

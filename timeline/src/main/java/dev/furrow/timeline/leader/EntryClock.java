@@ -103,7 +103,8 @@ final class EntryClock {
 
   /**
    * How far ahead of the clocks the catalog should say that time is, given what it says. The answer
-   * moves in few steps, and it takes a majority to raise it, or to bring it back from far off. It is negative while time is far behind.
+   * moves in few steps, and it takes a majority to raise it, or to bring it back from far off. It
+   * is negative while time is far behind.
    */
   long aheadToRecord(long recorded, long monotonic) {
     recordedAhead = recorded;

@@ -147,7 +147,9 @@ class EntryClockTest {
     assertThat(term.history.farAhead(term.time)).as("without a majority").isEqualTo(-DAY);
 
     term.run(SECOND, DAY, 0, 0);
-    assertThat(term.history.spells()).extracting(ClockHistory.Spell::ahead).containsExactly(-DAY, 0L);
+    assertThat(term.history.spells())
+        .extracting(ClockHistory.Spell::ahead)
+        .containsExactly(-DAY, 0L);
     assertThat(term.error()).isZero();
   }
 
