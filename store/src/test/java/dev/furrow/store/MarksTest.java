@@ -8,6 +8,8 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.Mark;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,11 +34,12 @@ class MarksTest {
 
   @Test
   void aReplayedOffsetStoresNothingEvenAfterARestart() {
-    assertThat(write(1, new Mark(0, 2, 40, 50, 100, 9))).isTrue();
+    assertThat(write(1, new Mark(0, 2, Mark.NO_OFFSET, 50, 100, 9))).isTrue();
     harness.flush();
     harness.restart();
 
-    assertThat(write(2, new Mark(1, 2, 0, 5, 300), new Mark(0, 2, 40, 60, 200))).isFalse();
+    assertThat(write(2, new Mark(1, 2, Mark.NO_OFFSET, 5, 300), new Mark(0, 2, 40, 60, 200)))
+        .isFalse();
 
     assertThat(harness.store.position(TABLE, 0)).isEqualTo(new LanePosition(50, 9));
     assertThat(harness.store.position(TABLE, 1)).isEqualTo(LanePosition.NONE);
@@ -45,6 +48,22 @@ class MarksTest {
     harness.store.history(
         TABLE, EntityKey.of(7), TimeRange.ALL, harness.sight(), row -> ids.add(row.id()));
     assertThat(ids).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aLaneWhoseFirstWriteWasLostTurnsDownTheSecond() {
+    assertThat(write(2, new Mark(0, 1, 40, 50, 100))).isFalse();
+    assertThat(harness.store.position(TABLE, 0)).isEqualTo(LanePosition.NONE);
+    assertThat(write(1, new Mark(0, 1, Mark.NO_OFFSET, 40, 90))).isTrue();
+  }
+
+  @Test
+  void anEntryOfAnEarlierReleaseStillStartsALaneAnywhere() {
+    RowBatch rows = Written.batch(TYPES, List.of(Written.row(7, 1, 1L, 1L)));
+    byte[] entry = ShardWrite.streamed(TABLE, rows, List.of(new Mark(0, 1, 40, 50, 100))).encode();
+    assertThat(harness.apply(ShardWrite.decode(entry))).isFalse();
+    entry[0] = 2;
+    assertThat(harness.apply(ShardWrite.decode(entry))).isTrue();
   }
 
   @Test

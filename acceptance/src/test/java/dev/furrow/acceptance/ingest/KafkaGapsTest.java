@@ -185,6 +185,25 @@ class KafkaGapsTest {
   }
 
   @Test
+  void compactionJustAfterTheTimeOfStartFromIsAGap() {
+    try (TestTopic topic = new TestTopic(broker, "thinned", 1)) {
+      configure(
+          topic,
+          Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "1"));
+      topic.send(events(0, 20));
+      eventually()
+          .until(
+              () -> {
+                topic.send(List.of(new Event(1, 49, hourAgo, 1)));
+                return firstOffsetFrom(topic, 0) > 0;
+              });
+      try (Accounts accounts = reading(topic, "start_from: 2020-01-01T00:00:00Z")) {
+        accounts.assertGapOnceCaughtUp();
+      }
+    }
+  }
+
+  @Test
   void aViewThatWasAwayLongerThanItsTopicKeepsTombstonesHasAGap() {
     assertThat(valueDeletedWhileAway("forgetful", "1", 3).status())
         .isEqualTo(Reading.Status.NOT_AVAILABLE);

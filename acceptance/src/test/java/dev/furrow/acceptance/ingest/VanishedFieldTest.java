@@ -80,15 +80,33 @@ class VanishedFieldTest {
     try (TestTopic topic = KAFKA.topic("sparse", 1);
         Accounts accounts = KAFKA.reading(topic)) {
       send(topic, 0, 30, identity());
-      for (int id = 30; id < 90; id += 2) {
-        send(topic, id, id + 1, this::renamed);
-        send(topic, id + 1, id + 2, identity());
-      }
+      send(topic, 30, 33, this::renamed);
+      send(topic, 33, 90, identity());
       send(topic, 90, 140, this::dropped);
       send(topic, 140, 190, json -> json.replace("1.00", "null,\"note\":1"));
       accounts.awaitCaughtUp();
-      assertThat(accounts.totals(0)).isEqualTo(new Totals(190, 6_000));
-      assertThat(accounts.rejects()).isEmpty();
+      assertThat(accounts.totals(0)).isEqualTo(new Totals(187, 8_700));
+      assertThat(accounts.rejects()).hasSize(3);
+    }
+  }
+
+  @Test
+  void aRenameByMostProducersIsAGapAndItsReplayIsExactWhateverReaderMetIt() {
+    try (TestTopic topic = KAFKA.topic("rollout", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      send(topic, 0, 30, identity());
+      for (int id = 30; id < 70; id += 10) {
+        send(topic, id, id + 9, this::renamed);
+        send(topic, id + 9, id + 10, identity());
+      }
+      accounts.assertGapOnceCaughtUp();
+      accounts.define(topic.stream("caught_up", "properties: {client.id: another}"));
+      send(topic, 70, 73, this::renamed);
+      accounts.awaitCaughtUp();
+
+      accounts.define(topic.stream("caught_up", "renamed: {sum: amount}"));
+      accounts.replay();
+      assertThat(accounts.totals(0)).isEqualTo(Totals.of(events(0, 73)));
     }
   }
 

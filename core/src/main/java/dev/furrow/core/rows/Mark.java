@@ -9,17 +9,30 @@ import dev.furrow.core.Times;
  * @param lane from 0 to {@code laneCount - 1}
  * @param laneCount how many lanes the table has now; its watermark is the least of theirs, and a
  *     lane that was never marked stands at {@link Times#BEGINNING}
- * @param fromOffset the write is stored only if this equals the lane's next offset, or the lane has
- *     none yet; offsets are only ever compared for equality
+ * @param fromOffset the write is stored only if this equals the lane's next offset, which is {@link
+ *     #NO_OFFSET} at first; offsets are only ever compared for equality
  * @param toOffset the lane's next offset once the write is stored
  * @param watermark the event time up to which the lane is complete; a lane keeps its greatest
  * @param lineage kept with {@code toOffset} for the lane's next reader: which log it is an offset
  *     in
+ * @param startsAnywhere whether a lane with no offset takes it whatever its {@code fromOffset}, as
+ *     is so for the log entries of releases before 0.3.0
  */
 public record Mark(
-    int lane, int laneCount, long fromOffset, long toOffset, long watermark, long lineage) {
+    int lane,
+    int laneCount,
+    long fromOffset,
+    long toOffset,
+    long watermark,
+    long lineage,
+    boolean startsAnywhere) {
   public static final long NO_OFFSET = -1;
   public static final long NO_LINEAGE = 0;
+
+  public Mark(
+      int lane, int laneCount, long fromOffset, long toOffset, long watermark, long lineage) {
+    this(lane, laneCount, fromOffset, toOffset, watermark, lineage, false);
+  }
 
   public Mark(int lane, int laneCount, long fromOffset, long toOffset, long watermark) {
     this(lane, laneCount, fromOffset, toOffset, watermark, NO_LINEAGE);
@@ -28,6 +41,11 @@ public record Mark(
   /** A mark that only moves a watermark. */
   public static Mark watermark(int lane, int laneCount, long watermark) {
     return new Mark(lane, laneCount, NO_OFFSET, NO_OFFSET, watermark);
+  }
+
+  /** Whether this carries on from a lane's next offset. */
+  public boolean follows(long nextOffset) {
+    return !hasOffsets() || nextOffset == fromOffset || (startsAnywhere && nextOffset == NO_OFFSET);
   }
 
   public boolean hasOffsets() {

@@ -13,7 +13,13 @@ import java.util.List;
  * @param deadline if its cut is later than this, it is not stored
  */
 public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks, long deadline) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /**
+   * The same bytes as the present one, but its marks {@link Mark#startsAnywhere start anywhere}.
+   */
+  private static final int SECOND_VERSION = 2;
+
   private static final int FIRST_VERSION = 1;
 
   public ShardWrite {
@@ -43,7 +49,8 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
 
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer(36 * marks.size() + RowCodec.likelySize(rows));
-    out.int8(VERSION).int64(deadline).varint(tableId).varint(loadId).varint(marks.size());
+    out.int8(marks.stream().anyMatch(Mark::startsAnywhere) ? SECOND_VERSION : VERSION);
+    out.int64(deadline).varint(tableId).varint(loadId).varint(marks.size());
     for (Mark mark : marks) {
       out.varint(mark.lane()).varint(mark.laneCount());
       out.int64(mark.fromOffset()).int64(mark.toOffset()).int64(mark.watermark());
@@ -54,7 +61,8 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
   }
 
   public static ShardWrite decode(byte[] bytes) {
-    int version = bytes.length > 0 && bytes[0] == FIRST_VERSION ? FIRST_VERSION : VERSION;
+    int version =
+        bytes.length > 0 && bytes[0] >= FIRST_VERSION ? Math.min(bytes[0], VERSION) : VERSION;
     Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(version, "a shard write");
     long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
     int tableId = in.count();
@@ -68,7 +76,8 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
               in.int64(),
               in.int64(),
               in.int64(),
-              version == FIRST_VERSION ? Mark.NO_LINEAGE : in.varint()));
+              version == FIRST_VERSION ? Mark.NO_LINEAGE : in.varint(),
+              version <= SECOND_VERSION));
     }
     return new ShardWrite(tableId, loadId, RowCodec.readWhole(in), marks, deadline);
   }

@@ -32,6 +32,7 @@ public record TableSchema(
   public static final int DECISIONS_ID = 1;
   public static final int REJECTS_ID = 2;
   public static final int ARTIFACTS_ID = 3;
+  public static final int REPLAYED_ID = 4;
 
   public TableSchema {
     fields = List.copyOf(fields);

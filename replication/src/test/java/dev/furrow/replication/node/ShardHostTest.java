@@ -69,7 +69,7 @@ class ShardHostTest {
 
     List<CompletableFuture<Receipt>> answers = new ArrayList<>();
     for (int offset = 0; offset < 500; offset++) {
-      List<Mark> marks = List.of(new Mark(0, 1, offset, offset + 1, 0));
+      List<Mark> marks = List.of(new Mark(0, 1, Mark.NO_OFFSET + offset, offset, 0));
       answers.add(cluster.host("d").write(0, ShardWrite.streamed(TABLE, nextRows(3), marks)));
     }
 

@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -35,6 +37,9 @@ final class Bookmarks implements AutoCloseable {
   private final int[] askedLeaders;
 
   private final int[] agreedLeaders;
+
+  /** By partition, the last start that was looked behind. Most shards have the same. */
+  private final Map<Integer, Long> checkedStarts = new HashMap<>();
 
   /** {@code feeds} are the cursor's, which it keeps changing. */
   Bookmarks(
@@ -93,7 +98,27 @@ final class Bookmarks implements AutoCloseable {
   /** Call this before taking the record. */
   void reach(ConsumerRecord<?, ?> record, long now) {
     if (record.offset() != offsets[record.partition()]) {
-      crossHole(record.partition(), record.offset(), LogSampler.timeOf(record), now);
+      crossHole(
+          record.partition(),
+          offsets[record.partition()],
+          record.offset(),
+          LogSampler.timeOf(record),
+          now);
+    }
+  }
+
+  /**
+   * A search by time finds the first record that is left. If compaction took those just before it,
+   * they too may have been from after that time.
+   */
+  void lookBehind(int partition, long start, long now) {
+    if (Objects.equals(checkedStarts.put(partition, start), start)) {
+      return;
+    }
+    LogSampler sampler = context.sampler();
+    long from = sampler.startOfHoleBefore(partition, start);
+    if (from < start) {
+      crossHole(partition, from, start, sampler.timeFrom(partition, start), now);
     }
   }
 
@@ -109,7 +134,7 @@ final class Bookmarks implements AutoCloseable {
         .forEach(
             (at, next) -> {
               if (next.offset() != offsets[at.partition()]) {
-                crossHole(at.partition(), next.offset(), Times.NEVER, now);
+                crossHole(at.partition(), offsets[at.partition()], next.offset(), Times.NEVER, now);
               }
               offsets[at.partition()] = next.offset();
               epochs[at.partition()] = Position.of(next).epoch();
@@ -256,15 +281,14 @@ final class Bookmarks implements AutoCloseable {
         .lose(new Loss(Gap.Cause.TRUNCATION, partition, fork, since, nextWrittenAt));
   }
 
-  private void crossHole(int partition, long to, long nextWrittenAt, long now) {
+  private void crossHole(int partition, long from, long to, long nextWrittenAt, long now) {
     long watermark = watermark(partition);
     if (context.assignment().table().kind() == Table.Kind.STORED_VIEW
         && !mayLackTombstone(watermark, now)) {
       return;
     }
     Loss loss = new Loss(Gap.Cause.COMPACTION, partition, to, watermark, nextWrittenAt);
-    if (context.destination().minds(loss)
-        && context.holes().isCompaction(partition, offsets[partition], to)) {
+    if (context.destination().minds(loss) && context.holes().isCompaction(partition, from, to)) {
       long time = context.sampler().timeFrom(partition, to);
       context.destination().lose(new Loss(Gap.Cause.COMPACTION, partition, to, watermark, time));
     }

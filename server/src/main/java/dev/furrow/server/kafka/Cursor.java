@@ -90,13 +90,18 @@ final class Cursor implements AutoCloseable {
   /**
    * Steps back to where the feed is, if need be. The feeds that are further on skip the repeats.
    */
-  void add(ShardFeed feed) {
+  void add(ShardFeed feed, long now) {
     for (int partition : topic.own()) {
       place.stepBackTo(
           partition, new Position(feed.nextOffsets()[partition], feed.epoch(partition)));
     }
     feeds.add(feed);
     byShard[feed.shard()] = feed;
+    for (int partition : topic.own()) {
+      if (feed.takeFoundByTime(partition)) {
+        place.lookBehind(partition, feed.nextOffsets()[partition], now);
+      }
+    }
   }
 
   /** Moves every feed's writes along, and drops the broken feeds, naming their shards. */
@@ -134,6 +139,7 @@ final class Cursor implements AutoCloseable {
   /** Hands each record to its shard's feed, and returns how many rows were new. */
   int take(ConsumerRecords<ByteBuffer, ByteBuffer> records, long now) {
     int taken = 0;
+    fields.refresh();
     for (TopicPartition at : records.partitions()) {
       for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records.records(at)) {
         taken += take(record, now) ? 1 : 0;
@@ -231,7 +237,10 @@ final class Cursor implements AutoCloseable {
       if (context.assignment().kafka().keyedByEntity()) {
         checkKeying(row.entityKey(), record);
       }
-      return context.decoder().deletes(row) || hasUsualFields(record, now) ? row : null;
+      if (!context.decoder().deletes(row)) {
+        fields.judge(Math.min(now, LogSampler.timeOf(record)));
+      }
+      return row;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {
         throw e;
@@ -239,15 +248,6 @@ final class Cursor implements AutoCloseable {
       reject(Reject.of(record, e.getMessage()));
       return null;
     }
-  }
-
-  private boolean hasUsualFields(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
-    List<Reject> lacking = fields.judge(record, Math.min(now, LogSampler.timeOf(record)));
-    for (Reject reject : lacking) {
-      reject(reject);
-      tally.declareFlood(Math.min(now, reject.time()));
-    }
-    return lacking.isEmpty();
   }
 
   private void reject(Reject reject) {

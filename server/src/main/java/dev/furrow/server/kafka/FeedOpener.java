@@ -52,14 +52,18 @@ final class FeedOpener {
     ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitionCount());
     for (int partition : topic.own()) {
       long offset = stored.offsets()[partition];
-      Position position;
-      if (resumes(topic, offset)) {
-        position =
-            new Position(Topic.offsetOf(offset), Topic.epochOf(stored.lineages()[partition]));
-      } else {
+      long lineage = stored.lineages()[partition];
+      Position position = new Position(Topic.offsetOf(offset), Topic.epochOf(lineage));
+      if (!resumes(topic, offset)) {
         TopicWatch.Start start = Objects.requireNonNull(starts.get(partition));
-        position = start.position();
-        lossBefore(start, topic, stored, partition).ifPresent(losses::record);
+        // Reading a record again would undo whatever has corrected it since.
+        if (!isPast(start, topic, offset, lineage)) {
+          position = start.position();
+          lossBefore(start, topic, stored, partition).ifPresent(losses::record);
+          if (!start.isOldest()) {
+            lanes.noteFoundByTime(partition);
+          }
+        }
       }
       lanes.set(partition, offset, position, stored.watermarks()[partition]);
     }
@@ -86,6 +90,13 @@ final class FeedOpener {
 
   private static boolean resumes(Topic topic, long stored) {
     return topic.issued(stored) && Topic.offsetOf(stored) != Topic.TRUNCATED;
+  }
+
+  /** Whether a shard has read this very topic as far as {@code start_from} would take it. */
+  private static boolean isPast(TopicWatch.Start start, Topic topic, long stored, long lineage) {
+    return topic.isNamedBy(lineage)
+        && Topic.offsetOf(stored) != Topic.TRUNCATED
+        && Topic.offsetOf(stored) >= start.position().offset();
   }
 
   /** What a shard will never get of a partition that starts afresh, as {@code start_from} says. */

@@ -1,14 +1,11 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Learns which fields a topic's records nearly always have, and notices when one vanishes. Its
@@ -24,11 +21,6 @@ final class FieldWatch {
   private final Destination destination;
   private final ReaderStatus status;
   private UsualFields usual;
-
-  /** The suspect records that their partitions end with. They are stored, as odd ones should be. */
-  private final List<Reject> suspects = new ArrayList<>();
-
-  private boolean vanished;
 
   private final long[] namedIn;
 
@@ -53,25 +45,19 @@ final class FieldWatch {
     names.fields().forEach(field -> status.solved(subject(field)));
   }
 
-  /**
-   * Judges the record that was decoded last. Returns nothing if it may be stored. Otherwise returns
-   * its reject, after those of any stored records that turn out to have the same fault.
-   */
-  List<Reject> judge(ConsumerRecord<ByteBuffer, ByteBuffer> record, long writtenAt) {
+  /** Takes in what other readers have learnt. */
+  void refresh() {
+    UsualFields known = destination.usualFields();
+    usual = known.fields().isEmpty() ? usual : known;
+  }
+
+  /** Judges the record that was decoded last, and throws BAD_INPUT unless it may be stored. */
+  void judge(long writtenAt) {
     String suspicion = names.suspicion(usual);
     if (suspicion != null) {
-      suspects.add(Reject.of(record, suspicion));
-      vanished |= suspects.size() >= RUN;
-    } else if (!suspects.isEmpty()) {
-      suspects.removeIf(suspect -> suspect.partition() == record.partition());
+      throw FurrowException.badInput(suspicion);
     }
-    if (!vanished) {
-      learn(writtenAt);
-      return List.of();
-    }
-    List<Reject> rejects = List.copyOf(suspects);
-    suspects.clear();
-    return rejects;
+    learn(writtenAt);
   }
 
   private void learn(long writtenAt) {

@@ -21,6 +21,9 @@ final class LogSampler implements AutoCloseable {
   private static final Duration WAIT = Duration.ofMillis(20);
   private static final long LIMIT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** More transactions than this hardly end in a row. */
+  private static final int LONGEST_LOOK_BACK = 64;
+
   private final Assignment assignment;
   private final Topic topic;
   private final Clients clients;
@@ -67,8 +70,23 @@ final class LogSampler implements AutoCloseable {
     if (offset <= oldestOffset(partition)) {
       return Times.BEGINNING;
     }
-    ConsumerRecord<?, ?> record = batchAt(partition, offset - 1).firstRecord();
-    return record == null || record.offset() >= offset ? Times.BEGINNING : timeOf(record);
+    ConsumerRecord<?, ?> record = recordAt(partition, offset - 1);
+    return record == null ? Times.BEGINNING : timeOf(record);
+  }
+
+  /** Goes back from an offset over those that give no record, but not far. */
+  long startOfHoleBefore(int partition, long offset) {
+    long least = Math.max(oldestOffset(partition), offset - LONGEST_LOOK_BACK);
+    long from = offset;
+    while (from > least && recordAt(partition, from - 1) == null) {
+      from--;
+    }
+    return from;
+  }
+
+  private @Nullable ConsumerRecord<?, ?> recordAt(int partition, long offset) {
+    ConsumerRecord<?, ?> record = batchAt(partition, offset).firstRecord();
+    return record == null || record.offset() > offset ? null : record;
   }
 
   /** Whether each of these offsets holds a record, or could be a transaction's marker. */

@@ -30,30 +30,31 @@ import java.util.stream.IntStream;
  */
 final class Quarantine {
   private static final long ATTEMPT_SECONDS = 1;
-  private static final int PAGE_BYTES = 4 << 20;
 
   /** A longer value gets an entity of its own, so that listing a drawer does not read it. */
   private static final int DRAWER_BYTES = 768;
 
   /**
-   * Asks for the rejects after the one with this time and id, with whole values or their starts.
+   * Asks for the rejects after the one with this time and id.
+   *
+   * @param wholeBytes about how many bytes of whole values to give, or 0 for only their starts
    */
-  record Query(int tableId, @Micros long afterTime, String afterId, int limit, boolean whole) {
+  record Query(int tableId, @Micros long afterTime, String afterId, int limit, int wholeBytes) {
     static Query previews(int tableId, int limit) {
-      return new Query(tableId, Times.BEGINNING, "", limit, false);
+      return new Query(tableId, Times.BEGINNING, "", limit, 0);
     }
 
     /** The first of those that were meant to delete a row, since a time. */
     static Query deletion(int tableId, long since) {
-      return new Query(deletionsOf(tableId), since, "", 1, false);
+      return new Query(deletionsOf(tableId), since, "", 1, 0);
     }
 
-    static Query whole(int tableId, int limit) {
-      return new Query(tableId, Times.BEGINNING, "", limit, true);
+    static Query wholeAfter(int tableId, Reject last, int limit, int bytes) {
+      return new Query(tableId, last.time(), last.id(), limit, bytes);
     }
 
-    Query after(Reject last) {
-      return new Query(tableId, last.time(), last.id(), limit, whole);
+    static Query firstWhole(int tableId) {
+      return new Query(tableId, Times.BEGINNING, "", 1, 1);
     }
   }
 
@@ -160,9 +161,9 @@ final class Quarantine {
         });
     List<Reject> page = new ArrayList<>();
     long bytes = 0;
-    for (int i = 0; i < Math.min(filed.size(), query.limit()) && bytes < PAGE_BYTES; i++) {
+    for (int i = 0; i < Math.min(filed.size(), query.limit()) && bytes <= query.wholeBytes(); i++) {
       Reject reject = filed.get(i);
-      if (query.whole() && reject.size() > DRAWER_BYTES) {
+      if (query.wholeBytes() > 0 && reject.size() > DRAWER_BYTES) {
         TimeRange instant = new TimeRange(reject.time(), reject.time() + 1);
         visit(store, sight, annex(query.tableId(), shard, reject), instant, page::add);
         bytes += reject.size();
@@ -175,14 +176,22 @@ final class Quarantine {
 
   private static void visit(
       ShardStore store, Sight sight, EntityKey key, TimeRange range, Predicate<Reject> visitor) {
+    RowVersion[] first = {null};
     store.history(
         TableSchema.REJECTS_ID,
         key,
         range,
         sight,
-        row ->
-            row.standing() != RowVersion.Standing.CURRENT
-                || row.retraction()
-                || visitor.test(Reject.of(row)));
+        row -> {
+          // One record's filings come together, in the order of the log.
+          if (first[0] == null
+              || first[0].eventTime() != row.eventTime()
+              || !first[0].id().equals(row.id())) {
+            first[0] = row;
+          }
+          return row.standing() != RowVersion.Standing.CURRENT
+              || row.retraction()
+              || visitor.test(Reject.of(row, first[0].acceptedAt()));
+        });
   }
 }

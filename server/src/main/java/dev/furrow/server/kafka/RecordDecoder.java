@@ -60,26 +60,35 @@ final class RecordDecoder implements AutoCloseable {
             : null;
   }
 
-  /** Null unless the value is {@code {"_heartbeat": TIME, "producer": NAME}}, in any format. */
+  /** Whether the value is {@code {"_heartbeat": TIME, "producer": NAME}}, valid or not. */
+  boolean isHeartbeat(@Nullable ByteBuffer value) {
+    return asHeartbeat(value) != null;
+  }
+
+  /** Null unless it {@link #isHeartbeat}, which it may be in a topic of any format. */
   @Nullable Heartbeat heartbeat(@Nullable ByteBuffer value, long now) {
+    JsonNode beat = asHeartbeat(value);
+    return beat == null
+        ? null
+        : Heartbeat.read(
+            assignment.table().schema(),
+            assignment.rule(),
+            beat.path(HEARTBEAT),
+            beat.path("producer").stringValue(null),
+            now);
+  }
+
+  private static @Nullable JsonNode asHeartbeat(@Nullable ByteBuffer value) {
     if (value == null || value.remaining() > LONGEST_HEARTBEAT || !namesHeartbeat(value)) {
       return null;
     }
     JsonNode beat;
     try {
       beat = Json.MAPPER.readTree(value.array(), start(value), value.remaining());
-    } catch (JacksonException e) {
+    } catch (JacksonException | NumberFormatException e) {
       return null;
     }
-    boolean onlyThat = beat.has(HEARTBEAT) && beat.size() == (beat.has("producer") ? 2 : 1);
-    return onlyThat
-        ? Heartbeat.read(
-            assignment.table().schema(),
-            assignment.rule(),
-            beat.path(HEARTBEAT),
-            beat.path("producer").stringValue(null),
-            now)
-        : null;
+    return beat.has(HEARTBEAT) && beat.size() == (beat.has("producer") ? 2 : 1) ? beat : null;
   }
 
   /** The row is valid until the next call. */

@@ -13,6 +13,7 @@ import dev.furrow.store.RowVersion;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time the record's timestamp
  * @param size the length of the record's value, of which {@code value} may be only the start
- * @param filedAt when the quarantine accepted it, or {@link Times#NEVER} until then
+ * @param firstFiledAt when the quarantine first accepted it, or {@link Times#NEVER} until then
+ * @param filedAt when it last did, since a shard that catches up has it read again
  */
 record Reject(
     @Micros long time,
@@ -33,13 +35,17 @@ record Reject(
     String reason,
     int size,
     byte[] value,
+    @Micros long firstFiledAt,
     @Micros long filedAt) {
+
+  /** The order in which a table's drawer keeps them. */
+  static final Comparator<Reject> AS_FILED =
+      Comparator.comparingLong(Reject::time)
+          .thenComparingInt(Reject::partition)
+          .thenComparingLong(Reject::offset);
 
   /** Starts the reason of a record that was meant to delete a row. */
   static final String DELETION = "a deletion was not applied: ";
-
-  /** Starts the reason of a record that lacks a usual field. It may be stored too, with a null. */
-  static final String VANISHED = "a field has vanished: ";
 
   static final TableSchema SCHEMA =
       TableSchema.source(
@@ -72,6 +78,7 @@ record Reject(
         named,
         value.length,
         value,
+        Times.NEVER,
         Times.NEVER);
   }
 
@@ -89,7 +96,7 @@ record Reject(
             .replaceAll("\\p{Cc}", "?");
   }
 
-  static Reject of(RowVersion row) {
+  static Reject of(RowVersion row, long firstFiledAt) {
     return new Reject(
         row.eventTime(),
         String.valueOf(row.value(0)),
@@ -98,15 +105,16 @@ record Reject(
         String.valueOf(row.value(3)),
         Integer.parseInt(String.valueOf(row.value(5))),
         Base64.getDecoder().decode(String.valueOf(row.value(4))),
+        firstFiledAt,
         row.acceptedAt());
+  }
+
+  boolean isWhole() {
+    return value.length == size;
   }
 
   boolean isDeletion() {
     return reason.startsWith(DELETION);
-  }
-
-  boolean lacksUsualField() {
-    return reason.startsWith(VANISHED);
   }
 
   /** Orders the records of one instant as the topic does. */
@@ -114,9 +122,18 @@ record Reject(
     return "%s/%06d/%015d".formatted(Integer.toHexString(topic.hashCode()), partition, offset);
   }
 
-  /** Tells records apart, since a retried write may have put one in two shards. */
-  long fingerprint() {
-    return EntityKey.of(time + "/" + id()).hash();
+  /** Joins the same record's filing in another shard. */
+  Reject alsoFiledAs(Reject other) {
+    return new Reject(
+        time,
+        topic,
+        partition,
+        offset,
+        reason,
+        size,
+        value,
+        Math.min(firstFiledAt, other.firstFiledAt),
+        Math.max(filedAt, other.filedAt));
   }
 
   /** The same with at most {@code bytes} of its value. */
@@ -129,6 +146,7 @@ record Reject(
         reason,
         size,
         Arrays.copyOf(value, Math.min(bytes, value.length)),
+        firstFiledAt,
         filedAt);
   }
 

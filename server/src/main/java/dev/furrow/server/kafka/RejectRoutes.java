@@ -93,7 +93,7 @@ final class RejectRoutes {
   }
 
   private static Listed listed(Table table, Reject reject) {
-    String cut = reject.value().length < reject.size() ? "..." : "";
+    String cut = reject.isWhole() ? "" : "...";
     return new Listed(
         table.name(),
         reject.time(),

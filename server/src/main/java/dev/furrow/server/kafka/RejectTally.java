@@ -75,11 +75,6 @@ final class RejectTally {
     }
   }
 
-  /** For rejects that are known to be many, though some were counted as rows. */
-  void declareFlood(long since) {
-    floodSince = Math.min(floodSince, since);
-  }
-
   /**
    * The earliest timestamp in any flood that the rejects since the last call were part of, or
    * {@link Times#NEVER}. One poll of a backlog may hold a flood and the calm after it.

@@ -134,6 +134,7 @@ final class Session implements AutoCloseable {
   }
 
   private void regroup() {
+    long now = node.timeline().now();
     for (int i = cursors.size() - 1; i >= 0; i--) {
       Cursor cursor = cursors.get(i);
       if (cursor.lostRejects()) {
@@ -146,14 +147,14 @@ final class Session implements AutoCloseable {
               .findFirst()
               .orElse(null);
       if (near != null) {
-        cursor.feeds().forEach(near::add);
+        cursor.feeds().forEach(feed -> near.add(feed, now));
       }
       if (near != null || cursor.feeds().isEmpty()) {
         cursors.remove(i).close();
       }
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
-      cursorFor(feed.nextOffsets()).add(feed);
+      cursorFor(feed.nextOffsets()).add(feed, now);
     }
   }
 

@@ -52,12 +52,18 @@ final class ShardFeed {
     private final long[] next;
 
     private final int[] epochs;
+    private final BitSet foundByTime = new BitSet();
 
     Lanes(int count) {
       marked = new long[count];
       markedWatermark = new long[count];
       next = new long[count];
       epochs = new int[count];
+    }
+
+    /** Says that the partition starts at the first record that the broker found for a time. */
+    void noteFoundByTime(int partition) {
+      foundByTime.set(partition);
     }
 
     void set(int partition, long stored, Position start, long watermark) {
@@ -125,6 +131,13 @@ final class ShardFeed {
 
   long watermark(int partition) {
     return lanes.markedWatermark[partition];
+  }
+
+  /** Whether the feed stands where a search by time put it. True only once. */
+  boolean takeFoundByTime(int partition) {
+    boolean found = lanes.foundByTime.get(partition);
+    lanes.foundByTime.clear(partition);
+    return found;
   }
 
   /** From {@code fork} on, the broker's records are not those that this feed has taken. */

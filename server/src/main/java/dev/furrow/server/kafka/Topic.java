@@ -11,8 +11,8 @@ import org.apache.kafka.common.Uuid;
  * A topic as its broker describes it.
  *
  * <p>An offset means something only within one topic, so shards store each with a tag made from the
- * topic's id and {@code start_from}. When either changes, stored offsets no longer match, and the
- * topic is read from {@code start_from}.
+ * topic's id and {@code start_from}. When either changes, stored offsets no longer match, and
+ * {@link FeedOpener} works out where reading goes on.
  *
  * @param identity a hash of the topic's id alone, which is never 0
  * @param own the partitions that this node reads

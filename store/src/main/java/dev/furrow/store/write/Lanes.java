@@ -55,8 +55,7 @@ public final class Lanes {
   /** Whether every mark starts where its lane stands. */
   boolean accepts(List<Mark> marks) {
     for (Mark mark : marks) {
-      long next = position(mark.lane()).nextOffset();
-      if (mark.hasOffsets() && next != Mark.NO_OFFSET && next != mark.fromOffset()) {
+      if (!mark.follows(position(mark.lane()).nextOffset())) {
         return false;
       }
     }

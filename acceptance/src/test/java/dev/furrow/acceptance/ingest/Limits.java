@@ -1,0 +1,72 @@
+package dev.furrow.acceptance.ingest;
+
+import static dev.furrow.acceptance.ingest.Accounts.eventually;
+
+import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.ReadRequest;
+import dev.furrow.client.Reading;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A stored view with an amount and a note, for tests of what a topic does to one borrower's row.
+ */
+final class Limits implements AutoCloseable {
+  final FurrowClient client;
+  final String target;
+  private final String name;
+  private final String completeFrom;
+
+  /** {@code stream} is the view's YAML for its watermark and topic, on one line. */
+  Limits(TestCluster cluster, String name, long completeFrom, String stream) {
+    client = FurrowClient.connect(cluster.nodes().urls().getFirst(), cluster.nodes().token());
+    this.name = name;
+    this.completeFrom = Times.format(completeFrom);
+    target = name + "@v1";
+    define(stream);
+  }
+
+  static String row(int borrower, long time, String members) {
+    return "{'borrower':%d,'at':'%s',%s}"
+        .formatted(borrower, Times.format(time), members)
+        .replace('\'', '"');
+  }
+
+  void define(String stream) {
+    client.apply(
+        Map.of(
+            "view.yaml",
+            "views: [{name: %s, version: 1, team: cards, entity: borrower, time: at, feed: stream, complete_from: %s, features: {note: string, amount: long}, %s}]"
+                .formatted(name, completeFrom, stream)));
+  }
+
+  Reading.Value amount() {
+    return client.read(reading()).values().getFirst();
+  }
+
+  Reading.Value amountAt(long eventTime) {
+    return client.read(reading().withEventTime(eventTime)).values().getFirst();
+  }
+
+  JsonNode table() {
+    return client.get("/v1/tables/" + target);
+  }
+
+  void awaitCaughtUp() {
+    long moment = Times.wallClock();
+    eventually().until(() -> Times.parse(table().path("watermark").asString("")) > moment);
+  }
+
+  private ReadRequest reading() {
+    return ReadRequest.of(EntityKey.of(0), List.of(target + ":amount"));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.furrow.acceptance.ingest;
+
+import static dev.furrow.acceptance.ingest.Accounts.eventually;
+import static dev.furrow.acceptance.ingest.Accounts.lines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.acceptance.ingest.Accounts.Event;
+import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.Reading;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Reading records again, by a replay or a new start, brings back no old value and hides no loss.
+ */
+class ReplayOrderTest {
+  @RegisterExtension static final KafkaCluster KAFKA = new KafkaCluster(1);
+
+  private final long hourAgo = Times.wallClock() - Times.HOUR;
+
+  @Test
+  void aCorrectionWinsHoweverFarItIsFromItsOriginalAndWhateverItsTimestamp() {
+    try (TestTopic topic = KAFKA.topic("far", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      List<Event> corrections = events(0, 2, 1);
+      topic.sendDated(0, hourAgo, zoneless(events(0, 3, 900)));
+      topic.sendDated(0, hourAgo, zoneless(events(1, 6_000, 100)));
+      topic.sendDated(0, hourAgo, zoneless(corrections.subList(0, 1)));
+      topic.sendDated(0, hourAgo - Times.SECOND, zoneless(corrections.subList(1, 2)));
+      topic.send(0, zoneless(events(0, 3, 900)).getLast().replace("}", ",\"_deleted\":true}"));
+      accounts.assertGapOnceCaughtUp();
+
+      accounts.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      assertThat(accounts.replay().path("replayed").asInt()).isEqualTo(6_006);
+      assertThat(accounts.totals(0)).isEqualTo(Totals.of(corrections));
+    }
+  }
+
+  @Test
+  void oneConflictAmongManyRejectsKeepsTheirGapOpen() {
+    try (TestTopic topic = KAFKA.topic("doubted", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      topic.send(events(0, 1, 900));
+      topic.sendDated(0, hourAgo, zoneless(events(0, 200, 100)));
+      accounts.assertGapOnceCaughtUp();
+
+      accounts.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      assertThat(accounts.replay().path("conflicting").asInt()).isEqualTo(1);
+      accounts.assertGapOnceCaughtUp();
+    }
+  }
+
+  @Test
+  void aRowThatWasDeletedAfterItsRejectStaysDeleted() {
+    try (TestTopic topic = KAFKA.topic("revived", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+      topic.sendDated(0, hourAgo, Collections.nCopies(30, Limits.row(1, hourAgo, "'amount':1")));
+      topic.sendDated(0, hourAgo, Collections.nCopies(30, Limits.row(0, hourAgo, "'gross':5000")));
+      topic.send(0, Limits.row(0, hourAgo, "'gross':5000,'__deleted':'true'"));
+      limits.awaitCaughtUp();
+
+      limits.define(topic.stream("caught_up", "renamed: {gross: amount}"));
+      limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      assertThat(limits.amount().status()).isNotEqualTo(Reading.Status.PRESENT);
+    }
+  }
+
+  /** A recreated topic with the same records has them filed again, as a lagging shard would. */
+  @Test
+  void rejectsThatAreFiledAgainAfterTheirGapEndedStillKeepItOpen() {
+    try (TestTopic topic = KAFKA.topic("refiled", 1);
+        Accounts accounts = KAFKA.reading(topic);
+        Admin admin = KAFKA.broker().admin()) {
+      topic.sendDated(0, hourAgo, zoneless(events(0, 30, 100)));
+      accounts.assertGapOnceCaughtUp();
+      assertThat(accounts.replay().path("closed_gaps")).isEmpty();
+
+      Futures.await(admin.deleteTopics(List.of(topic.name)).all());
+      accounts.awaitProblem("does not exist");
+      try (TestTopic again = KAFKA.topic(topic.name, 1)) {
+        again.sendDated(0, hourAgo, zoneless(events(0, 30, 100)));
+      }
+      accounts.awaitCaughtUp();
+      assertThat(accounts.replay().path("closed_gaps")).isEmpty();
+    }
+  }
+
+  @Test
+  void editingStartFromUndoesNoCorrection() {
+    try (TestTopic topic = KAFKA.topic("restarted", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      topic.send(events(0, 1, 900));
+      accounts.awaitCaughtUp();
+      accounts.client.write(accounts.name, lines(events(0, 1, 10)));
+
+      accounts.define(topic.stream("caught_up", "start_from: 1999-01-01T00:00:00Z"));
+      topic.send(events(1, 1, 100));
+      eventually().until(() -> accounts.totals(1).count() == 1);
+      accounts.awaitCaughtUp();
+      assertThat(accounts.totals(0)).isEqualTo(new Totals(1, 10));
+    }
+  }
+
+  private List<Event> events(int borrower, int count, long cents) {
+    return IntStream.range(0, count)
+        .mapToObj(id -> new Event(borrower, id, hourAgo + id, cents))
+        .toList();
+  }
+
+  private static List<String> zoneless(List<Event> events) {
+    return events.stream().map(event -> event.json().replace("Z", "")).toList();
+  }
+}

@@ -1,0 +1,16 @@
+# A replay restored values that had been corrected
+
+**Showed:** originals and their corrections were rejected 6,000 records apart. A replay stored the originals, held the corrections back as
+conflicts, and closed the gap. It also revived a view's row that Debezium had deleted.
+
+**Cause:** each page was compared with what earlier pages had stored, and a row does not know its offset. A few conflicts passed as stray
+rejects. And a record that lacked a usual field could overwrite any nulls, a deletion's too.
+
+**Fix:** a replay notes the partition and offset of each row that it meets, in a system table beside the row (`ReplayNote`). A later record
+then replaces what a replay stored, and an earlier one is dropped, in any order and over any number of runs. Any conflict, or rejected
+deletion, keeps a gap open. Nulls get no special rule. After each write the replay looks again, and puts back a version that the stream brought
+meanwhile; no test forces that race. Going in offset order was not tried, since the quarantine is sorted by timestamp.
+
+**Test:** `ReplayOrderTest`.
+
+**Cost:** one more small row on disk for each replayed row, in the new system table 4, and three lookups for it where there was one.

@@ -1,0 +1,104 @@
+package dev.furrow.server.kafka;
+
+import dev.furrow.core.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through a table's rejects in all shards, a page at a time. A retried write may have put a
+ * record in two shards, and it comes once.
+ */
+final class Drawers {
+  private static final int PAGE = 5_000;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  private static final class Drawer {
+    final int shard;
+    final Deque<Reject> unread = new ArrayDeque<>();
+
+    /** The last that was fetched, if more follow it. */
+    @Nullable Reject edge;
+
+    Drawer(int shard) {
+      this.shard = shard;
+    }
+  }
+
+  private final Quarantine quarantine;
+  private final int tableId;
+  private final long time;
+  private final List<Drawer> drawers = new ArrayList<>();
+
+  /** What each shard gave to the last page. */
+  private final Map<Integer, List<Reject>> given = new HashMap<>();
+
+  /** Has at least the rejects that were filed by {@code time}. */
+  Drawers(Quarantine quarantine, int tableId, int shards, long time) {
+    this.quarantine = quarantine;
+    this.tableId = tableId;
+    this.time = time;
+    for (int shard = 0; shard < shards; shard++) {
+      drawers.add(new Drawer(shard));
+      fetch(drawers.getLast(), Quarantine.Query.firstWhole(tableId));
+    }
+  }
+
+  /** Empty once there are no more. */
+  List<Reject> nextPage() {
+    drawers.removeIf(drawer -> drawer.unread.isEmpty() && drawer.edge == null);
+    for (Drawer drawer : drawers) {
+      if (drawer.unread.isEmpty() && drawer.edge != null) {
+        int share = drawers.size();
+        fetch(
+            drawer,
+            Quarantine.Query.wholeAfter(
+                tableId, drawer.edge, Math.ceilDiv(PAGE, share), Math.ceilDiv(PAGE_BYTES, share)));
+      }
+    }
+    Reject last =
+        drawers.stream()
+            .flatMap(drawer -> Stream.ofNullable(drawer.edge))
+            .min(Reject.AS_FILED)
+            .orElse(null);
+    Map<Reject, Reject> page = new TreeMap<>(Reject.AS_FILED);
+    given.clear();
+    for (Drawer drawer : drawers) {
+      while (!drawer.unread.isEmpty()
+          && (last == null || Reject.AS_FILED.compare(drawer.unread.getFirst(), last) <= 0)) {
+        Reject reject = drawer.unread.removeFirst();
+        page.merge(reject, reject, Reject::alsoFiledAs);
+        given.computeIfAbsent(drawer.shard, _ -> new ArrayList<>()).add(reject);
+      }
+    }
+    return List.copyOf(page.values());
+  }
+
+  /** Takes some of the last page out of every shard that has them, and waits for that. */
+  void remove(Collection<Reject> rejects) {
+    Set<Reject> gone = new TreeSet<>(Reject.AS_FILED);
+    gone.addAll(rejects);
+    given.forEach(
+        (shard, own) -> {
+          List<Reject> part = own.stream().filter(gone::contains).toList();
+          if (!part.isEmpty()) {
+            Futures.await(quarantine.remove(shard, tableId, part));
+          }
+        });
+  }
+
+  private void fetch(Drawer drawer, Quarantine.Query query) {
+    Quarantine.Page page = Futures.await(quarantine.page(drawer.shard, time, query));
+    drawer.unread.addAll(page.rejects());
+    drawer.edge = page.more() ? page.rejects().getLast() : null;
+  }
+}

@@ -1,0 +1,209 @@
+package dev.furrow.server.kafka;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.Futures;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.server.node.NodeContext;
+import dev.furrow.server.node.ShardCall;
+import dev.furrow.server.node.ShardCalls;
+import dev.furrow.store.RowVersion;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.Sight;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a shard what its stream holds for the identities of some rows that a replay has read. */
+final class ReplayLookup {
+  /** How the stream's newest version compares with the row. */
+  enum Match {
+    ABSENT,
+    SAME,
+    OTHER
+  }
+
+  /**
+   * @param acceptedAt of that version
+   */
+  record Standing(Match match, long acceptedAt, @Nullable ReplayNote note) {
+    /** Whether a replay wrote that version. */
+    boolean isReplayed() {
+      return note != null && note.storedAt() == acceptedAt;
+    }
+  }
+
+  /**
+   * @param rows the places of those that the stream wrote too
+   * @param covered the stream's versions, where the replay's came last
+   */
+  record Overtaken(List<Integer> rows, byte[] covered) {}
+
+  private record Before(int tableId, byte[] rows, long[] deletableFrom, long at) {}
+
+  private record Standings(List<Standing> all) {}
+
+  private record After(int tableId, byte[] rows, long checkedAt, long storedAt) {}
+
+  private final NodeContext node;
+  private final ShardCall<Before, Standings> standings;
+  private final ShardCall<After, Overtaken> overtaken;
+
+  ReplayLookup(NodeContext node) {
+    this.node = node;
+    ShardCalls.Pace pace = ShardCalls.Pace.BACKGROUND;
+    standings =
+        node.calls()
+            .json(
+                "replay-standings",
+                pace,
+                Before.class,
+                Standings.class,
+                (_, store, query) -> find(store, query));
+    overtaken =
+        node.calls()
+            .json(
+                "replay-overtaken",
+                pace,
+                After.class,
+                Overtaken.class,
+                (_, store, query) -> find(store, query));
+  }
+
+  /**
+   * @param deletableFrom for each row, the event time from which a row of nulls stands against it
+   */
+  List<Standing> standings(int shard, int tableId, RowBatch rows, long[] deletableFrom, long at) {
+    return Futures.await(
+            standings.on(shard, at, new Before(tableId, rows.encode(), deletableFrom, at)))
+        .all();
+  }
+
+  /** The rows that got other values between a replay's look and its write. */
+  Overtaken overtaken(int shard, int tableId, RowBatch rows, long checkedAt, long storedAt) {
+    return Futures.await(
+        overtaken.on(shard, storedAt, new After(tableId, rows.encode(), checkedAt, storedAt)));
+  }
+
+  private Standings find(ShardStore store, Before query) {
+    RowBatch rows = RowBatch.decode(query.rows());
+    Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
+    List<Standing> all = new ArrayList<>();
+    for (int row = 0; row < rows.size(); row++) {
+      List<RowVersion> versions =
+          versions(store, sight, query.tableId(), rows, row, rows.idText(row));
+      List<RowVersion> notes =
+          versions(
+              store,
+              sight,
+              TableSchema.REPLAYED_ID,
+              rows,
+              row,
+              ReplayNote.idOf(query.tableId(), rows, row));
+      ReplayNote note = notes.isEmpty() ? null : ReplayNote.of(notes.getLast());
+      if (versions.isEmpty()) {
+        TimeRange since = new TimeRange(query.deletableFrom()[row], rows.eventTime(row));
+        boolean deleted = hasNullRow(store, sight, query.tableId(), rows.entity(row), since);
+        all.add(new Standing(deleted ? Match.OTHER : Match.ABSENT, Times.NEVER, note));
+      } else {
+        RowVersion newest = versions.getLast();
+        all.add(
+            new Standing(
+                differs(newest, rows, row) ? Match.OTHER : Match.SAME, newest.acceptedAt(), note));
+      }
+    }
+    return new Standings(all);
+  }
+
+  private Overtaken find(ShardStore store, After query) {
+    RowBatch rows = RowBatch.decode(query.rows());
+    Sight sight = Sight.at(query.storedAt(), node.catalog()::loadStates);
+    List<Integer> places = new ArrayList<>();
+    RowBatch.Builder covered = new RowBatch.Builder(rows.types());
+    for (int row = 0; row < rows.size(); row++) {
+      List<RowVersion> versions =
+          versions(store, sight, query.tableId(), rows, row, rows.idText(row));
+      for (int i = versions.size() - 1;
+          i >= 0 && versions.get(i).acceptedAt() > query.checkedAt();
+          i--) {
+        if (differs(versions.get(i), rows, row)) {
+          places.add(row);
+          if (i < versions.size() - 1) {
+            covered.add(asRow(versions.get(i), rows.fieldCount()));
+          }
+          break;
+        }
+      }
+    }
+    return new Overtaken(places, covered.build().encode());
+  }
+
+  /** The streamed ones with the row's entity and time, in the order of the log. */
+  private static List<RowVersion> versions(
+      ShardStore store, Sight sight, int tableId, RowBatch rows, int row, String id) {
+    List<RowVersion> found = new ArrayList<>();
+    store.history(
+        tableId,
+        rows.entity(row),
+        new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1),
+        sight,
+        stored -> {
+          if (stored.loadId() == LoadState.STREAMED && stored.id().toString().equals(id)) {
+            found.add(stored);
+          }
+          return true;
+        });
+    return found;
+  }
+
+  private static boolean hasNullRow(
+      ShardStore store, Sight sight, int tableId, EntityKey entity, TimeRange range) {
+    boolean[] found = {false};
+    if (range.from() < range.to()) {
+      store.history(
+          tableId,
+          entity,
+          range,
+          sight,
+          stored -> {
+            found[0] = stored.values().stream().allMatch(Objects::isNull);
+            return !found[0];
+          });
+    }
+    return found[0];
+  }
+
+  private static boolean differs(RowVersion stored, RowBatch rows, int row) {
+    return stored.retraction() != rows.isRetraction(row)
+        || IntStream.range(0, rows.fieldCount())
+            .anyMatch(field -> !Objects.equals(stored.value(field), asStored(rows, field, row)));
+  }
+
+  private static @Nullable Object asStored(RowBatch rows, int field, int row) {
+    boolean isBits = !rows.isNull(field, row) && !rows.types().get(field).equals(FieldType.STRING);
+    return isBits ? (Object) rows.value(field, row) : rows.boxed(field, row);
+  }
+
+  private static Row asRow(RowVersion version, int fieldCount) {
+    Row row =
+        new Row(fieldCount)
+            .entity(version.entity())
+            .time(version.eventTime())
+            .id(version.id().toString());
+    for (int field = 0; field < fieldCount; field++) {
+      switch (version.value(field)) {
+        case Long bits -> row.set(field, bits);
+        case String text -> row.setString(field, text);
+        case null, default -> {}
+      }
+    }
+    return version.retraction() ? row.retract() : row;
+  }
+}

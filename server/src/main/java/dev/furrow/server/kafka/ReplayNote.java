@@ -1,0 +1,71 @@
+package dev.furrow.server.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.RowVersion;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * The latest record that replays have met for one row. Rows have no offsets, so this is kept beside
+ * the row, in a system table. Rejects can then be replayed in any order, and in any number of runs.
+ *
+ * @param writtenAt the record's timestamp
+ * @param storedAt the acceptance time of the row's version that a replay wrote, or 0 if the stream
+ *     had the same values already
+ */
+record ReplayNote(long partition, long offset, long writtenAt, long storedAt) {
+  static final TableSchema SCHEMA =
+      TableSchema.source(
+          TableSchema.REPLAYED_ID,
+          "replayed",
+          "entity",
+          Stream.of("partition", "offset", "written_at", "stored_at")
+              .map(name -> new Field(name, FieldType.LONG))
+              .toList());
+
+  static ReplayNote of(Reject reject, long storedAt) {
+    return new ReplayNote(reject.partition(), reject.offset(), reject.time(), storedAt);
+  }
+
+  static ReplayNote of(RowVersion row) {
+    long[] values = row.values().stream().mapToLong(Long.class::cast).toArray();
+    return new ReplayNote(values[0], values[1], values[2], values[3]);
+  }
+
+  /** The note has the row's entity and time, and this id. The row's own may be too long to join. */
+  static String idOf(int tableId, RowBatch rows, int row) {
+    byte[] id = rows.idText(row).getBytes(UTF_8);
+    return tableId + "/" + UUID.nameUUIDFromBytes(id);
+  }
+
+  /**
+   * Only a partition has an order, so timestamps decide between partitions.
+   *
+   * @param oneLog whether no offset has been given twice, by a truncation or a recreated topic
+   */
+  boolean isBefore(Reject reject, boolean oneLog) {
+    if ((oneLog && partition == reject.partition()) || writtenAt == reject.time()) {
+      return partition == reject.partition()
+          ? offset < reject.offset()
+          : partition < reject.partition();
+    }
+    return writtenAt < reject.time();
+  }
+
+  Row toRow(int tableId, RowBatch rows, int row) {
+    return new Row(SCHEMA.fields().size())
+        .entity(rows.entity(row))
+        .time(rows.eventTime(row))
+        .id(idOf(tableId, rows, row))
+        .set(0, partition)
+        .set(1, offset)
+        .set(2, writtenAt)
+        .set(3, storedAt);
+  }
+}

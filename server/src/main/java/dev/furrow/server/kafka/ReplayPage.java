@@ -1,0 +1,158 @@
+package dev.furrow.server.kafka;
+
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.server.node.NodeContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Stores some rejects that are valid now, so that each row ends up as the topic last had it. */
+final class ReplayPage {
+  private record Identity(EntityKey entity, long time, String id) {}
+
+  /** The rejects of one identity, and the place in {@link #rows} of the latest one's row. */
+  private static final class Candidate {
+    final List<Reject> rejects = new ArrayList<>();
+    Reject latest;
+    int row;
+
+    Candidate(Reject first, int row) {
+      latest = first;
+      this.row = row;
+    }
+  }
+
+  private final NodeContext node;
+  private final ReplayLookup lookup;
+  private final Table table;
+  private final RejectReplay.OnConflict onConflict;
+  private final boolean oneLog;
+  private final RowBatch.Builder rows;
+  private final List<Reject> sources = new ArrayList<>();
+  private final Map<Identity, Candidate> candidates = new LinkedHashMap<>();
+
+  ReplayPage(
+      NodeContext node, ReplayLookup lookup, Table table, RejectReplay.OnConflict onConflict) {
+    this.node = node;
+    this.lookup = lookup;
+    this.table = table;
+    this.onConflict = onConflict;
+    oneLog =
+        node.catalog().history(table.id()).gaps().stream()
+            .noneMatch(
+                gap -> gap.cause() == Gap.Cause.RECREATED || gap.cause() == Gap.Cause.TRUNCATION);
+    rows = RowBatch.builder(table.schema());
+  }
+
+  void add(Reject reject, Row row) {
+    sources.add(reject);
+    rows.add(row);
+  }
+
+  /** Returns the rejects that are dealt with. The others conflict with the stream. */
+  List<Reject> store() {
+    RowBatch all = rows.build();
+    for (int row = 0; row < all.size(); row++) {
+      Reject reject = sources.get(row);
+      Identity identity = new Identity(all.entity(row), all.eventTime(row), all.idText(row));
+      Candidate candidate = candidates.get(identity);
+      if (candidate == null) {
+        candidate = new Candidate(reject, row);
+        candidates.put(identity, candidate);
+      } else if (ReplayNote.of(candidate.latest, 0).isBefore(reject, oneLog)) {
+        candidate.latest = reject;
+        candidate.row = row;
+      }
+      candidate.rejects.add(reject);
+    }
+    if (candidates.isEmpty()) {
+      return List.of();
+    }
+    long time = Futures.await(node.timeline().barrier());
+    List<CompletableFuture<List<Candidate>>> shards = new ArrayList<>();
+    candidates.values().stream()
+        .collect(
+            Collectors.groupingBy(
+                one -> EntityKey.shardOf(all.entityHash(one.row), node.shardCount())))
+        .forEach(
+            (shard, own) ->
+                shards.add(
+                    CompletableFuture.supplyAsync(
+                        () -> store(shard, all, own, time), Thread::startVirtualThread)));
+    return Futures.awaitAll(shards).stream()
+        .flatMap(List::stream)
+        .flatMap(candidate -> candidate.rejects.stream())
+        .toList();
+  }
+
+  private List<Candidate> store(int shard, RowBatch all, List<Candidate> own, long time) {
+    long[] deletableFrom = own.stream().mapToLong(one -> deletableFrom(all, one)).toArray();
+    List<ReplayLookup.Standing> standings =
+        lookup.standings(shard, table.id(), rowsOf(all, own), deletableFrom, time);
+    List<Candidate> done = new ArrayList<>();
+    List<Candidate> due = new ArrayList<>();
+    RowBatch.Builder notes = RowBatch.builder(ReplayNote.SCHEMA);
+    for (int i = 0; i < own.size(); i++) {
+      Candidate candidate = own.get(i);
+      ReplayLookup.Standing standing = standings.get(i);
+      if (standing.note() != null && !standing.note().isBefore(candidate.latest, oneLog)) {
+        done.add(candidate);
+      } else if (standing.match() == ReplayLookup.Match.SAME) {
+        done.add(candidate);
+        notes.add(note(all, candidate, standing.isReplayed() ? standing.acceptedAt() : 0));
+      } else if (standing.match() == ReplayLookup.Match.ABSENT
+          || standing.isReplayed()
+          || onConflict == RejectReplay.OnConflict.OVERWRITE) {
+        due.add(candidate);
+      }
+    }
+    if (!due.isEmpty()) {
+      RowBatch stored = rowsOf(all, due);
+      long storedAt = write(shard, table.id(), stored);
+      // What the stream brought meanwhile is the newer, so it is put back on top.
+      ReplayLookup.Overtaken overtaken =
+          lookup.overtaken(shard, table.id(), stored, time, storedAt);
+      write(shard, table.id(), RowBatch.decode(overtaken.covered()));
+      overtaken.rows().reversed().forEach(place -> due.remove((int) place));
+      due.forEach(candidate -> notes.add(note(all, candidate, storedAt)));
+      done.addAll(due);
+    }
+    write(shard, TableSchema.REPLAYED_ID, notes.build());
+    return done;
+  }
+
+  /** A view's row may be dated ahead of its record, and so of a tombstone that followed it. */
+  private long deletableFrom(RowBatch all, Candidate candidate) {
+    long eventTime = all.eventTime(candidate.row);
+    return table.schema().hasIds() ? eventTime : Math.min(eventTime, candidate.latest.time());
+  }
+
+  private Row note(RowBatch all, Candidate candidate, long storedAt) {
+    return ReplayNote.of(candidate.latest, storedAt).toRow(table.id(), all, candidate.row);
+  }
+
+  private RowBatch rowsOf(RowBatch all, List<Candidate> some) {
+    RowBatch.Builder picked = RowBatch.builder(table.schema());
+    some.forEach(candidate -> picked.add(all, candidate.row));
+    return picked.build();
+  }
+
+  /** Returns their acceptance time. */
+  private long write(int shard, int tableId, RowBatch batch) {
+    return batch.size() == 0
+        ? Times.NEVER
+        : Futures.await(node.shards().write(shard, ShardWrite.streamed(tableId, batch, List.of())))
+            .acceptedAt();
+  }
+}
