@@ -1,11 +1,15 @@
 package dev.furrow.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -84,7 +88,7 @@ final class RowConverter {
           cell.number(row.getDecimal(i, decimal.precision(), decimal.scale()).toJavaBigDecimal());
     }
     return switch (type.typeName()) {
-      case "string" -> row -> cell.text(row.getUTF8String(i).toString());
+      case "string" -> row -> cell.text(decode(row.getUTF8String(i).getBytes(), cell));
       case "long" -> row -> cell.number(row.getLong(i));
       case "integer" -> row -> cell.number((long) row.getInt(i));
       case "short" -> row -> cell.number((long) row.getShort(i));
@@ -105,6 +109,15 @@ final class RowConverter {
       case "void" -> row -> {};
       default -> throw cell.refusal("Furrow has no type for Spark's " + type.simpleString());
     };
+  }
+
+  /** Spark keeps any bytes as a string, and its own decoding would make different ones alike. */
+  private static String decode(byte[] text, Cell cell) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(text)).toString();
+    } catch (CharacterCodingException e) {
+      throw cell.refusal("the text is not UTF-8; read its source with the encoding that it has");
+    }
   }
 
   /** A frame that came from pandas has NaN for a missing number. */

@@ -122,6 +122,16 @@ class SparkWriterTest {
   }
 
   @Test
+  void textInAnotherEncodingIsRefusedInKeysAndValues() {
+    String latin1 = "string(X'4EF6EB6C')";
+
+    assertThatThrownBy(() -> patch(latin1 + " as borrower", "1.0 as debt", "'A' as band"))
+        .hasStackTraceContaining("field 'borrower': the text is not UTF-8");
+    assertThatThrownBy(() -> patch("'Noël' as borrower", "1.0 as debt", latin1 + " as band"))
+        .hasStackTraceContaining("field 'band': the text is not UTF-8");
+  }
+
+  @Test
   void anEmptyLoadMustBeAskedFor() {
     DataFrameWriter<Row> nothing =
         writer(rows("id", "1.0", "2026-02-27").where("debt > 1"), "2026-02-27", "2026-02-28");
