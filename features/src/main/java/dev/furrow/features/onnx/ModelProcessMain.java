@@ -60,7 +60,7 @@ final class ModelProcessMain {
   }
 
   private void serve() throws IOException {
-    OnnxSession.startRuntime();
+    OnnxRuntime.start();
     done();
     OnnxSession.Signature signature = OnnxSession.Signature.read(in);
     byte[] graph = new byte[in.readInt()];

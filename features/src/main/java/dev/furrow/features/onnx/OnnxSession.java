@@ -8,7 +8,6 @@ import ai.onnxruntime.OnnxTensor;
 import ai.onnxruntime.OnnxValue;
 import ai.onnxruntime.OrtEnvironment;
 import ai.onnxruntime.OrtException;
-import ai.onnxruntime.OrtLoggingLevel;
 import ai.onnxruntime.OrtSession;
 import ai.onnxruntime.TensorInfo;
 import dev.furrow.core.FurrowException;
@@ -77,12 +76,8 @@ final class OnnxSession implements AutoCloseable {
     index = signature.index() == null ? 0 : signature.index();
   }
 
-  static OrtEnvironment startRuntime() {
-    return OrtEnvironment.getEnvironment(OrtLoggingLevel.ORT_LOGGING_LEVEL_FATAL);
-  }
-
   static OnnxSession open(Signature signature, byte[] graph) {
-    OrtEnvironment runtime = startRuntime();
+    OrtEnvironment runtime = OnnxRuntime.start();
     try (OrtSession.SessionOptions options = new OrtSession.SessionOptions()) {
       runtime.setTelemetry(false);
       options.setIntraOpNumThreads(1);
