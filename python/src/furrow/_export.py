@@ -11,6 +11,13 @@ import numpy as np
 import pandas as pd
 
 from furrow._nulls import refuse_nulls, route_nulls, try_nulls
+from furrow._precision import (
+    compare_in_doubles,
+    computes_before_trees,
+    histogram_splits,
+    impute_doubles,
+    lightgbm_splits,
+)
 
 _OPSET = 15
 _CLASSIFIER_OUTPUT = {"output": "probabilities", "index": 1}
@@ -25,14 +32,19 @@ class Exported:
     """The library's own scores, which the cluster's must match."""
     mlflow_run: str | None = None
 
-    def checked_on(self, sample: pd.DataFrame) -> tuple[bytes, pd.DataFrame]:
+    def checked_on(self, sample: pd.DataFrame) -> tuple[bytes, pd.DataFrame, pd.DataFrame]:
         """The file, and rows with a `prediction` to verify it by: the sample's, and copies with nulls."""
-        given = sample.assign(prediction=np.ravel(self.predict(sample)).astype(float))
-        tried, refused = try_nulls(sample, self.predict)
+        served = sample.astype(float)
+        # The library gets the sample's own types, since it may read a category as its code.
+        own = sample.astype(
+            {name: float for name, kind in sample.dtypes.items() if kind != "category" and kind != "float32"}
+        )
+        given = served.assign(prediction=np.ravel(self.predict(own)).astype(float))
+        tried, refused = try_nulls(served.sample(frac=1, random_state=0), self.predict)
         graph = copy.deepcopy(self.graph)
         if refused:
             refuse_nulls(graph, self.selection.get("output", graph.graph.output[0].name), refused)
-        return graph.SerializeToString(), pd.concat([given, tried], ignore_index=True)
+        return graph.SerializeToString(), given, tried
 
 
 def export(model: object, columns: list[str]) -> Exported:
@@ -57,18 +69,55 @@ def _mlflow(folder: str, columns: list[str]) -> Exported:
 
 
 def _sklearn(model: Any, columns: list[str]) -> Exported:
-    from skl2onnx import to_onnx
+    from skl2onnx.sklapi import CastTransformer
+    from sklearn.pipeline import make_pipeline
 
     _require_order(getattr(model, "feature_names_in_", None), columns)
-    classifies = hasattr(model, "predict_proba")
-    graph = to_onnx(
-        model,
-        np.zeros((1, len(columns)), np.float32),
-        options={"zipmap": False} if classifies else None,
-        target_opset={"": _OPSET, "ai.onnx.ml": 3},
-    )
-    route_nulls(graph, model)
+    *before, last = _steps(model)
+    graph = _convert(model, len(columns), np.float32)
+    bins = hasattr(last, "_predictors")
+    _require_no_categories(getattr(last, "is_categorical_", None) is not None)
+    if bins or computes_before_trees(graph):
+        if _hides_arithmetic(last):
+            raise ValueError(
+                f"a {type(last).__name__} that transforms values for its own trees would be served with other"
+                " scores; put the transformers first in a Pipeline"
+            )
+        # As scikit-learn does, transform in doubles and only then round for the trees.
+        graph = _convert(
+            make_pipeline(*before, CastTransformer(dtype=np.float32), last), len(columns), np.float64
+        )
+        if bins:
+            compare_in_doubles(graph, histogram_splits(last))
+    route_nulls(graph, last)
     return _exported(graph, lambda rows: _estimate(model, rows))
+
+
+def _steps(model: Any) -> list[Any]:
+    if hasattr(model, "best_estimator_"):
+        return _steps(model.best_estimator_)
+    return (
+        [inner for _, step in model.steps for inner in _steps(step)] if hasattr(model, "steps") else [model]
+    )
+
+
+def _hides_arithmetic(estimator: Any) -> bool:
+    return computes_before_trees(_convert(estimator, estimator.n_features_in_, np.float32))
+
+
+def _convert(model: Any, width: int, row_type: type) -> Any:
+    from skl2onnx import convert_sklearn
+    from skl2onnx.common.data_types import DoubleTensorType, FloatTensorType
+    from sklearn.impute import SimpleImputer
+
+    doubles = row_type is np.float64
+    return convert_sklearn(
+        model,
+        initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
+        options={"zipmap": False} if hasattr(model, "predict_proba") else None,
+        target_opset={"": _OPSET, "ai.onnx.ml": 3},
+        custom_conversion_functions={SimpleImputer: impute_doubles} if doubles else None,
+    )
 
 
 def _xgboost(model: Any, columns: list[str]) -> Exported:
@@ -79,6 +128,7 @@ def _xgboost(model: Any, columns: list[str]) -> Exported:
     unnamed = copy.deepcopy(model)
     booster = unnamed if is_booster else unnamed.get_booster()
     _require_order(booster.feature_names, columns)
+    _require_no_categories("c" in (booster.feature_types or ()))
     booster.feature_names = None  # The converter knows features only as f0, f1 and so on.
     graph = convert_xgboost(unnamed, initial_types=_row_type(columns), target_opset=_OPSET)
     if is_booster:
@@ -89,12 +139,15 @@ def _xgboost(model: Any, columns: list[str]) -> Exported:
 def _lightgbm(model: Any, columns: list[str]) -> Exported:
     from onnxmltools import convert_lightgbm
 
-    names = getattr(model, "booster_", model).feature_name()
+    booster = getattr(model, "booster_", model)
+    _require_no_categories(bool(booster.pandas_categorical))
+    names = booster.feature_name()
     _require_order(None if names[0] == "Column_0" else names, columns)
     numbered = copy.copy(model)
     if hasattr(model, "predict_proba"):
         numbered._classes = np.arange(len(model.classes_))  # The converter fails on booleans and floats.
     graph = convert_lightgbm(numbered, initial_types=_row_type(columns), zipmap=False, target_opset=_OPSET)
+    compare_in_doubles(graph, lightgbm_splits(booster))
     return _exported(graph, lambda rows: _estimate(model, rows))
 
 
@@ -116,6 +169,14 @@ def _estimate(model: Any, rows: pd.DataFrame) -> Any:
     if probabilities.shape[1] != 2:
         raise ValueError(f"a score is one number, and this model has {probabilities.shape[1]} classes")
     return probabilities[:, 1]
+
+
+def _require_no_categories(has_some: bool) -> None:
+    if has_some:
+        raise ValueError(
+            "the model was trained on a category column, and splits on its codes, while serving gives it"
+            " the values; train it on numbers"
+        )
 
 
 def _require_order(trained_on: Any, columns: list[str]) -> None:

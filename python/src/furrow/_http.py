@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import httpx
 
-from furrow._encoding import dumps
+from furrow._encoding import dumps, loads
 from furrow._steering import RetryBudget, Rotation
 from furrow.errors import FurrowError
 from furrow.results import Json
@@ -66,20 +66,17 @@ class Connection:
         self._own().http.close()
 
     def get(self, target: str) -> Json:
-        answer: Json = self.send("GET", target, None).json()
-        return answer
+        return loads(self.send("GET", target, None).content)
 
     def post(self, target: str, body: Json, *, wait: float = 60, retry_for: float = 30) -> Json:
-        answer: Json = self.send("POST", target, _given(body), wait=wait, retry_for=retry_for).json()
-        return answer
+        return loads(self.send("POST", target, _given(body), wait=wait, retry_for=retry_for).content)
 
     def look_up(self, target: str, body: Json, *, wait: float) -> Json:
         """A score, whose caller would rather hear a refusal than wait."""
         given = dumps(_given(body))
-        answer: Json = self._attempts(
-            "POST", target, given, {}, [], wait=wait, retry_for=1, lookup=True
-        ).json()
-        return answer
+        return loads(
+            self._attempts("POST", target, given, {}, [], wait=wait, retry_for=1, lookup=True).content
+        )
 
     def send(
         self, method: str, target: str, body: object, *, wait: float = 60, retry_for: float = 30

@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from furrow._precision import ensembles
+
 _TRIED_ROWS = 1_000
 _MOST_FOR_A_COLUMN = 20
 _BROADCASTING_OPSET = 9
@@ -32,13 +34,11 @@ def _predicted(rows: pd.DataFrame, predict: Callable[[pd.DataFrame], Any]) -> pd
 
 def route_nulls(graph: Any, model: Any) -> None:
     """Tells each split of a scikit-learn tree or forest where a null goes, which skl2onnx leaves out."""
-    while hasattr(model, "steps") or hasattr(model, "best_estimator_"):
-        model = model.steps[-1][1] if hasattr(model, "steps") else model.best_estimator_
     members = list(getattr(model, "estimators_", [model]))
-    ensembles = [node for node in graph.graph.node if node.op_type.startswith("TreeEnsemble")]
-    if len(ensembles) != 1 or not all(hasattr(member, "tree_") for member in members):
+    trees = ensembles(graph)
+    if len(trees) != 1 or not all(hasattr(member, "tree_") for member in members):
         return  # The verification refuses it, if that matters.
-    attributes = {attribute.name: attribute.ints for attribute in ensembles[0].attribute}
+    attributes = {attribute.name: attribute.ints for attribute in trees[0].attribute}
     leftwards: list[Any] = [getattr(member.tree_, "missing_go_to_left", None) for member in members]
     if all(directions is not None for directions in leftwards):
         places = zip(attributes["nodes_treeids"], attributes["nodes_nodeids"], strict=True)
@@ -56,10 +56,11 @@ def refuse_nulls(graph: Any, output: str, columns: list[int]) -> None:
         for names in (node.input, node.output):
             names[:] = ["furrow_score" if name == output else name for name in names]
     kind = next(one for one in body.output if one.name == output).type.tensor_type.elem_type
+    row_type = helper.tensor_dtype_to_np_dtype(body.input[0].type.tensor_type.elem_type)
     body.initializer.extend(
         [
             numpy_helper.from_array(np.array(columns, np.int64), "furrow_columns"),
-            numpy_helper.from_array(np.zeros((len(columns), 1), np.float32), "furrow_zeros"),
+            numpy_helper.from_array(np.zeros((len(columns), 1), row_type), "furrow_zeros"),
         ]
     )
     body.node.extend(

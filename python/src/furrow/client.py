@@ -27,7 +27,8 @@ Features = Mapping[str, str] | Sequence[str]
 """Feature versions such as "spend@v1:total_30d": by column name, or else named by themselves."""
 
 _CELLS_PER_REQUEST = 100_000
-_VERIFIED_ROWS = 1_000
+_VERIFIED_CELLS = 200_000
+_VERIFIED_ROWS = 8_000  # With the rows that try nulls, a call stays under the cluster's 10,000.
 _LONG_WAIT = 3_600
 _LOOKUP_WAIT = 2
 _DURABLE_WAIT = 5  # A node gives up on the record after 4 s.
@@ -225,14 +226,13 @@ class Client:
         """Registers the next version of a model, and returns its number.
 
         `model` is a scikit-learn, XGBoost or LightGBM model, or the folder of an MLflow model,
-        which is unpickled here and so must be one you trust. The cluster scores up to 1,000 rows
-        of `sample` and copies of them with nulls, and refuses the model unless its scores match the
+        which is unpickled here and so must be one you trust. The cluster scores every row
+        of `sample`, and copies of some with nulls, and refuses the model unless its scores match the
         library's own. A null that the library does not score is refused in serving too.
         """
         manifest = _by_name(features)
         exported = export(model, list(manifest))
-        rows = sample[list(manifest)].astype(float)
-        onnx, verified = exported.checked_on(rows.sample(min(len(rows), _VERIFIED_ROWS), random_state=0))
+        onnx, verified, with_nulls = exported.checked_on(sample[list(manifest)])
         spec = {
             "name": name,
             "team": team,
@@ -248,9 +248,14 @@ class Client:
         body = {
             "text": json.dumps({key: value for key, value in spec.items() if value is not None}),
             "artifact": base64.b64encode(onnx).decode(),
-            "verify": records(to_arrow(verified)),
         }
-        return int(self.post(path("models"), body)["version"])
+        nulls = records(to_arrow(with_nulls.reset_index(drop=True)))
+        rows = to_arrow(verified.reset_index(drop=True))
+        for start, piece in pieces(rows, min(_VERIFIED_ROWS, _VERIFIED_CELLS // len(manifest)), "Verify"):
+            # Only the last piece registers the model.
+            more = start + len(piece) < rows.num_rows
+            answer = self.post(path("models"), body | {"verify": piece + nulls, "dry_run": more})
+        return int(answer["version"])
 
     def run_gate(self, model: str, version: int, holdout: Table | None = None) -> GateRun:
         """Has the cluster measure the gate's checks. A holdout is labels with a `label` column."""

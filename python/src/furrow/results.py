@@ -6,10 +6,12 @@ from typing import Any, Literal, TypeVar
 
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 
 Json = dict[str, Any]
 Result = TypeVar("Result")
 
+_NULLABLE = {pa.int64(): pd.Int64Dtype(), pa.uint64(): pd.UInt64Dtype()}
 _TIMES = {"as_of", "accepted_at", "event_time", "snapshot", "opened_at", "start", "end"}
 
 
@@ -97,8 +99,18 @@ class TrainingSet:
     snapshot: datetime
 
     def to_pandas(self) -> pd.DataFrame:
+        """Integers beside a null become floats, or pandas' nullable integers if a float would round one."""
         frame: pd.DataFrame = self.table.to_pandas()
+        for place, column in enumerate(self.table.columns):
+            if column.null_count and _is_beyond_floats(column):
+                frame.isetitem(place, column.to_pandas(types_mapper=_NULLABLE.get).array)
         return frame
+
+
+def _is_beyond_floats(column: pa.ChunkedArray) -> bool:
+    return column.type in _NULLABLE and any(
+        abs(end or 0) >= 2**53 for end in pc.min_max(column).as_py().values()
+    )
 
 
 def parse(kind: type[Result], answer: Json) -> Result:

@@ -22,6 +22,7 @@ paths:
                   items: {$ref: '#/components/schemas/Cells'}
                   description: Feature values by name, each row with the prediction that it must give.
                 tolerance: {type: number}
+                dry_run: {type: boolean, description: 'Only check it, so that more than 10,000 rows can be verified in pieces.'}
       responses:
         '200':
           description: The version.

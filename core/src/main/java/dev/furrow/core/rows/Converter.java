@@ -181,10 +181,15 @@ abstract class Converter {
     @Override
     void text(byte[] text, int offset, int length) {
       long plain = Decimals.plain(text, offset, length, scale);
-      if (plain != Decimals.NOT_PLAIN) {
+      if (plain != Decimals.NOT_PLAIN && (scale > 0 || Math.abs(plain) < Cell.EXACT_DOUBLES)) {
         target.accept(plain);
       } else if (!isBlank(text, offset, length)) {
-        decimal(Decimals.parse(new String(text, offset, length, UTF_8).strip()));
+        String numeral = new String(text, offset, length, UTF_8).strip();
+        // Other points are those of exact amounts, as in 9007199254740993.00.
+        if (numeral.endsWith(".0") || numeral.indexOf('e') >= 0 || numeral.indexOf('E') >= 0) {
+          Textual.requireUnrounded(numeral);
+        }
+        decimal(Decimals.parse(numeral));
       }
     }
 

@@ -40,7 +40,8 @@ public final class ModelRoutes {
       @Nullable String file,
       byte @Nullable [] artifact,
       @Nullable JsonNode verify,
-      @Nullable Double tolerance) {}
+      @Nullable Double tolerance,
+      boolean dryRun) {}
 
   private record HandResult(
       @Nullable String check, @Nullable Boolean passed, @Nullable String evidence) {}
@@ -102,10 +103,13 @@ public final class ModelRoutes {
             file, artifact == null ? null : Sha256.hex(artifact), request.memory()::coverDefined);
     Command command = new Command.RegisterModel(spec);
     Catalog catalog = node.currentCatalog();
-    Registry.preview(catalog, node.timeline().now(), request.actor(), command)
+    Result.Registered preview = Registry.preview(catalog, node.timeline().now(), request.actor(), command)
         .result(Result.Registered.class);
     try (LoadedModel trial = LoadedModel.load(catalog, spec, _ -> required(artifact, "artifact"))) {
       Verification.check(spec, trial.scorer(), body.verify(), body.tolerance());
+    }
+    if (body.dryRun()) {
+      return preview;
     }
     if (spec.artifact() != null) {
       models.storeArtifact(required(artifact, "artifact"));

@@ -1,0 +1,17 @@
+# Python registered models that were served with other scores
+
+A scaler before a tree gave 1.0 for 0.0 on a few borrowers, and XGBoost 2 on a `category` column gave 0.734 for 0.069. `register` had
+accepted both. It cast the sample to floats before it asked the library, and tried only 1,000 rows. The graph scaled in 32 bits, so a value that
+scikit-learn puts exactly on a threshold could go the other way.
+
+A larger sample only makes that rarer, since the rows at fault are those that training did not have. So the graph now decides branches as the
+library does. A pipeline transforms in doubles and then rounds for the trees, with a converter of our own for `SimpleImputer`, since ONNX's
+operator takes no doubles. LightGBM and HistGradientBoosting had the same fault without any scaler, because they compare doubles: they now get
+doubles and their unrounded thresholds. A boosted model of categories is refused, as is an ensemble that hides a transformer before its trees.
+
+The library scores the sample in its own types, and the cluster verifies all of it, in pieces, through a new `dry_run` of `POST /v1/models`.
+
+`python/tests/test_served_scores.py` serves rows that lie beside the thresholds and are not in the sample.
+
+Cost: a call, with a trial of the model, for every 8,000 rows of the sample. Scoring in doubles was not measured. Versions that are registered
+keep their files, and so their scores.

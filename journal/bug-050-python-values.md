@@ -1,0 +1,15 @@
+# Python changed times, longs and decimals
+
+A column with times both with and without a zone was read like its first row, and times after a date were cut to dates: Arrow infers an
+object column's type from its first value. Such a column is now refused.
+
+A `long` that pandas had made a float, because of a null beside it, was stored rounded. Parquet and Spark refused it, but JSON spells it
+`1.2345678901234568e+18`, which the reader took for exact. A long or a decimal from 2^53 up that has an exponent, or ends in `.0`, is now refused
+on every path of rows: HTTP, Kafka, Feast and CSV.
+
+On the way back, `json` rounded a decimal of 18 digits, and `to_pandas` an id beside a null. The first is now a `Decimal` and the second
+an `Int64`, only where a float would change them, so that code which expects floats goes on working.
+
+`python/tests/test_values.py` shows each.
+
+Cost: a pass in Python over each object column of a frame. Not measured.

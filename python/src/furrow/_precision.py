@@ -1,0 +1,101 @@
+"""Makes an exported tree take the branches that its library takes.
+
+A value that is off by one rounding can cross a threshold, and then the score is off by any amount.
+No sample shows that reliably, so whatever decides a branch is computed as the library computes it.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+Split = tuple[int, int, float]
+"""A tree's number, a feature's, and a threshold."""
+
+_COPYING = {
+    "ArrayFeatureExtractor",
+    "Cast",
+    "Concat",
+    "Gather",
+    "Identity",
+    "Imputer",
+    "OneHotEncoder",
+    "Reshape",
+    "Slice",
+}
+_ML_OPSET_WITH_DOUBLES = 3
+
+
+def ensembles(graph: Any) -> list[Any]:
+    return [node for node in graph.graph.node if node.op_type.startswith("TreeEnsemble")]
+
+
+def computes_before_trees(graph: Any) -> bool:
+    """Whether a tree gets values that are not plain copies of the row's."""
+    computed: set[str] = set()
+    for node in graph.graph.node:
+        if node.op_type not in _COPYING or computed.intersection(node.input):
+            computed.update(node.output)
+    return any(node.input[0] in computed for node in ensembles(graph))
+
+
+def impute_doubles(scope: Any, operator: Any, container: Any) -> None:
+    """A converter of SimpleImputer for skl2onnx, whose own gives an operator that takes no doubles."""
+    from onnx import TensorProto
+    from skl2onnx.operator_converters.common import concatenate_variables
+
+    imputer = operator.raw_operator
+    row = concatenate_variables(scope, operator.inputs, container)
+    fills, marker, missing = (scope.get_unique_variable_name(name) for name in ("fills", "marker", "missing"))
+    container.add_initializer(fills, TensorProto.DOUBLE, imputer.statistics_.shape, imputer.statistics_)
+    if np.isnan(imputer.missing_values):
+        container.add_node("IsNaN", [row], [missing], op_version=13)
+    else:
+        container.add_initializer(marker, TensorProto.DOUBLE, [], [imputer.missing_values])
+        container.add_node("Equal", [row, marker], [missing], op_version=13)
+    container.add_node("Where", [missing, fills, row], operator.output_full_names, op_version=9)
+
+
+def compare_in_doubles(graph: Any, splits: Iterable[Split]) -> None:
+    """Gives the ensemble a row of doubles, and the thresholds that its converter has rounded."""
+    from onnx import TensorProto, helper, numpy_helper
+
+    exact: dict[Split, float] = {}
+    for tree, feature, threshold in splits:
+        if exact.setdefault((tree, feature, float(np.float32(threshold))), threshold) != threshold:
+            raise ValueError(
+                f"the model splits its feature {feature + 1} at values near {threshold} that ONNX's"
+                " converters can't tell apart; shift or round that feature"
+            )
+    (ensemble,) = ensembles(graph)
+    attributes = {attribute.name: attribute for attribute in ensemble.attribute}
+    rounded = attributes["nodes_values"]
+    places = zip(
+        attributes["nodes_treeids"].ints, attributes["nodes_featureids"].ints, rounded.floats, strict=True
+    )
+    values = np.array([exact.get(place, place[2]) for place in places], np.float64)
+    rounded.CopyFrom(helper.make_attribute("nodes_values_as_tensor", numpy_helper.from_array(values)))
+    for opset in graph.opset_import:
+        if opset.domain == "ai.onnx.ml":
+            opset.version = max(opset.version, _ML_OPSET_WITH_DOUBLES)
+    graph.graph.input[0].type.tensor_type.elem_type = TensorProto.DOUBLE
+    for node in graph.graph.node:
+        if node.op_type == "Cast" and node.output[0] == ensemble.input[0]:
+            node.attribute[0].i = TensorProto.DOUBLE
+
+
+def lightgbm_splits(booster: Any) -> Iterator[Split]:
+    for number, tree in enumerate(booster.dump_model()["tree_info"]):
+        nodes = [tree["tree_structure"]]
+        for node in nodes:
+            if "threshold" in node:
+                nodes += [node["left_child"], node["right_child"]]
+                if node["decision_type"] == "<=":
+                    yield number, node["split_feature"], node["threshold"]
+
+
+def histogram_splits(model: Any) -> Iterator[Split]:
+    """Those of scikit-learn's HistGradientBoosting, which has no public way to its trees."""
+    for number, (tree, *_) in enumerate(model._predictors):
+        for node in tree.nodes[tree.nodes["is_leaf"] == 0]:
+            yield number, int(node["feature_idx"]), float(node["num_threshold"])

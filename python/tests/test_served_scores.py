@@ -1,0 +1,99 @@
+"""A registered model scores rows outside its sample as its library does."""
+
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+from lightgbm import LGBMClassifier
+from sklearn.ensemble import HistGradientBoostingRegressor, VotingClassifier
+from sklearn.impute import SimpleImputer
+from sklearn.linear_model import LinearRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+from sklearn.tree import DecisionTreeClassifier
+from xgboost import XGBClassifier
+
+import furrow
+
+FEATURES = {"months": "tenure@v1:months", "debt": "tenure@v1:debt"}
+# Training has the even months, so each odd one lies on a threshold. So does, in 32 bits, each debt.
+ROWS = pd.DataFrame({"months": np.arange(200.0), "debt": 5_000_000 + 10 * np.arange(200.0)})
+SAMPLE = ROWS[::2]
+ROWS = ROWS.assign(debt=ROWS["debt"] + 0.01)
+LABELS = np.random.default_rng(47).random(len(SAMPLE)) < 0.5
+
+
+@pytest.fixture(scope="module", autouse=True)
+def tenure(client: furrow.Client) -> None:
+    view = {"name": "tenure", "version": 1, "team": "risk", "entity": "applicant", "time": "at"}
+    stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
+    gate = {"model": "served", "team": "risk", "checks": {"recorded": ["review"]}}
+    features = dict.fromkeys(FEATURES, "double")
+    client.apply({"views": [view | stream | {"features": features}], "gates": [gate]})
+    client.ingest("tenure@v1", ROWS.assign(applicant=ROWS.index, at=datetime.now(UTC) - timedelta(days=1)))
+
+
+def register(client: furrow.Client, model: object, sample: pd.DataFrame = SAMPLE) -> int:
+    return client.register("served", model, team="risk", features=FEATURES, sample=sample)
+
+
+@pytest.mark.parametrize(
+    ("model", "column"),
+    [
+        (make_pipeline(SimpleImputer(), StandardScaler(), DecisionTreeClassifier(random_state=1)), "months"),
+        (LGBMClassifier(n_estimators=5, min_child_samples=2, n_jobs=1, verbose=-1), "debt"),
+        (HistGradientBoostingRegressor(max_iter=5, min_samples_leaf=2), "debt"),
+    ],
+    ids=["scaled tree", "lightgbm", "histogram"],
+)
+def test_a_value_beside_a_threshold_takes_the_librarys_branch(
+    client: furrow.Client, model: Any, column: str
+) -> None:
+    only = SAMPLE.assign(**{other: 0.0 for other in FEATURES if other != column})
+    version = register(client, model.fit(only, LABELS), only)
+    client.record("served", version, "review", passed=True)
+    client.promote("served", version)
+
+    answer = client.post(
+        "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(ROWS.index)}]}
+    )
+
+    own = model.predict_proba(ROWS)[:, 1] if hasattr(model, "predict_proba") else model.predict(ROWS)
+    np.testing.assert_allclose(answer["outputs"][0]["data"], own, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        XGBClassifier(n_estimators=2, enable_categorical=True, n_jobs=1),
+        LGBMClassifier(n_estimators=2, n_jobs=1),
+    ],
+    ids=["xgboost", "lightgbm"],
+)
+def test_a_model_of_categories_is_refused_whatever_its_sample(client: furrow.Client, model: Any) -> None:
+    model.fit(SAMPLE.assign(months=(SAMPLE["months"].astype(int) % 5 + 1).astype("category")), LABELS)
+
+    with pytest.raises(ValueError, match="category column"):
+        register(client, model)
+
+
+def test_a_scaler_that_is_hidden_before_a_tree_is_refused(client: furrow.Client) -> None:
+    scaled = make_pipeline(StandardScaler(), DecisionTreeClassifier())
+    model = VotingClassifier([("scaled", scaled)], voting="soft", flatten_transform=False)
+
+    with pytest.raises(ValueError, match="first in a Pipeline"):
+        register(client, model.fit(SAMPLE, LABELS))
+
+
+def test_every_row_of_a_large_sample_is_verified_and_one_version_is_made(client: furrow.Client) -> None:
+    model = LinearRegression().fit(SAMPLE, LABELS)
+    model.coef_, model.intercept_ = np.array([1.0, -1.0]), 0.0
+    sample = pd.DataFrame({"months": np.arange(17_000.0), "debt": 1.0})
+    before = register(client, model, sample[:5])
+    assert register(client, model, sample) == before + 1
+
+    sample.loc[1] = [2.0**30 + 1, 2.0**30]  # 32-bit floats lose the difference.
+    with pytest.raises(furrow.FurrowError, match="1 of"):
+        register(client, model, sample)

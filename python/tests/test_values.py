@@ -1,0 +1,72 @@
+"""Values go in and come out as they are, or are refused."""
+
+from datetime import UTC, date, datetime, timedelta, timezone
+from decimal import Decimal
+from typing import Any
+
+import pandas as pd
+import pytest
+
+import furrow
+
+VIEW = "holdings@v1"
+AT = datetime(2026, 3, 2, 15, tzinfo=UTC)
+NAIVE = AT.replace(tzinfo=None)
+LOAN = 9_007_199_254_740_993
+
+
+@pytest.fixture(scope="module", autouse=True)
+def holdings(client: furrow.Client) -> None:
+    view = {"name": "holdings", "version": 1, "team": "risk", "entity": "borrower", "time": "at"}
+    stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
+    features = {"loan": "long", "units": "decimal(8)"}
+    client.apply({"views": [view | stream | {"time_zone": "Asia/Tokyo", "features": features}]})
+
+
+def rows(first: int, **columns: Any) -> pd.DataFrame:
+    return pd.DataFrame({"borrower": [first, first + 1], "at": AT, "loan": None, "units": None} | columns)
+
+
+def stored(client: furrow.Client, borrower: int, field: str) -> furrow.Value:
+    return client.read(borrower, [f"{VIEW}:{field}"])[f"{VIEW}:{field}"]
+
+
+@pytest.mark.parametrize("times", [[NAIVE, AT], [AT, NAIVE], [date(2026, 3, 2), NAIVE], [AT, 1_772_000_000]])
+def test_a_column_with_two_kinds_of_time_is_refused(client: furrow.Client, times: list[object]) -> None:
+    mixed = rows(10, at=pd.Series(times, dtype=object))
+    for frame in (mixed, mixed.set_index("at")):
+        with pytest.raises(furrow.FurrowError, match="the column at mixes"):
+            client.ingest(VIEW, frame)
+
+
+def test_times_in_different_zones_keep_their_instants(client: furrow.Client) -> None:
+    client.ingest(VIEW, rows(20, at=[AT, AT.astimezone(timezone(timedelta(hours=-5)))], loan=1))
+
+    assert [stored(client, borrower, "loan").event_time for borrower in (20, 21)] == [AT, AT]
+
+
+@pytest.mark.parametrize("loan", [LOAN, 1_234_567_890_123_456_789])
+def test_a_long_that_a_null_made_a_float_is_refused(client: furrow.Client, loan: int) -> None:
+    with pytest.raises(furrow.FurrowError, match=r"loan.*too large to be exact"):
+        client.ingest(VIEW, rows(30, loan=[loan, None]))
+
+    client.ingest(VIEW, rows(30, loan=pd.array([loan, None], "Int64")))
+    assert stored(client, 30, "loan").value == loan
+
+
+def test_a_decimal_is_a_float_only_if_that_keeps_its_digits(client: furrow.Client) -> None:
+    long, short = Decimal("9876543210.87654321"), Decimal("0.1")
+    client.ingest(VIEW, rows(40, units=[long, short]))
+
+    assert [stored(client, borrower, "units").value for borrower in (40, 41)] == [long, 0.1]
+
+
+def test_a_labels_id_beside_a_null_keeps_its_digits(client: furrow.Client) -> None:
+    accepted = client.ingest(VIEW, rows(50, loan=1))
+    labels = pd.DataFrame(
+        {"borrower": [50, 51], "event_time": accepted, "id": pd.array([LOAN, None], "Int64")}
+    )
+
+    built = client.training_set(labels, [f"{VIEW}:loan"]).to_pandas()
+
+    assert int(built["id"][0]) == LOAN
