@@ -68,7 +68,7 @@ def to_arrow(table: Table) -> pa.Table:
     return table.replace_schema_metadata()
 
 
-def _require_one_kind_of_time(name: object, column: "pd.Series[Any] | pd.Index[Any]") -> None:
+def _require_one_kind_of_time(name: object, column: Any) -> None:
     """Arrow reads every value of such a column like the first: in its zone, or as a date."""
     values = column.dtype.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
     if values.dtype == object:

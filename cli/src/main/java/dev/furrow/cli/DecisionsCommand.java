@@ -1,25 +1,21 @@
 package dev.furrow.cli;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.files.ObjectFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "decisions",
@@ -33,7 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class DecisionsCommand extends Subcommand implements Callable<Integer> {
   private static final int DEFAULT_LISTED = 20;
   private static final int PAGE = 10_000;
-  private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
   private static final List<String> LIVE_ANSWERS = List.of("answered", "degraded");
 
   @Option(names = "--model", description = "Only this model's.")
@@ -90,7 +85,7 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
   private void list() {
     ArrayNode decisions = Json.MAPPER.createArrayNode();
     while (!finished) {
-      nextPage(outcomes, Objects.requireNonNullElse(limit, (long) DEFAULT_LISTED))
+      nextPage(outcomes, Objects.requireNonNullElse(limit, (long) DEFAULT_LISTED), _ -> true)
           .path("decisions")
           .forEach(decisions::add);
     }
@@ -118,24 +113,17 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
     }
     List<String> wanted = Objects.requireNonNullElse(outcomes, LIVE_ANSWERS);
     long most = Objects.requireNonNullElse(limit, Long.MAX_VALUE);
-    JsonNode page = nextPage(wanted, most);
-    String entityColumn = page.path("entity_column").asString();
-    SequencedMap<String, @Nullable FieldType> columns = new LinkedHashMap<>();
-    columns.put(entityColumn, null);
-    columns.put("event_time", FieldType.TIMESTAMP);
-    columns.put("decision_id", FieldType.STRING);
-    columns.put("decision_reference", FieldType.STRING);
-    columns.put("decision_version", FieldType.LONG);
-    columns.put("decision_score", FieldType.DOUBLE);
-    try (ObjectFile file = new ObjectFile(target, columns)) {
+    JsonNode page = nextPage(wanted, most, DecisionsCommand::isNoBatch);
+    DecisionLabels labels = new DecisionLabels(client(), page.path("entity_column").asString());
+    try (ObjectFile file = new ObjectFile(target, labels.columns())) {
       while (true) {
         for (JsonNode decision : page.path("decisions")) {
-          file.add(label(entityColumn, decision));
+          file.add(labels.of(decision));
         }
         if (finished) {
           break;
         }
-        page = nextPage(wanted, most);
+        page = nextPage(wanted, most, DecisionsCommand::isNoBatch);
       }
       long rows = file.finish();
       output()
@@ -145,24 +133,13 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
     }
   }
 
-  /** A row that {@code training-set} turns into exactly what the model saw. */
-  private static ObjectNode label(String entityColumn, JsonNode decision) {
-    ObjectNode row = Json.MAPPER.createObjectNode();
-    decision.path("inputs").forEachEntry(row::set);
-    String key = decision.path("entity").asString();
-    if (WHOLE_NUMBER.matcher(key).matches()) {
-      row.put(entityColumn, Long.parseLong(key));
-    } else {
-      row.put(entityColumn, key);
-    }
-    return row.set("event_time", decision.get("as_of"))
-        .set("decision_id", decision.get("id"))
-        .set("decision_reference", decision.get("reference"))
-        .set("decision_version", decision.get("version"))
-        .set("decision_score", decision.get("score"));
+  /** A replay is not live either, but is exported only if its outcome is asked for. */
+  private static boolean isNoBatch(JsonNode decision) {
+    return decision.path("live").asBoolean()
+        || decision.path("outcome").asString().equals("replayed");
   }
 
-  private JsonNode nextPage(@Nullable List<String> wanted, long most) {
+  private JsonNode nextPage(@Nullable List<String> wanted, long most, Predicate<JsonNode> kept) {
     JsonNode page =
         client()
             .post(
@@ -184,6 +161,7 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
                     Math.min(PAGE, most - count),
                     "cursor",
                     cursor));
+    page.withArrayProperty("decisions").removeIf(kept.negate());
     count += page.path("decisions").size();
     cursor = page.path("next").stringValue(null);
     finished = cursor == null || count >= most;

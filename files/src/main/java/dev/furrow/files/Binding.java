@@ -4,6 +4,7 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,5 +57,25 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
             .filter(name -> !given.contains(name))
             .toList();
     return new Binding(columns, ignored, absent);
+  }
+
+  boolean hasColumn(String cell) {
+    return columns.stream().anyMatch(column -> column.cell.name().equals(cell));
+  }
+
+  /** The positions of the columns that are declared as numbers. */
+  List<Integer> numbers(TableSchema schema) {
+    return columns.stream()
+        .filter(column -> isNumeric(schema, column.cell.name()))
+        .map(Column::index)
+        .toList();
+  }
+
+  private static boolean isNumeric(TableSchema schema, String name) {
+    if (name.equals(schema.entityColumn()) || name.equals(schema.idColumn())) {
+      return false;
+    }
+    int field = schema.indexOf(name);
+    return field >= 0 && schema.fields().get(field).type().numeric();
   }
 }

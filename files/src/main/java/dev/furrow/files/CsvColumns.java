@@ -1,121 +1,136 @@
 package dev.furrow.files;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies every column of a CSV file into a table. A column becomes numbers or booleans only if all
- * of its values are such and none would change, so that 007 and long account numbers stay text.
+ * Every column of a CSV file. One becomes numbers or booleans only if all of its values are such
+ * and none would change, so that 007 and long account numbers stay text.
  */
-final class CsvColumns {
-  private static final Pattern WHOLE = Pattern.compile("0|-?[1-9]\\d{0,17}");
-  private static final Pattern REAL =
-      Pattern.compile("-?(0|[1-9]\\d{0,14})(\\.\\d+)?([eE][-+]?\\d{1,2})?");
-
-  /** What a column's values have in common. */
-  private enum Kind {
-    BOOLEAN,
-    WHOLE,
-    /** Too long for a double to hold exactly. */
-    LONG_WHOLE,
-    REAL,
-    TEXT;
-
-    Kind and(Kind other) {
-      if (this == other || (other == WHOLE && this != BOOLEAN)) {
-        return this;
-      }
-      return this == WHOLE && other != BOOLEAN ? other : TEXT;
-    }
-
-    FieldType type() {
-      return switch (this) {
-        case BOOLEAN -> FieldType.BOOLEAN;
-        case WHOLE, LONG_WHOLE -> FieldType.LONG;
-        case REAL -> FieldType.DOUBLE;
-        case TEXT -> FieldType.STRING;
-      };
-    }
-  }
-
+final class CsvColumns implements UntypedColumns {
   private final InputFile file;
   private final CsvOptions options;
   private final CsvLayout layout;
-  private final Numerals numerals;
   private final int[] named;
+  private final int key;
+  private final List<DecimalMark> marks = new ArrayList<>();
+  private final SequencedMap<String, ValueKind> own = new LinkedHashMap<>();
 
   CsvColumns(InputFile file, RowReader reader, CsvOptions options) {
     this.file = file;
     this.options = options;
+    TableSchema schema = reader.schema();
+    Binding binding;
+    DecimalMark stated;
     try {
       layout = CsvLayout.find(file, options, Binding.required(file, reader));
-      List<String> header = layout.header();
-      named = IntStream.range(0, header.size()).filter(i -> !header.get(i).isEmpty()).toArray();
-      numerals = layout.numerals(file, options, Arrays.stream(named).boxed().toList());
+      binding = Binding.of(layout.header(), file, reader);
+      stated = layout.decimalMark(file, options, binding.numbers(schema));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    List<String> header = layout.header();
+    named = IntStream.range(0, header.size()).filter(i -> !header.get(i).isEmpty()).toArray();
+    key = ColumnNames.find(header, schema.entityColumn());
+    findKinds(stated);
+    for (Binding.Column column : binding.columns()) {
+      int field = schema.indexOf(column.cell().name());
+      if (field >= 0 && schema.fields().get(field).type().equals(FieldType.STRING)) {
+        own.put(header.get(column.index()), ValueKind.TEXT);
+      }
+    }
   }
 
-  void copyInto(Duck duck, String table) {
-    Map<Integer, Kind> kinds = new HashMap<>();
+  /**
+   * @param stated the decimal mark that the options or the declared columns give
+   */
+  private void findKinds(@Nullable DecimalMark stated) {
+    List<CsvColumn> columns = Stream.generate(CsvColumn::new).limit(named.length).toList();
+    boolean[] wholeKeys = {true};
     forEachValue(
         (column, text) -> {
-          if (text != null && kinds.get(column) != Kind.TEXT) {
-            kinds.merge(column, kindOf(text), Kind::and);
+          if (text != null) {
+            columns.get(column).add(text);
+            wholeKeys[0] &= named[column] != key || CsvColumn.isWhole(text);
           }
         });
+    List<DecimalMark> shown =
+        columns.stream().map(CsvColumn::shownMark).filter(Objects::nonNull).distinct().toList();
+    for (int index = 0; index < named.length; index++) {
+      CsvColumn column = columns.get(index);
+      DecimalMark mark = stated != null ? stated : likelyMark(column, shown);
+      boolean isText =
+          (named[index] == key && !wholeKeys[0])
+              || (mark == null && column.hasFractionsUnder(DecimalMark.POINT));
+      marks.add(Objects.requireNonNullElse(mark, DecimalMark.POINT));
+      own.put(
+          name(index), isText ? ValueKind.TEXT : column.kindUnder(marks.getLast(), stated != null));
+    }
+  }
+
+  /**
+   * A file with commas between its values has points in its numbers. Elsewhere the column's own
+   * fractions tell, or else the other columns'. Only semicolons leave it open.
+   */
+  private @Nullable DecimalMark likelyMark(CsvColumn column, List<DecimalMark> shown) {
+    if (layout.separator() == ',') {
+      return DecimalMark.POINT;
+    }
+    if (column.shownMark() != null) {
+      return column.shownMark();
+    }
+    if (shown.size() == 1) {
+      return shown.getFirst();
+    }
+    return layout.separator() == ';' ? null : DecimalMark.POINT;
+  }
+
+  @Override
+  public SequencedMap<String, ValueKind> kinds() {
+    return own;
+  }
+
+  @Override
+  public String copyInto(Duck duck, String table, Function<String, ValueKind> kinds) {
     List<Field> fields =
         IntStream.range(0, named.length)
-            .mapToObj(
-                i ->
-                    new Field(
-                        layout.header().get(named[i]), kinds.getOrDefault(i, Kind.TEXT).type()))
+            .mapToObj(index -> new Field(name(index), kinds.apply(name(index)).type()))
             .toList();
     TableWriter rows = new TableWriter(duck, table, fields);
-    forEachValue((column, text) -> write(rows, fields.get(column).type(), text));
+    forEachValue((column, text) -> write(rows, fields.get(column).type(), marks.get(column), text));
     rows.finish();
+    return table;
   }
 
-  private Kind kindOf(String text) {
-    if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
-      return Kind.BOOLEAN;
-    }
-    if (Numerals.isNaN(text)) {
-      return Kind.REAL;
-    }
-    try {
-      String number = numerals.normalize(text);
-      boolean fitsDouble = REAL.matcher(number).matches();
-      if (WHOLE.matcher(number).matches()) {
-        return fitsDouble ? Kind.WHOLE : Kind.LONG_WHOLE;
-      }
-      return fitsDouble ? Kind.REAL : Kind.TEXT;
-    } catch (FurrowException ambiguous) {
-      return Kind.TEXT;
-    }
+  private String name(int column) {
+    return layout.header().get(named[column]);
   }
 
-  private void write(TableWriter rows, FieldType type, @Nullable String text) {
+  private static void write(
+      TableWriter rows, FieldType type, DecimalMark mark, @Nullable String text) {
     if (text == null || (type.numeric() && Numerals.isNaN(text))) {
       rows.addNull();
       return;
     }
     switch (type.kind()) {
-      case LONG -> rows.add(Long.parseLong(numerals.normalize(text)));
-      case DOUBLE -> rows.add(Double.parseDouble(numerals.normalize(text)));
+      case LONG -> rows.add(Long.parseLong(Objects.requireNonNull(mark.normalize(text))));
+      case DOUBLE -> rows.add(Double.parseDouble(Objects.requireNonNull(mark.normalize(text))));
       case BOOLEAN -> rows.add(Boolean.parseBoolean(text) ? 1L : 0L);
       default -> rows.add(text);
     }
@@ -131,7 +146,11 @@ final class CsvColumns {
         for (CsvRecord record; (record = records.next()) != null; ) {
           for (int column = 0; column < named.length; column++) {
             String text = records.requireDecoded(record.getField(named[column]));
-            action.accept(column, options.isNull(text) ? null : text);
+            if (options.isNull(text)) {
+              action.accept(column, null);
+            } else {
+              action.accept(column, named[column] == key ? EntityKey.of(text).text() : text);
+            }
           }
         }
       } catch (FurrowException e) {

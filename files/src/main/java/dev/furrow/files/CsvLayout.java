@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a CSV file is laid out. The header is the first record that, under one of the usual
@@ -56,20 +57,18 @@ record CsvLayout(char separator, boolean padded, long headerLine, List<String> h
   }
 
   /** Goes by the first number that only one decimal mark explains, unless the options name one. */
-  Numerals numerals(InputFile file, CsvOptions options, List<Integer> numericColumns)
-      throws IOException {
+  @Nullable DecimalMark decimalMark(
+      InputFile file, CsvOptions options, List<Integer> numericColumns) throws IOException {
     if (options.decimalMark() != null) {
-      return new Numerals(options.decimalMark(), separator);
+      return options.decimalMark();
     }
     try (CsvRecords records = rows(file, options)) {
-      DecimalMark shown =
-          firstRecords(records, SAMPLE_RECORDS).stream()
-              .filter(record -> record.getFieldCount() == header.size())
-              .flatMap(record -> numericColumns.stream().map(record::getField))
-              .flatMap(text -> Stream.ofNullable(DecimalMark.shownBy(text)))
-              .findFirst()
-              .orElse(null);
-      return new Numerals(shown, separator);
+      return firstRecords(records, SAMPLE_RECORDS).stream()
+          .filter(record -> record.getFieldCount() == header.size())
+          .flatMap(record -> numericColumns.stream().map(record::getField))
+          .flatMap(text -> Stream.ofNullable(DecimalMark.shownBy(text)))
+          .findFirst()
+          .orElse(null);
     }
   }
 

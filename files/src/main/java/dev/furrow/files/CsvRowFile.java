@@ -5,7 +5,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
-import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -26,10 +25,10 @@ final class CsvRowFile extends RowFile {
     binding = Binding.of(layout.header(), file, reader);
     columns = binding.columns().toArray(Binding.Column[]::new);
     numeric = new boolean[layout.header().size()];
-    List<Integer> numbers =
-        binding.columns().stream().filter(this::isNumeric).map(Binding.Column::index).toList();
+    List<Integer> numbers = binding.numbers(reader.schema());
     numbers.forEach(index -> numeric[index] = true);
-    numerals = layout.numerals(file, options, numbers);
+    useFoldersWhereAbsent(binding::hasColumn);
+    numerals = new Numerals(layout.decimalMark(file, options, numbers), layout.separator());
     records = layout.rows(file, options);
   }
 
@@ -59,16 +58,6 @@ final class CsvRowFile extends RowFile {
     } catch (FurrowException e) {
       throw cell.refusal(e.getMessage());
     }
-  }
-
-  private boolean isNumeric(Binding.Column column) {
-    TableSchema schema = reader.schema();
-    String name = column.cell().name();
-    if (name.equals(schema.entityColumn()) || name.equals(schema.idColumn())) {
-      return false;
-    }
-    int field = schema.indexOf(name);
-    return field >= 0 && schema.fields().get(field).type().numeric();
   }
 
   @Override

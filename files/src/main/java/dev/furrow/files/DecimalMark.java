@@ -32,6 +32,10 @@ public enum DecimalMark {
     return (thousands == null ? text : text.replace(thousands, "")).replace(mark, '.');
   }
 
+  DecimalMark other() {
+    return this == POINT ? COMMA : POINT;
+  }
+
   /** The only mark under which the text is a number; null if there are two, or none. */
   static @Nullable DecimalMark shownBy(String text) {
     boolean point = POINT.normalize(text) != null;

@@ -1,7 +1,6 @@
 package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Json;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
@@ -13,43 +12,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.core.util.JsonParserDelegate;
 
 /** Rows from JSON objects, one after another or in an array, under the rules of the HTTP API. */
 final class JsonRowFile extends RowFile {
-  /** Python writes a missing number as a bare NaN. */
-  private static final JsonFactory FACTORY =
-      Json.MAPPER
-          .tokenStreamFactory()
-          .rebuild()
-          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-          .build();
-
-  /** Shows NaN, and the options' spellings of null, as nulls. */
-  private static final class WithNulls extends JsonParserDelegate {
-    private final CsvOptions options;
-
-    WithNulls(JsonParser parser, CsvOptions options) {
-      super(parser);
-      this.options = options;
-    }
-
-    @Override
-    public JsonToken nextToken() {
-      JsonToken token = super.nextToken();
-      boolean missing =
-          token == JsonToken.VALUE_STRING
-              ? !options.nullTexts().isEmpty() && options.standsForNull(getString())
-              : token == JsonToken.VALUE_NUMBER_FLOAT && isNaN() && Numerals.isNaN(getString());
-      return missing ? JsonToken.VALUE_NULL : token;
-    }
-  }
-
-  private final TextInput input;
-  private final JsonParser parser;
+  private final JsonObjects objects;
   private final JsonRows rows;
   private final Runnable fillFromPartition = this::fillFromPartition;
 
@@ -58,27 +24,29 @@ final class JsonRowFile extends RowFile {
     if (file.size() == 0) {
       throw FurrowException.badInput("the file is empty");
     }
-    input = TextInput.open(file);
+    useFoldersWhereAbsent(this::hasColumn);
     rows = new JsonRows(reader);
-    try {
-      parser =
-          new WithNulls(FACTORY.createParser(ObjectReadContext.empty(), input.bytes()), options);
+    objects = new JsonObjects(file, options);
+  }
+
+  /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */
+  private boolean hasColumn(String name) {
+    try (JsonObjects all = new JsonObjects(file, options)) {
+      return all.anyNames(name);
     } catch (JacksonException e) {
-      input.bytes().close();
-      throw explain(e);
+      return false; // The reading itself gets there, and names the line.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   @Override
   @Nullable Row read() {
+    JsonParser parser = objects.parser();
     try {
-      JsonToken token = parser.nextToken();
-      while (token == JsonToken.END_ARRAY || (token == JsonToken.START_ARRAY && isOutermost())) {
-        token = parser.nextToken();
-      }
-      return token == null ? null : rows.read(parser, fillFromPartition);
+      return objects.advance() ? rows.read(parser, fillFromPartition) : null;
     } catch (JacksonException e) {
-      throw explain(e);
+      throw JsonObjects.explain(e);
     } catch (FurrowException e) {
       throw parser.hasToken(JsonToken.VALUE_STRING) && parser.hasStringCharacters()
           ? CsvOptions.withAdvice(e, parser.getString())
@@ -86,24 +54,14 @@ final class JsonRowFile extends RowFile {
     }
   }
 
-  private static RuntimeException explain(JacksonException failure) {
-    return failure.getCause() instanceof IOException unreadable
-        ? new UncheckedIOException(unreadable)
-        : JsonRows.malformed(failure);
-  }
-
-  private boolean isOutermost() {
-    return parser.streamReadContext().getParent().inRoot();
-  }
-
   @Override
   String position() {
-    return "line " + parser.currentLocation().getLineNr();
+    return objects.position();
   }
 
   @Override
   public long bytesRead() {
-    return input.position();
+    return objects.bytesRead();
   }
 
   @Override
@@ -118,6 +76,6 @@ final class JsonRowFile extends RowFile {
 
   @Override
   public void close() {
-    parser.close();
+    objects.close();
   }
 }

@@ -1,7 +1,5 @@
 package dev.furrow.files;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -15,8 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows to build a training set for: an entity and an {@code event_time} each, and any other
@@ -75,11 +71,7 @@ public final class LabelFile {
         new TableWriter(duck, "times", List.of(new Field("furrow_time", FieldType.TIMESTAMP)));
     long count = forEachRow(row -> times.add(row.eventTime()));
     times.finish();
-    String parts =
-        IntStream.range(0, files.size())
-            .mapToObj(index -> select(duck, files.get(index), "part" + index))
-            .collect(joining(" UNION ALL BY NAME "));
-    duck.execute("CREATE TABLE parts AS " + parts);
+    new LabelColumns(duck, schema, options).copyInto("parts", files);
     if (duck.count("parts") != count) {
       throw FurrowException.badInput("the labels changed while they were read; try again");
     }
@@ -116,38 +108,5 @@ public final class LabelFile {
     if (!absent.isEmpty()) {
       throw file.refusal("there is no column " + String.join(" or ", absent));
     }
-  }
-
-  private String select(Duck duck, InputFile file, String scratchTable) {
-    String relation =
-        switch (file.format()) {
-          case PARQUET -> parquet(duck, file);
-          case JSON_LINES ->
-              "read_json(%s, sample_size = -1, map_inference_threshold = -1, hive_partitioning = false)"
-                  .formatted(duck.source(file.path()));
-          case CSV -> {
-            new CsvColumns(file, new RowReader(schema), options).copyInto(duck, scratchTable);
-            yield scratchTable;
-          }
-        };
-    List<String> names = duck.columns(relation).stream().map(Duck.Column::name).toList();
-    return file.partition().entrySet().stream()
-        .filter(column -> !ColumnNames.has(names, column.getKey()))
-        .map(
-            column ->
-                ", " + textOrNull(column.getValue()) + " AS " + Duck.identifier(column.getKey()))
-        .collect(joining("", "SELECT *", " FROM " + relation));
-  }
-
-  private static String parquet(Duck duck, InputFile file) {
-    try {
-      return new ParquetSource(duck, file).wholeRelation();
-    } catch (FurrowException e) {
-      throw file.refusal(e.getMessage());
-    }
-  }
-
-  private String textOrNull(@Nullable String value) {
-    return value == null || options.standsForNull(value) ? "NULL::VARCHAR" : Duck.literal(value);
   }
 }

@@ -2,11 +2,11 @@ package dev.furrow.files;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.io.BufferedWriter;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -26,7 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ObjectFile implements AutoCloseable {
   private final Path target;
   private final boolean csv;
-  private final Map<String, @Nullable FieldType> types = new LinkedHashMap<>();
+  private final Map<String, @Nullable FieldType> stated;
+  private final Map<String, ValueKind> kinds = new LinkedHashMap<>();
   private final Path spool;
   private final BufferedWriter out;
 
@@ -38,7 +39,8 @@ public final class ObjectFile implements AutoCloseable {
       throws IOException {
     this.target = target;
     csv = Format.of(target) == Format.CSV;
-    types.putAll(first);
+    stated = first;
+    first.keySet().forEach(name -> kinds.put(name, ValueKind.NONE));
     spool = Files.createTempFile("furrow-", ".jsonl");
     spool.toFile().deleteOnExit(); // An interrupted export must not leave its rows behind.
     out = Files.newBufferedWriter(spool);
@@ -46,25 +48,36 @@ public final class ObjectFile implements AutoCloseable {
 
   public void add(ObjectNode row) throws IOException {
     for (Map.Entry<String, JsonNode> cell : row.properties()) {
-      types.put(cell.getKey(), widen(types.get(cell.getKey()), cell.getValue()));
+      kinds.merge(cell.getKey(), ValueKind.of(cell.getValue()), ValueKind::and);
       if (csv && cell.getValue().isString()) {
-        Output.requireNoFormula(cell.getKey(), cell.getValue().stringValue());
+        requireFitForCsv(cell.getKey(), cell.getValue().stringValue());
       }
     }
     out.write(row.toString());
     out.newLine();
   }
 
+  private static void requireFitForCsv(String column, String text) {
+    Output.requireNoFormula(column, text);
+    if (text.isEmpty() || !text.equals(text.strip())) {
+      throw FurrowException.badInput(
+          "a value of "
+              + column
+              + " is empty or has spaces around it, so CSV would change it; write .parquet or .jsonl");
+    }
+  }
+
   /** Writes the file, and returns how many rows it has. */
   public long finish() throws IOException {
     out.close();
     List<Field> columns =
-        types.entrySet().stream()
+        kinds.entrySet().stream()
             .map(
                 column ->
                     new Field(
                         column.getKey(),
-                        Objects.requireNonNullElse(column.getValue(), FieldType.STRING)))
+                        Objects.requireNonNullElse(
+                            stated.get(column.getKey()), column.getValue().type())))
             .toList();
     try (ResultFile file = ResultFile.create(target, columns);
         Stream<String> lines = Files.lines(spool)) {
@@ -78,31 +91,6 @@ public final class ObjectFile implements AutoCloseable {
     }
   }
 
-  private static @Nullable FieldType widen(@Nullable FieldType known, JsonNode value) {
-    if (value.isNull() || FieldType.TIMESTAMP.equals(known)) {
-      return known;
-    }
-    FieldType own = typeOf(value);
-    if (known == null || known.equals(own)) {
-      return own;
-    }
-    return known.numeric() && own.numeric() ? FieldType.DOUBLE : FieldType.STRING;
-  }
-
-  private static FieldType typeOf(JsonNode value) {
-    if (value.isIntegralNumber() && value.canConvertToLong()) {
-      return FieldType.LONG;
-    }
-    if (value.isNumber()) {
-      double nearest = value.numberValue().doubleValue();
-      boolean exact =
-          Double.isFinite(nearest)
-              && BigDecimal.valueOf(nearest).compareTo(value.decimalValue()) == 0;
-      return exact ? FieldType.DOUBLE : FieldType.STRING;
-    }
-    return value.isBoolean() ? FieldType.BOOLEAN : FieldType.STRING;
-  }
-
   private static void write(TableWriter rows, FieldType type, JsonNode value) {
     if (value.isNull() || value.isMissingNode()) {
       rows.addNull();
@@ -113,7 +101,12 @@ public final class ObjectFile implements AutoCloseable {
       case DOUBLE -> rows.add(value.numberValue().doubleValue());
       case BOOLEAN -> rows.add(value.booleanValue() ? 1L : 0L);
       case TIMESTAMP -> rows.add(Times.parse(value.stringValue()));
-      case STRING, DECIMAL -> rows.add(value.asString());
+      // A field of any type reads the number 5.0 as it reads the text 5.
+      case STRING, DECIMAL ->
+          rows.add(
+              value.isNumber()
+                  ? value.decimalValue().stripTrailingZeros().toPlainString()
+                  : value.asString());
     }
   }
 

@@ -45,6 +45,7 @@ final class Output {
   long write(Duck duck, List<Duck.Column> columns, String relation, LongSupplier count) {
     String selected = columns.stream().map(this::spelling).collect(joining(", "));
     Path draft = target.resolveSibling("." + UUID.randomUUID() + ".tmp");
+    draft.toFile().deleteOnExit(); // A signal ends the process without the finally below.
     try {
       try {
         duck.execute(

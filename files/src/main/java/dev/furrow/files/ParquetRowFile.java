@@ -32,6 +32,7 @@ final class ParquetRowFile extends RowFile {
       String relation = source.relation();
       List<Duck.Column> header = duck.columns(relation);
       binding = Binding.of(header.stream().map(Duck.Column::name).toList(), file, reader);
+      useFoldersWhereAbsent(binding::hasColumn);
       columns =
           binding.columns().stream()
               .map(column -> source.bind(header.get(column.index()), column.cell(), options))

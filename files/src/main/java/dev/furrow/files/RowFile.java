@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,14 @@ public abstract sealed class RowFile implements AutoCloseable
     this.file = file;
     this.reader = reader;
     this.options = options;
+  }
+
+  /** A folder gives only a column that the file lacks, and never fills the file's own nulls. */
+  final void useFoldersWhereAbsent(Predicate<String> hasColumn) {
     for (Cell cell : reader.cells()) {
       if (file.partitionColumn(cell.name()) instanceof String column
-          && file.partition().get(column) instanceof String value) {
+          && file.partition().get(column) instanceof String value
+          && !hasColumn.test(cell.name())) {
         partition.add(Map.entry(cell, value));
       }
     }

@@ -32,12 +32,26 @@ public final class TrainingFile implements AutoCloseable {
     try {
       labels.copyInto(duck, "labels");
       columns = new ArrayList<>(duck.columns("labels"));
+      requireExactKeys(labels.schema().entityColumn());
       added.forEach(
           field -> columns.add(new Duck.Column(field.name(), TableWriter.sqlType(field.type()))));
       Output.requireDistinct(columns.stream().map(Duck.Column::name));
     } catch (RuntimeException e) {
       duck.close();
       throw e;
+    }
+  }
+
+  /** With an apostrophe before it, a key such as a phone number would be another. */
+  private void requireExactKeys(String entityColumn) {
+    List<String> names = columns.stream().map(Duck.Column::name).toList();
+    Duck.Column key = columns.get(ColumnNames.find(names, entityColumn));
+    if (output.isCsv() && key.type().equals("VARCHAR")) {
+      duck.forEachRow(
+          "SELECT DISTINCT left(%s, 1) FROM labels".formatted(Duck.identifier(key.name())),
+          row ->
+              row.values()
+                  .forEach(first -> Output.requireNoFormula(key.name(), String.valueOf(first))));
     }
   }
 

@@ -30,7 +30,8 @@ final class OnnxRuntime {
    */
   private static void removeUnpackedLibraries() {
     try {
-      List<String> mappings = Files.readAllLines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1);
+      List<String> mappings =
+          Files.readAllLines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1);
       for (String mapping : mappings) {
         if (mapping.matches(".*/onnxruntime-java\\d+/[^/]+\\.so")) {
           File library = new File(mapping.substring(mapping.indexOf('/')));

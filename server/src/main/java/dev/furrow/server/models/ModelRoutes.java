@@ -103,8 +103,9 @@ public final class ModelRoutes {
             file, artifact == null ? null : Sha256.hex(artifact), request.memory()::coverDefined);
     Command command = new Command.RegisterModel(spec);
     Catalog catalog = node.currentCatalog();
-    Result.Registered preview = Registry.preview(catalog, node.timeline().now(), request.actor(), command)
-        .result(Result.Registered.class);
+    Result.Registered preview =
+        Registry.preview(catalog, node.timeline().now(), request.actor(), command)
+            .result(Result.Registered.class);
     try (LoadedModel trial = LoadedModel.load(catalog, spec, _ -> required(artifact, "artifact"))) {
       Verification.check(spec, trial.scorer(), body.verify(), body.tolerance());
     }

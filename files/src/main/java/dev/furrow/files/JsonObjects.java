@@ -1,0 +1,107 @@
+package dev.furrow.files;
+
+import dev.furrow.core.Json;
+import dev.furrow.core.rows.JsonRows;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.core.util.JsonParserDelegate;
+
+/** The values of a JSON file, one after another or in an array. */
+final class JsonObjects implements AutoCloseable {
+  /** Python writes a missing number as a bare NaN. */
+  private static final JsonFactory FACTORY =
+      Json.MAPPER
+          .tokenStreamFactory()
+          .rebuild()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
+
+  /** Shows NaN, and the options' spellings of null, as nulls. */
+  private static final class WithNulls extends JsonParserDelegate {
+    private final CsvOptions options;
+
+    WithNulls(JsonParser parser, CsvOptions options) {
+      super(parser);
+      this.options = options;
+    }
+
+    @Override
+    public JsonToken nextToken() {
+      JsonToken token = super.nextToken();
+      boolean missing =
+          token == JsonToken.VALUE_STRING
+              ? !options.nullTexts().isEmpty() && options.standsForNull(getString())
+              : token == JsonToken.VALUE_NUMBER_FLOAT && isNaN() && Numerals.isNaN(getString());
+      return missing ? JsonToken.VALUE_NULL : token;
+    }
+  }
+
+  private final TextInput input;
+  private final JsonParser parser;
+
+  JsonObjects(InputFile file, CsvOptions options) throws IOException {
+    input = TextInput.open(file);
+    try {
+      parser =
+          new WithNulls(FACTORY.createParser(ObjectReadContext.empty(), input.bytes()), options);
+    } catch (JacksonException e) {
+      input.bytes().close();
+      throw explain(e);
+    }
+  }
+
+  JsonParser parser() {
+    return parser;
+  }
+
+  /** Moves the parser to the start of the next value; false at the end. */
+  boolean advance() {
+    JsonToken token = parser.nextToken();
+    while (token == JsonToken.END_ARRAY || (token == JsonToken.START_ARRAY && isOutermost())) {
+      token = parser.nextToken();
+    }
+    return token != null;
+  }
+
+  /** Whether any object has a member of this name. It reads on until one does. */
+  boolean anyNames(String column) {
+    while (advance()) {
+      for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
+        if (name.equals(column)) {
+          return true;
+        }
+        parser.nextToken();
+      }
+    }
+    return false;
+  }
+
+  long bytesRead() {
+    return input.position();
+  }
+
+  String position() {
+    return "line " + parser.currentLocation().getLineNr();
+  }
+
+  static RuntimeException explain(JacksonException failure) {
+    return failure.getCause() instanceof IOException unreadable
+        ? new UncheckedIOException(unreadable)
+        : JsonRows.malformed(failure);
+  }
+
+  private boolean isOutermost() {
+    return parser.streamReadContext().getParent().inRoot();
+  }
+
+  @Override
+  public void close() {
+    parser.close();
+  }
+}

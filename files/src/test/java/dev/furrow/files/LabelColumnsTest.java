@@ -1,0 +1,143 @@
+package dev.furrow.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.rows.TimeRules;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A training set has its labels' own values. Each case expects a column as JSON. */
+class LabelColumnsTest {
+  private static final String AT = "2026-06-01T00:00:00Z";
+
+  @TempDir Path dir;
+  private List<Field> inputs = List.of();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "BBD05AE7-1111-4222-8333-44445555ABCD"     | "BBD05AE7-1111-4222-8333-44445555ABCD"
+          "20-11-09" "03-04-2026"                    | "20-11-09" "03-04-2026"
+          "007" 8                                    | "007" "8"
+          40817810099910004312 40817810099910004313  | "40817810099910004312" "40817810099910004313"
+          9007199254740993 0.5                       | "9007199254740993" "0.5"
+          9007199254740993 NaN null                  | 9007199254740993 null null
+          1234567890.123456789                       | "1234567890.123456789"
+          1 2.5                                      | 1.0 2.5
+          true null                                  | true null
+          ["20-11-09"] {"a":1}                       | ["20-11-09"] {"a":1}
+          """)
+  void inJson(String given, String carried) throws IOException {
+    String row = "{\"borrower_id\":1,\"event_time\":\"" + AT + "\",\"x\":%s}\n";
+    write("a.jsonl", "", row, given);
+    assertThat(column("x")).isEqualTo(carried);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          , | 1.250 2.125             | 1.25 2.125
+          , | 1e-05 1.5E7             | 0.00001 15000000.0
+          , | "1,234.50" 7            | 1234.5 7.0
+          , | 12.345.678              | "12.345.678"
+          , | "1,2" "3,4"             | "1,2" "3,4"
+          , | "1,250"                 | "1,250"
+          , | 12E3 1E5                | "12E3" "1E5"
+          , | 1234567890.123456789    | "1234567890.123456789"
+          , | 123456789012345678 NaN  | 123456789012345678 null
+          ; | 1.234,5 2               | 1234.5 2.0
+          ; | 12.345.678              | "12.345.678"
+          ; | 1.250                   | "1.250"
+          """)
+  void inCsvBesideAColumnOfLists(char separator, String given, String carried) throws IOException {
+    String header = "borrower_id,event_time,products,x\n".replace(',', separator);
+    write("a.csv", header, String.join("" + separator, "1", AT, "\"1,2\"", "%s\n"), given);
+    assertThat(column("x")).isEqualTo(carried);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          4711.1 4711.10 | "4711.1" "4711.10"
+          TRUE false     | "TRUE" "false"
+          7.0 8          | 7 8
+          """)
+  void aKeyIsTheOneThatWasLookedUp(String given, String carried) throws IOException {
+    write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", given);
+    assertThat(column("borrower_id")).isEqualTo(carried);
+  }
+
+  @Test
+  void anInputThatIsTextStaysText() throws IOException {
+    inputs = List.of(new Field("x", FieldType.STRING));
+    write("a.csv", "borrower_id,event_time,x\n", "1," + AT + ",%s\n", "1.10");
+    assertThat(column("x")).isEqualTo("\"1.10\"");
+  }
+
+  @Test
+  void aFoldersFilesAgreeOnNamesAndTypes() throws IOException {
+    write("a.csv", "borrower_id,event_time,x,y\n", "1," + AT + ",%s,1.10\n", "123456789012345678");
+    write("b.csv", "Borrower ID,Event Time,x,y\n", "2," + AT + ",%s,n-1\n", "NaN");
+    assertThat(Stream.of("borrower_id", "x", "y").map(this::column))
+        .containsExactly("1 2", "123456789012345678 null", "\"1.10\" \"n-1\"");
+  }
+
+  @Test
+  void typesThatHaveNoExactCommonOneAreRefused() throws IOException {
+    String query = "SELECT 1 borrower_id, '" + AT + "' event_time, %s x";
+    Samples.parquet(dir.resolve("a.parquet"), query.formatted("0.5::DOUBLE"));
+    Samples.parquet(dir.resolve("b.parquet"), query.formatted("3"));
+    assertThat(column("x")).isEqualTo("0.5 3.0");
+
+    Samples.parquet(dir.resolve("c.parquet"), query.formatted("9007199254740993"));
+    assertThatThrownBy(() -> column("x")).hasMessageContaining("c.parquet: the column x is BIGINT");
+  }
+
+  @Test
+  void csvNeverChangesAKey() throws IOException {
+    write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", "+420777000111");
+    assertThatThrownBy(() -> new TrainingFile(labels(), dir.resolve("out.csv"), List.of()))
+        .hasMessageContaining("write .parquet or .jsonl");
+  }
+
+  private void write(String name, String header, String row, String values) throws IOException {
+    Files.writeString(
+        dir.resolve(name),
+        Stream.of(values.split(" +"))
+            .map(row::formatted)
+            .collect(Collectors.joining("", header, "")));
+  }
+
+  private LabelFile labels() {
+    return new LabelFile(dir, "borrower_id", inputs, TimeRules.STRICT, CsvOptions.DEFAULTS);
+  }
+
+  private String column(String name) {
+    try (Duck duck = new Duck()) {
+      labels().copyInto(duck, "labels");
+      List<String> values = new ArrayList<>();
+      duck.forEachRow(
+          "SELECT coalesce(to_json(%s)::VARCHAR, 'null') AS v FROM labels".formatted(name),
+          row -> values.add(String.valueOf(row.get("v"))));
+      return String.join(" ", values);
+    }
+  }
+}
