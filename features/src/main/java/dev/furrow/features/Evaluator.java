@@ -36,8 +36,8 @@ public final class Evaluator {
   private final Runnable onHeavyWork;
   private final MappedCheckpoint checkpoints;
   private final Effort effort;
-  private final Fold fold;
-  private final Recall recall;
+  private Fold fold;
+  private Recall recall;
   private final Scans scans = new Scans();
   private final Values values = new Values();
   private byte[] modes = {};
@@ -53,8 +53,8 @@ public final class Evaluator {
   }
 
   /**
-   * @param onLongWork runs, and may throw to end the read, all through one that has folded many
-   *     rows
+   * @param onLongWork runs, and may throw to end the read, all through one that has folded or
+   *     passed many rows
    * @param onHeavyWork runs, and may throw to end the read, before and all through one that counts
    *     too many distinct values to hold at once, and so takes long and may wait for its turn
    */
@@ -63,12 +63,36 @@ public final class Evaluator {
     fold = new Fold(effort);
     recall = new Recall(effort);
     this.reader = reader;
+    reader.onLongWork(onLongWork);
     this.onHeavyWork = onHeavyWork;
     this.checkpoints = new MappedCheckpoint(reader.isResidentOnly());
   }
 
   /** The features at an event time, as known at an acceptance time. Valid until the next call. */
   public Values read(
+      Plan plan,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long eventTime,
+      long asOf,
+      Inputs inputs) {
+    try {
+      return readServed(plan, catalog, store, entity, eventTime, asOf, inputs);
+    } finally {
+      release();
+    }
+  }
+
+  /** Keeps nothing large for the next read, since the thread may idle until then. */
+  private void release() {
+    if (reader.release() || fold.isWide()) {
+      fold = new Fold(effort);
+      recall = new Recall(effort);
+    }
+  }
+
+  private Values readServed(
       Plan plan,
       Catalog catalog,
       ShardStore store,
@@ -98,9 +122,13 @@ public final class Evaluator {
    * that entity and instant, whose values stay valid. It looks further only if that met no row.
    */
   public boolean knows(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long asOf) {
+    try {
     return metARow
         || new Presence(reader, store, entity, Sight.at(asOf, catalog::loadStates))
             .inAnyTable(plan, catalog);
+} finally {
+release();
+}
   }
 
   /**
@@ -110,6 +138,21 @@ public final class Evaluator {
    * @param snapshot not before {@code time}; nothing accepted or published after it counts
    */
   public Values train(
+      Plan plan,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      long snapshot,
+      Inputs inputs) {
+    try {
+      return readForTraining(plan, catalog, store, entity, time, snapshot, inputs);
+    } finally {
+      release();
+    }
+  }
+
+  private Values readForTraining(
       Plan plan,
       Catalog catalog,
       ShardStore store,

@@ -91,11 +91,11 @@ final class Sidecar implements AutoCloseable {
       throw file.damaged("it is incomplete");
     }
     Buffer copy = new Buffer();
-    file.append(Integer.BYTES, (int) file.word(0), copy, false);
-    byte[] header = Arrays.copyOf(copy.bytes(), copy.size());
-    if (checksum(segment.uid(), header) != (int) file.word(Integer.BYTES + header.length)) {
-      throw file.damaged("a bad header");
-    }
+    int length = (int) file.word(0);
+    // An empty header's checksum is just the part that names the segment.
+    int crc = (int) file.word((long) Integer.BYTES + length) ^ checksum(segment.uid(), new byte[0]);
+    file.copyVerified(Integer.BYTES, length, crc, copy, false);
+    byte[] header = Arrays.copyOf(copy.bytes(), length);
     return CheckpointLayout.decode(
         new Bytes.Reader(header).expectVersion(VERSION, "the file").sized());
   }

@@ -6,13 +6,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one entity at a time, from any store, without locks or allocation. Keep one per thread.
  *
- * <p>Slices and blocks are valid until the reader's next read or prefetch. A sight later than the
+ * <p>Slices and blocks are valid until the reader's next read, prefetch or release. A sight later than the
  * store's {@link ShardStore#readableAt()} is refused as unavailable.
  */
 public interface StoreReader {
 
   /** Whether it throws {@link NotResidentException} where another would wait for the disk. */
   boolean isResidentOnly();
+
+  /** Names what runs, and may throw to end the read, all through a long {@link #latest}. */
+  void onLongWork(Runnable action);
+
+  /**
+   * Lets go of all that its reads found, as a thread must before it idles.
+   *
+   * @return whether its buffers had grown large, and were dropped too. Whoever still has slices of
+   *     it keeps those alive.
+   */
+  boolean release();
 
   /**
    * Finds an entity's visible rows with event times in {@code [from, to)}. A large block that

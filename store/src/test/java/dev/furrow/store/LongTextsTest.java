@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.testing.SmallHeap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
@@ -49,7 +50,11 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
             .map(v -> v.loadId() == 0 ? v.acceptedAt() : loads.get(v.loadId()).publishedAt())
             .filter(at -> at <= sight.acceptedBy())
             .count();
-    assertThat(all).hasSize((int) accepted);
+    assertThat(all)
+        .hasSize((int) accepted)
+        .isSortedAccordingTo(
+            Comparator.comparing((RowVersion row) -> new Identity(row.eventTime(), row.id()))
+                .thenComparingLong(RowVersion::acceptedAt));
     all.removeIf(row -> row.standing() != RowVersion.Standing.CURRENT);
     Map<Identity, Version> winners = model.winners(entity, sight);
     assertThat(all.stream().map(Seen::of).toList())

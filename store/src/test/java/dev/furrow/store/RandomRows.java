@@ -13,12 +13,15 @@ final class RandomRows {
   static final TimeRange TIMES =
       new TimeRange(Harness.START - 6 * Times.DAY, Harness.START + 2 * Times.DAY);
 
+  private static final List<String> LONG_TEXTS = List.of("a".repeat(3000), "b".repeat(3000));
+
   private final SplittableRandom random;
   private final boolean hasIds;
   private final boolean textual;
 
   private final int entities;
-  private final long timeStep;
+  private long timeStep;
+  private boolean isCrowded;
   private final List<FieldType> types = new ArrayList<>();
 
   RandomRows(SplittableRandom random, boolean hasIds) {
@@ -31,6 +34,13 @@ final class RandomRows {
     for (int fields = random.nextInt(12) == 0 ? 58 : 1 + random.nextInt(3); fields > 0; fields--) {
       addField();
     }
+  }
+
+  /** From now on there are few identities, and the first field's texts are long. */
+  void crowd() {
+    isCrowded = true;
+    timeStep = 10 * Times.DAY;
+    types.set(0, FieldType.STRING);
   }
 
   void addField() {
@@ -75,6 +85,9 @@ final class RandomRows {
     if (!hasIds) {
       return 0L;
     }
+    if (isCrowded) {
+      return random.nextInt(4) == 0 ? (Object) 1L : "one";
+    }
     int number = random.nextInt(-2, timeStep == Times.DAY ? 400 : 4);
     if (!textual || random.nextBoolean()) {
       return (long) number;
@@ -89,6 +102,9 @@ final class RandomRows {
   }
 
   private Object value(int field) {
+    if (isCrowded && field == 0) {
+      return LONG_TEXTS.get(random.nextInt(LONG_TEXTS.size()));
+    }
     if (field % 2 == 1 && random.nextInt(4) == 0) {
       return null;
     }

@@ -50,9 +50,26 @@ class StoreModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void readsAgreeWithTheModel(long seed) {
+    play(seed, false);
+  }
+
+  static LongStream fewSeeds() {
+    return seeds().filter(seed -> seed % 7 == 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void soDoThoseOfIdentitiesWhoseVersionsFillSeveralBatchesOfAMerge(long seed) {
+    play(seed, true);
+  }
+
+  private void play(long seed, boolean isCrowded) {
     random = new SplittableRandom(seed);
     hasIds = seed % 3 != 0;
     rows = new RandomRows(random, hasIds);
+    if (isCrowded) {
+      rows.crowd();
+    }
     long memory = seed % 4 == 0 ? 200_000 : 64 << 20;
     Storage storage = new Storage(memory, 2, SegmentHook.NONE, seed % 5 < 2 ? 20_000 : 1 << 30);
     try (Harness opened = new Harness(folder.resolve("a"), storage)) {

@@ -73,6 +73,10 @@ final class Batch {
     return size;
   }
 
+  long heldBytes() {
+    return (long) columns.length * CAPACITY * (Integer.BYTES + Long.BYTES);
+  }
+
   int words() {
     return Bits.words(size);
   }

@@ -241,6 +241,11 @@ public final class Fold {
     }
   }
 
+  /** Whether it has had so many fields that its buffers are too large to keep. */
+  public boolean isWide() {
+    return batch.heldBytes() > Allowance.USUAL;
+  }
+
   /** The measures, at the places that {@link FoldPlan.Builder#add} gave. */
   public long[] cells() {
     return cells;

@@ -15,10 +15,14 @@ public final class BlockSet {
   /** Bodies held at once. An entity with a million events is read through this many buffers. */
   private static final int SLOTS = 64;
 
-  /** Heavy bodies held at once. Their buffers are not reused, so that no reader keeps them. */
-  private static final int HEAVY_BLOCKS = 8;
+  /** A larger body is heavy: it gets a buffer of its own, which is not reused. */
+  private static final int SLOT_BYTES = 64 << 10;
 
-  private static final long KEPT_BYTES = 2 << 20;
+  /** The heavy bodies that a request holds at once, unless two are more than this. */
+  private static final long HEAVY_BYTES = 2 << 20;
+
+  /** A view, with the slice and the entries that a read has for it. */
+  private static final int VIEW_BYTES = 256;
 
   /** Directories of segment records are copied here, and their small blocks read in place. */
   public final Buffer records = new Buffer();
@@ -32,6 +36,7 @@ public final class BlockSet {
   long touched;
 
   private final boolean residentOnly;
+  private final long maxHeavyBytes;
   private final @Nullable Consumer<BlockView> onAdded;
   private final List<Slot> slots = new ArrayList<>();
   private final Deque<BlockView> heavy = new ArrayDeque<>();
@@ -43,6 +48,7 @@ public final class BlockSet {
   private int size;
   private int slotsUsed;
   private int unpackedUsed;
+  private long heavyBytes;
 
   /** Room for one body. Running it fetches the back of the body whose front it holds. */
   static final class Slot implements Runnable {
@@ -60,11 +66,22 @@ public final class BlockSet {
     this(false, null);
   }
 
+  /** One that holds up to so many bytes of heavy bodies. */
+  BlockSet(long maxHeavyBytes) {
+    this(false, null, maxHeavyBytes);
+  }
+
   /**
    * @param onAdded sees each block as it is found, and may narrow the search with {@link
    *     #skipBefore}
    */
   public BlockSet(boolean residentOnly, @Nullable Consumer<BlockView> onAdded) {
+    this(residentOnly, onAdded, HEAVY_BYTES);
+  }
+
+  private BlockSet(
+      boolean residentOnly, @Nullable Consumer<BlockView> onAdded, long maxHeavyBytes) {
+    this.maxHeavyBytes = maxHeavyBytes;
     this.residentOnly = residentOnly;
     this.onAdded = onAdded;
   }
@@ -73,31 +90,28 @@ public final class BlockSet {
     for (int i = 0; i < size; i++) {
       views[i].release();
     }
-    if (slotsUsed + unpackedUsed > HEAVY_BLOCKS) {
-      dropLargeBuffers();
-    }
     dictionaries = tableDictionaries;
     from = newFrom;
     to = newTo;
     size = 0;
     slotsUsed = 0;
     heavy.clear();
+    heavyBytes = 0;
     unpackedUsed = 0;
     records.truncate(0);
   }
 
-  /** So that one long read does not leave each thread that served it with its buffers for good. */
-  private void dropLargeBuffers() {
-    long bytes = 0;
-    for (Slot slot : slots) {
-      bytes += slot.body.bytes().length;
+  /** Lets go of its blocks and their parts, and returns the size of the buffers that it keeps. */
+  public long release() {
+    reset(Dictionaries.NONE, 0, 0);
+    long bytes = (long) VIEW_BYTES * views.length + records.bytes().length;
+    for (int i = 0; i < slots.size(); i++) {
+      bytes += slots.get(i).body.bytes().length + slots.get(i).columns.heldBytes();
     }
-    if (bytes > KEPT_BYTES) {
-      slots.clear();
+    for (int i = 0; i < unpacked.size(); i++) {
+      bytes += unpacked.get(i).heldBytes();
     }
-    if (unpacked.size() > SLOTS) {
-      unpacked.subList(SLOTS, unpacked.size()).clear();
-    }
+    return bytes;
   }
 
   /** A view to fill in. It joins the set only if {@link #offer()} follows. */
@@ -132,8 +146,10 @@ public final class BlockSet {
   }
 
   Slot nextSlot(BlockView holder) {
-    if (holder.isHeavy()) {
-      if (heavy.size() == HEAVY_BLOCKS) {
+    if (holder.bytes() > SLOT_BYTES) {
+      heavyBytes += holder.bytes();
+      while (heavyBytes > maxHeavyBytes && heavy.size() > 1) {
+        heavyBytes -= heavy.getFirst().bytes();
         heavy.removeFirst().evict();
       }
       heavy.addLast(holder);

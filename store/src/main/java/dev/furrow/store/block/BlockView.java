@@ -118,6 +118,18 @@ public final class BlockView extends BlockHeader implements Block {
     return columns != null ? columns : load();
   }
 
+  /**
+   * Like {@link #columns}, for a glance at a few rows. A body that is in memory is not copied, so
+   * the result holds only until {@code scratch} is used again.
+   */
+  Columns peek(PackedColumns scratch) {
+    if (loaded != null || array == null || isFormat1) {
+      return columns();
+    }
+    scratch.parse(array, (int) offset, this);
+    return scratch;
+  }
+
   private Columns load() {
     BlockSet.Slot slot = set.nextSlot(this);
     // In a long body that is not cached, parsing would wait for each column in turn.
@@ -174,7 +186,7 @@ public final class BlockView extends BlockHeader implements Block {
   /** Makes its rows the only ones in a buffer. */
   public void unpackTo(Rows target) {
     target.reset(columns().width(), set.dictionaries());
-    target.append(set, this);
+    target.append(this);
   }
 
   /** Loads both blocks, in a way that leaves neither evicted by the other. */
@@ -184,9 +196,9 @@ public final class BlockView extends BlockHeader implements Block {
     columns();
   }
 
-  /** Whether its rows are so long that only a few such blocks should be in memory at once. */
-  boolean isHeavy() {
-    return length + backLength > Math.max(64 * 1024, 1024 * rows);
+  /** The size of its body. */
+  long bytes() {
+    return unpacked != null ? unpacked.bytes() : length + backLength;
   }
 
   public @Nullable Rows unpacked() {

@@ -1,5 +1,7 @@
 package dev.furrow.store.block;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import dev.furrow.core.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +43,8 @@ public final class Dictionaries {
     return dictionary;
   }
 
-  /** For the writer only: the sum of {@link StringDictionary#budgetedBytes}. */
-  public long budgetedBytes() {
-    long bytes = 0;
-    for (int column = 0; column < width(); column++) {
-      bytes += of(column).budgetedBytes();
-    }
-    return bytes;
+  public List<StringDictionary> all() {
+    return IntStream.range(0, width()).filter(this::isString).mapToObj(this::of).toList();
   }
 
   /** Catches up with the end of a format 1 segment's footer: each column, and all its values. */

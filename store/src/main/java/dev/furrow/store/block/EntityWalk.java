@@ -15,6 +15,10 @@ public final class EntityWalk {
   /** A cursor that reads past the page cache holds about half a MiB of the heap. */
   private static final long MAX_DIRECT_CURSORS = Runtime.getRuntime().maxMemory() / (16 << 20);
 
+  /** Room for a large block of each of many runs, whose rows a merge takes in turns. */
+  private static final long HEAVY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 << 20, 32 << 20);
+
   private final Part.Cursor[] cursors;
 
   /** Each cursor's hash with its top bit flipped, so that signed comparison orders them. */
@@ -22,7 +26,7 @@ public final class EntityWalk {
 
   private final boolean[] ended;
   private final int[] current;
-  private final BlockSet blocks = new BlockSet();
+  private final BlockSet blocks = new BlockSet(HEAVY_BYTES);
   private final Dictionaries dictionaries;
   private final TimeRange range;
   private int currentCount;

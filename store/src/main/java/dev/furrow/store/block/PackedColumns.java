@@ -155,6 +155,11 @@ public final class PackedColumns extends Columns {
     return Buffer.unzigzag(Buffer.longAt(bytes, at) & Buffer.lowBits(Byte.SIZE * length));
   }
 
+  /** What it keeps besides the body. */
+  long heldBytes() {
+    return (long) Long.BYTES * columns.length;
+  }
+
   /** Where the front of a body of several rows ends. */
   public int frontEnd() {
     return frontEnd;
@@ -310,12 +315,12 @@ public final class PackedColumns extends Columns {
     }
   }
 
-  /** Copies a whole column to every {@code stride}th place. */
-  void spread(int column, long[] target, int offset, int stride) {
+  /** Copies a column's rows {@code [from, to)} to every {@code stride}th place. */
+  void spread(int column, int from, int to, long[] target, int offset, int stride) {
     open(column);
     if (isCoded(column)) {
-      for (int row = 0; row < size; row++) {
-        target[offset + row * stride] = decodeAccepted(row);
+      for (int row = from; row < to; row++) {
+        target[offset + (row - from) * stride] = decodeAccepted(row);
       }
       return;
     }
@@ -324,9 +329,9 @@ public final class PackedColumns extends Columns {
     long base = base(column);
     long mask = Buffer.lowBits(bits);
     int start = cellsAt(column);
-    int end = offset + size * stride;
+    int end = offset + (to - from) * stride;
     int at = offset;
-    int bit = 0;
+    int bit = from * bits;
     for (;
         4 * bits <= MAX_PACKED_BITS && at + 3 * stride < end;
         at += 4 * stride, bit += 4 * bits) {

@@ -26,6 +26,7 @@ public final class Predecessors {
   private final BlockSet blocks;
   private final IntArrayList asked = new IntArrayList();
   private Rows rows = new Rows();
+  private long heldBytes;
 
   // For each row asked about, its latest version found so far.
   private Verdict[] verdicts = {};
@@ -94,7 +95,12 @@ public final class Predecessors {
         giveUp(block.minTime, block.maxTime, e);
       }
     }
-    blocks.reset(rows.dictionaries(), 0, 0); // or it would keep memory tables alive
+    heldBytes = blocks.release();
+  }
+
+  /** The size of the buffers that its look-ups have left. */
+  public long heldBytes() {
+    return heldBytes;
   }
 
   /** A look-up that may not wait leaves the rows of some times unsettled, which is always safe. */
@@ -109,11 +115,15 @@ public final class Predecessors {
   }
 
   private void compareWith(BlockView block, boolean mayEcho) {
-    for (int i = firstAskedFrom(block.minTime);
-        i < asked.size() && timeOf(i) <= block.maxTime;
-        i++) {
+    int first = firstAskedFrom(block.minTime);
+    if (first == asked.size() || timeOf(first) > block.maxTime) {
+      return;
+    }
+    Columns old = block.columns();
+    // Many blocks may have the same times, and then only the ids tell which rows can be in one.
+    int end = countAskedBefore(old, block.rows - 1, true);
+    for (int i = countAskedBefore(old, 0, false); i < end; i++) {
       int row = asked.getInt(i);
-      Columns old = block.columns();
       int found = lastVersionIn(old, row);
       if (found < 0) {
         continue;
@@ -153,6 +163,20 @@ public final class Predecessors {
 
   private long timeOf(int question) {
     return rows.cell(Columns.TIME, asked.getInt(question));
+  }
+
+  private int countAskedBefore(Columns block, int row, boolean orSame) {
+    int low = 0;
+    for (int high = asked.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = block.compareIdentities(row, rows, asked.getInt(middle));
+      if (order > 0 || (orSame && order == 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private int firstAskedFrom(long time) {

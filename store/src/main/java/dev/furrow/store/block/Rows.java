@@ -4,8 +4,6 @@ import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable buffer of unpacked rows, for sorting and merging. A row is its cells followed by a bit
@@ -15,7 +13,6 @@ public final class Rows extends Columns {
   private final Buffer texts = new Buffer();
   private final IntComparator byVersion = this::compareVersions;
   private Dictionaries dictionaries = Dictionaries.NONE;
-  private @Nullable BlockSet lenders;
   private long[] cells = new long[128];
   private long[] spareCells = {};
   private int[] sources = new int[16];
@@ -30,13 +27,17 @@ public final class Rows extends Columns {
     return width + ((width + 63) >>> 6);
   }
 
+  /** How many rows of a width take about so many bytes, within some bounds. */
+  public static int fitting(int bytes, int width, int least, int most) {
+    return Math.clamp(bytes / Long.BYTES / strideOf(width), least, most);
+  }
+
   public void reset(int newWidth, Dictionaries tableDictionaries) {
     width = newWidth;
     stride = strideOf(newWidth);
     dictionaries = tableDictionaries;
     size = 0;
     texts.truncate(0);
-    lenders = null;
   }
 
   /** Adds rows for the caller to fill, and returns the first. */
@@ -53,17 +54,13 @@ public final class Rows extends Columns {
     return first;
   }
 
-  /**
-   * Appends a block, which may have fewer columns. A heavy block's texts are left where they are
-   * and read again when needed, so that memory does not depend on how long they are.
-   */
-  public void append(BlockSet blocks, BlockView block) {
-    lenders = block.isHeavy() ? blocks : lenders;
-    append(block.columns(), block.logOrder(), block.isHeavy());
+  /** Appends a block, which may have fewer columns. */
+  public void append(BlockView block) {
+    append(block.columns(), 0, block.rows, block.logOrder());
   }
 
   public void append(PackedColumns block) {
-    append(block, 0, false);
+    append(block, 0, block.size(), 0);
   }
 
   public void append(Rows other, int row) {
@@ -72,11 +69,10 @@ public final class Rows extends Columns {
 
   /** Appends the rows {@code [from, to)} of another buffer. */
   public void append(Rows other, int from, int to) {
-    lenders = other.lenders != null ? other.lenders : lenders;
     int first = claim(to - from, 0);
     System.arraycopy(other.sources, from, sources, first, to - from);
     copyRows(other, from, first);
-    adoptTexts(other, first, false);
+    adoptTexts(other, first);
   }
 
   /** Appends one row's time and some of its columns. Its other cells are absent. */
@@ -95,13 +91,18 @@ public final class Rows extends Columns {
     }
   }
 
-  private void append(Columns block, int source, boolean borrow) {
-    int first = claim(block.size(), source);
+  /**
+   * Appends the rows {@code [from, to)} of a block.
+   *
+   * @param source the block's {@link BlockView#logOrder}
+   */
+  void append(Columns block, int from, int to, int source) {
+    int first = claim(to - from, source);
     switch (block) {
-      case Rows rows -> copyRows(rows, 0, first);
-      case PackedColumns packed -> unpack(packed, first);
+      case Rows rows -> copyRows(rows, from, first);
+      case PackedColumns packed -> unpack(packed, from, first);
     }
-    adoptTexts(block, first, borrow);
+    adoptTexts(block, first);
   }
 
   private void copyRows(Rows other, int from, int first) {
@@ -117,7 +118,7 @@ public final class Rows extends Columns {
     }
   }
 
-  private void unpack(PackedColumns block, int first) {
+  private void unpack(PackedColumns block, int from, int first) {
     int start = first * stride;
     int end = size * stride;
     if (block.width() < width) {
@@ -133,7 +134,7 @@ public final class Rows extends Columns {
       for (int column = Long.SIZE * word, last = Math.min(block.width(), column + Long.SIZE);
           column < last;
           column++) {
-        block.spread(column, cells, start + column, stride);
+        block.spread(column, from, from + size - first, cells, start + column, stride);
         everywhere |= block.hasAbsent(column) ? 0 : 1L << column;
         somewhere |= block.hasBitmap(column) ? 1L << column : 0;
       }
@@ -141,30 +142,25 @@ public final class Rows extends Columns {
         cells[at] = everywhere;
       }
       for (; somewhere != 0; somewhere &= somewhere - 1) {
-        markPresent(block, Long.SIZE * word + Long.numberOfTrailingZeros(somewhere), first);
+        markPresent(block, Long.SIZE * word + Long.numberOfTrailingZeros(somewhere), from, first);
       }
     }
   }
 
-  private void markPresent(PackedColumns block, int column, int first) {
+  private void markPresent(PackedColumns block, int column, int from, int first) {
     for (int row = first; row < size; row++) {
-      long present = block.isPresent(column, row - first) ? 1 : 0;
+      long present = block.isPresent(column, from + row - first) ? 1 : 0;
       cells[row * stride + width + (column >>> 6)] |= present << column;
     }
   }
 
-  /** Makes the newest rows refer to texts of their own, or to borrowed ones. */
-  private void adoptTexts(Columns block, int first, boolean borrow) {
+  /** Makes the newest rows refer to texts of their own. */
+  private void adoptTexts(Columns block, int first) {
     for (int column = ID; block.hasTexts() && column < block.width(); column++) {
       if (column == ID || dictionaries.isString(column)) {
         for (int row = first; row < size; row++) {
-          long text = cell(column, row);
-          if (isText(column, row) && !isBorrowed(text)) {
-            boolean leave = borrow && column != ID; // sorting compares ids
-            setCell(
-                column,
-                row,
-                leave ? text - ((source(row) + 1L) << 32) : block.copyText(text, texts));
+          if (isText(column, row)) {
+            setCell(column, row, block.copyText(cell(column, row), texts));
           }
         }
       }
@@ -258,6 +254,16 @@ public final class Rows extends Columns {
     return scratch;
   }
 
+  /** What its rows take. */
+  public long bytes() {
+    return (long) Long.BYTES * size * stride + texts.size();
+  }
+
+  /** What it keeps even when it is empty. */
+  public long heldBytes() {
+    return (long) Long.BYTES * (cells.length + spareCells.length) + texts.bytes().length;
+  }
+
   public long[] cells() {
     return cells;
   }
@@ -322,30 +328,16 @@ public final class Rows extends Columns {
 
   @Override
   public boolean hasTexts() {
-    return texts.size() > 0 || lenders != null;
-  }
-
-  /** Whether the texts, wherever they are, may add up to more than this. */
-  public boolean mayHaveTextOver(int bytes) {
-    return texts.size() > bytes || lenders != null;
+    return texts.size() > 0;
   }
 
   @Override
   byte[] textBytes(long reference) {
-    return isBorrowed(reference) ? lender(reference).textBytes(reference) : texts.bytes();
+    return texts.bytes();
   }
 
   @Override
   int textAt(long reference) {
-    return isBorrowed(reference) ? lender(reference).textAt(reference) : (int) ~reference;
-  }
-
-  /** A borrowed text's reference has its block's place, plus one, above its offset in the block. */
-  private static boolean isBorrowed(long reference) {
-    return ~reference >>> 32 != 0;
-  }
-
-  private Columns lender(long reference) {
-    return Objects.requireNonNull(lenders).get((int) (~reference >>> 32) - 1).columns();
+    return (int) ~reference;
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Bytes;
@@ -17,15 +18,20 @@ import java.util.Arrays;
  * <p>It takes a field's first values as they come. After those, each value that is seen again earns
  * room for a few more, so a field whose values never repeat does not fill it.
  *
+ * <p>All its memory counts toward a budget. While that has room, it is also {@linkplain #furnish
+ * furnished} for speed.
+ *
  * <p>The values lie end to end in one array, each after four bytes: its length and whether it was
  * seen again in the first, and then its code.
  */
 public final class StringDictionary implements Dictionary {
   public static final int NO_CODE = -1;
 
+  /** As many as a field of kinds or states has, which gains the most from codes. */
+  public static final int FEW_VALUES = 32;
+
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int MAX_VALUE_BYTES = 64;
-  private static final int FEW_VALUES = 32;
   private static final int FIRST_VALUES = 1024;
   private static final int EARNED_BY_REPEAT = 8;
 
@@ -33,8 +39,12 @@ public final class StringDictionary implements Dictionary {
   private static final int LENGTH = 0x7F;
   private static final int SEEN_AGAIN = 0x80;
 
-  /** What a value takes besides its text: a header, a start, slots, and room to grow. */
-  private static final int OVERHEAD_BYTES = 24;
+  /** What an interned string takes besides its characters. */
+  private static final int STRING_BYTES = 64;
+
+  // Shared by all empty dictionaries. The first value replaces them.
+  private static final byte[] NO_VALUES = new byte[Buffer.SLACK];
+  private static final int[] NO_SLOTS = new int[2];
 
   private static final int TAG_BITS = 7;
   private static final int TAG = (1 << TAG_BITS) - 1;
@@ -43,18 +53,18 @@ public final class StringDictionary implements Dictionary {
   private static final int SPARSE_SLOTS = 8192;
 
   // Whoever sees a slot or the size also sees the value in the arrays read after it.
-  private volatile byte[] values = new byte[2 * Buffer.SLACK];
+  private volatile byte[] values = NO_VALUES;
   private volatile int[] starts = {};
   private volatile int size;
 
   /** Open addressing. A slot is where a value starts, above some bits of its hash; or 0. */
-  private volatile int[] slots = new int[64];
+  private volatile int[] slots = NO_SLOTS;
 
-  /** The first values, interned. */
+  /** Some of the first values, interned. */
   private volatile String[] strings = {};
 
   private int end = 1;
-  private long budgetedBytes;
+  private long stringBytes;
   private int room = FIRST_VALUES;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
@@ -122,12 +132,12 @@ public final class StringDictionary implements Dictionary {
   /**
    * For the writer only: the value's code, which may be new, or {@link #NO_CODE}.
    *
-   * @param mayGrow whether its {@link #budgetedBytes} may
+   * @param maxSize it takes no new value once it has this many
    */
-  public int encode(byte[] bytes, int offset, int length, boolean mayGrow) {
+  public int encode(byte[] bytes, int offset, int length, int maxSize) {
     int start = find(bytes, offset, length);
     if (start == 0) {
-      return admits(length, mayGrow) ? add(bytes, offset, length) : NO_CODE;
+      return admits(length, maxSize) ? add(bytes, offset, length) : NO_CODE;
     }
     byte[] known = values;
     if ((known[start] & SEEN_AGAIN) == 0) {
@@ -137,10 +147,8 @@ public final class StringDictionary implements Dictionary {
     return codeAt(known, start);
   }
 
-  private boolean admits(int length, boolean mayGrow) {
-    return length <= MAX_VALUE_BYTES
-        && size < Math.min(room, MAX_SIZE)
-        && (size < FIRST_VALUES || mayGrow);
+  private boolean admits(int length, int maxSize) {
+    return length <= MAX_VALUE_BYTES && size < Math.min(room, maxSize);
   }
 
   /** For any thread: the value's code, or {@link #NO_CODE}. */
@@ -229,32 +237,49 @@ public final class StringDictionary implements Dictionary {
     Buffer.setLong(values, start, (long) code << Byte.SIZE | length);
     System.arraycopy(bytes, offset, values, start + HEADER, length);
     starts[code] = start;
-    if (code < FIRST_VALUES) {
-      String[] grown = Arrays.copyOf(strings, code + 1);
-      grown[code] = new String(bytes, offset, length, UTF_8).intern();
-      strings = grown;
-    } else {
-      budgetedBytes += OVERHEAD_BYTES + length;
-    }
     size = code + 1;
-    index(code);
+    if (2 * (code + 1) < slots.length) {
+      enter(code, slots);
+    } else {
+      reindex(2 * slots.length);
+    }
     return code;
   }
 
-  private void index(int newest) {
-    int[] index = slots;
-    boolean grows = (index.length < SPARSE_SLOTS ? 16 : 2) * (newest + 1) > index.length;
-    index = grows ? new int[2 * index.length] : index;
-    for (int code = grows ? 0 : newest; code <= newest; code++) {
-      int start = starts[code];
-      int hash = hash(values, start + HEADER, lengthAt(values, start));
-      int at = home(hash, index);
-      while (index[at] != 0) {
-        at = (at + 1) & (index.length - 1);
-      }
-      SLOTS.setRelease(index, at, start << TAG_BITS | (hash & TAG));
+  /** For the writer only: spends memory on making its first values quick to find and to read. */
+  public void furnish() {
+    int count = Math.min(size, FIRST_VALUES);
+    if (strings.length == count) {
+      return;
+    }
+    String[] grown = Arrays.copyOf(strings, count);
+    for (int code = strings.length; code < count; code++) {
+      grown[code] = text(code).intern();
+      stringBytes += STRING_BYTES + 2L * grown[code].length();
+    }
+    strings = grown;
+    int sparse = Math.min(SPARSE_SLOTS, HashCommon.nextPowerOfTwo(16 * count));
+    if (slots.length < sparse) {
+      reindex(sparse);
+    }
+  }
+
+  private void reindex(int slotCount) {
+    int[] index = new int[slotCount];
+    for (int code = 0; code < size; code++) {
+      enter(code, index);
     }
     slots = index;
+  }
+
+  private void enter(int code, int[] index) {
+    int start = starts[code];
+    int hash = hash(values, start + HEADER, lengthAt(values, start));
+    int at = home(hash, index);
+    while (index[at] != 0) {
+      at = (at + 1) & (index.length - 1);
+    }
+    SLOTS.setRelease(index, at, start << TAG_BITS | (hash & TAG));
   }
 
   /** Writes the values from a code on, and returns the size that they reach. */
@@ -284,9 +309,11 @@ public final class StringDictionary implements Dictionary {
     return count;
   }
 
-  /** For the writer only: the memory that it takes beyond its first values. */
-  public long budgetedBytes() {
-    return budgetedBytes;
+  /** For the writer only: the memory that it takes for its values. */
+  public long bytes() {
+    return size == 0
+        ? 0
+        : values.length + (long) Integer.BYTES * (starts.length + slots.length) + stringBytes;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.furrow.store.bytes;
 
+import java.util.zip.CRC32C;
 import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.NotResidentException;
 import java.nio.file.Path;
@@ -10,6 +11,9 @@ import java.nio.file.Path;
  */
 public interface ByteSource extends AutoCloseable {
   int PAGE_BYTES = 4096;
+
+  /** The most that is allocated on the word of a length that may be damaged. */
+  int MAX_UNVERIFIED_BYTES = 512 << 10;
 
   Path path();
 
@@ -47,11 +51,31 @@ public interface ByteSource extends AutoCloseable {
   /** Appends bytes to a buffer and returns where they start, provided that they are intact. */
   default int copyVerified(
       long offset, int length, int checksum, Buffer target, boolean residentOnly) {
+    if (length > MAX_UNVERIFIED_BYTES) {
+      require(offset, length, residentOnly);
+      expect(checksum, checksumInPieces(offset, length), offset);
+    }
     int start = append(offset, length, target, residentOnly);
-    if (Buffer.checksum(target.bytes(), start, length) != checksum) {
+    expect(checksum, Buffer.checksum(target.bytes(), start, length), offset);
+    return start;
+  }
+
+  private int checksumInPieces(long offset, int length) {
+    CRC32C crc = new CRC32C();
+    byte[] piece = new byte[16 * PAGE_BYTES];
+    for (long at = offset, end = offset + length; at < end; at += piece.length) {
+      int size = (int) Math.min(piece.length, end - at);
+      var _ = request(at, (int) Math.min(2L * piece.length, end - at));
+      copy(at, piece, 0, size);
+      crc.update(piece, 0, size);
+    }
+    return (int) crc.getValue();
+  }
+
+  private void expect(int checksum, int found, long offset) {
+    if (found != checksum) {
       throw damaged("a bad checksum at byte " + offset);
     }
-    return start;
   }
 
   /** Appends bytes, which the caller must verify, and returns where they start. */

@@ -237,13 +237,8 @@ public final class LocalFile implements ByteSource {
     if (!contains(offset, length)) {
       throw unreadable(offset);
     }
-    ByteBuffer into = ByteBuffer.wrap(target, start, length);
     try (FileChannel channel = FileChannel.open(path)) {
-      while (into.hasRemaining()) {
-        if (channel.read(into, offset + into.position() - start) < 0) {
-          throw unreadable(offset);
-        }
-      }
+      DiskReads.fill(ByteBuffer.wrap(target, start, length), channel, offset, path, health);
       return true;
     } catch (IOException e) {
       throw failure(e);
@@ -256,7 +251,7 @@ public final class LocalFile implements ByteSource {
       if (channel.size() != size) {
         throw damaged("it has the wrong size");
       }
-      return isMapped ? new Mapping(channel) : new Contents.Copy(Files.readAllBytes(path));
+      return isMapped ? new Mapping(channel) : new Contents.Copy(DiskReads.whole(path, health));
     } catch (IOException e) {
       throw failure(e);
     }

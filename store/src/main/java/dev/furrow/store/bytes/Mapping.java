@@ -1,5 +1,6 @@
 package dev.furrow.store.bytes;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -8,10 +9,19 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A file that is read through the page cache. */
+/**
+ * A file that is read through the page cache. It is unmapped only once its readers have left. The
+ * JVM would stop a reader by interrupting it, and the flag, left set, would close the next channel
+ * that its thread used (JDK-8364167).
+ */
 final class Mapping implements Contents {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final int CLOSED = Integer.MIN_VALUE;
+
+  /** How many are reading, plus {@link #CLOSED} once no more may start. */
+  private final AtomicInteger readers = new AtomicInteger();
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment bytes;
@@ -26,25 +36,63 @@ final class Mapping implements Contents {
 
   @Override
   public long word(long offset) {
-    return bytes.get(WORD, offset);
+    enter();
+    try {
+      return bytes.get(WORD, offset);
+    } finally {
+      leave();
+    }
   }
 
   void words(long offset, long[] target) {
-    MemorySegment.copy(bytes, WORD, offset, target, 0, target.length);
+    enter();
+    try {
+      MemorySegment.copy(bytes, WORD, offset, target, 0, target.length);
+    } finally {
+      leave();
+    }
   }
 
   @Override
   public void copy(long offset, byte[] target, int start, int length) {
-    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, start, length);
+    enter();
+    try {
+      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, start, length);
+    } finally {
+      leave();
+    }
   }
 
   @Override
   public boolean isResident(long offset, int length) {
-    return residency.isResident(offset, length);
+    return residency.isTrusted(offset, length) || isResident(offset, length, false);
   }
 
   boolean isSurelyResident(long offset, int length) {
-    return residency.isSurelyResident(offset, length);
+    return isResident(offset, length, true);
+  }
+
+  private boolean isResident(long offset, int length, boolean surely) {
+    enter();
+    try {
+      return surely
+          ? residency.isSurelyResident(offset, length)
+          : residency.isResident(offset, length);
+    } finally {
+      leave();
+    }
+  }
+
+  private void enter() {
+    if (readers.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+      throw new IllegalStateException("The mapping is closed");
+    }
+  }
+
+  private void leave() {
+    if (readers.decrementAndGet() == CLOSED) {
+      arena.close();
+    }
   }
 
   void readAhead(long offset, long length) {
@@ -73,6 +121,8 @@ final class Mapping implements Contents {
     if (taken >= 0) {
       DirectReads.closeDescriptor(taken);
     }
-    arena.close();
+    if (readers.getAndUpdate(count -> count | CLOSED) == 0) {
+      arena.close();
+    }
   }
 }

@@ -61,12 +61,16 @@ final class Residency {
   }
 
   boolean isResident(long offset, int length) {
+    return isTrusted(offset, length)
+        || hasPages(offset, Math.min(offset + length, mapping.byteSize()));
+  }
+
+  /** Whether an earlier answer says yes. It does not touch the mapping. */
+  boolean isTrusted(long offset, int length) {
     long first = offset >>> CHUNK_BITS;
-    boolean isTrusted =
-        chunksSince >= clock.trustedFrom()
-            && first == (offset + length - 1) >>> CHUNK_BITS
-            && has(wholeChunks, first);
-    return isTrusted || hasPages(offset, Math.min(offset + length, mapping.byteSize()));
+    return chunksSince >= clock.trustedFrom()
+        && first == (offset + length - 1) >>> CHUNK_BITS
+        && has(wholeChunks, first);
   }
 
   /**

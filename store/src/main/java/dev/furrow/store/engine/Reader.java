@@ -25,13 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The one {@link StoreReader}. */
 public final class Reader implements StoreReader {
+  /** What an idle reader may keep. A node has up to a few hundred. */
+  private static final long KEPT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 256 << 10, 4 << 20);
+
   private final Visibility visibility = new Visibility();
   private final TimeSet reloaded = new TimeSet();
   private final Prefetcher prefetcher;
-  private final EventFinder events;
-  private final LatestFinder latest;
-  private final SummaryFinder summarised;
   private final boolean residentOnly;
+  private EventFinder events;
+  private LatestFinder latest;
+  private SummaryFinder summarised;
+  private Runnable onLongWork = () -> {};
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long touched;
@@ -52,6 +57,10 @@ public final class Reader implements StoreReader {
   private Reader(boolean residentOnly) {
     this.residentOnly = residentOnly;
     prefetcher = new Prefetcher(!residentOnly);
+    makeFinders();
+  }
+
+  private void makeFinders() {
     events = new EventFinder(residentOnly);
     latest = new LatestFinder(residentOnly);
     summarised = new SummaryFinder(residentOnly, events);
@@ -60,6 +69,21 @@ public final class Reader implements StoreReader {
   @Override
   public boolean isResidentOnly() {
     return residentOnly;
+  }
+
+  @Override
+  public void onLongWork(Runnable action) {
+    onLongWork = action;
+  }
+
+  @Override
+  public boolean release() {
+    prefetcher.clear();
+    boolean isLarge = events.release() + latest.release() + summarised.release() > KEPT_BYTES;
+    if (isLarge) {
+      makeFinders();
+    }
+    return isLarge;
   }
 
   @Override
@@ -164,6 +188,6 @@ public final class Reader implements StoreReader {
   @Override
   public @Nullable Slice latest(
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
-    return latest.find(((FolderStore) store).tableAt(tableId, sight), entity, eventTime, sight);
+    return latest.find(((FolderStore) store).tableAt(tableId, sight), entity, eventTime, sight, onLongWork);
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.store.manifest;
 
+import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.core.Bytes;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.StringDictionary;
@@ -10,7 +11,6 @@ import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -70,15 +70,11 @@ final class DictionaryFiles {
   /** Reads a file, and verifies it. */
   byte[] read(Entry entry) throws IOException {
     Path file = folder.resolve(entry.fileName());
-    try {
-      byte[] bytes = Files.readAllBytes(file);
-      if (Buffer.checksum(bytes, 0, bytes.length) != entry.checksum()) {
-        throw health.damaged(file, "a bad checksum");
-      }
-      return bytes;
-    } catch (NoSuchFileException e) {
-      throw health.damaged(file, "it is missing");
+    byte[] bytes = DiskReads.whole(file, health);
+    if (Buffer.checksum(bytes, 0, bytes.length) != entry.checksum()) {
+      throw health.damaged(file, "a bad checksum");
     }
+    return bytes;
   }
 
   /** Makes every code given so far durable, and returns the files for the next manifest. */

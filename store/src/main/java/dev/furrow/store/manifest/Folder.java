@@ -1,5 +1,6 @@
 package dev.furrow.store.manifest;
 
+import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.bytes.ByteSource;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -65,15 +65,11 @@ public final class Folder {
 
   Manifest readManifest() throws IOException {
     Path file = path.resolve(MANIFEST);
-    try {
-      Manifest manifest = Manifest.decode(Files.readAllBytes(file), this);
-      if (manifest == null) {
-        throw health.damaged(file, "a bad checksum");
-      }
-      return manifest;
-    } catch (NoSuchFileException e) {
-      throw health.damaged(file, "it is missing");
+    Manifest manifest = Manifest.decode(DiskReads.whole(file, health), this);
+    if (manifest == null) {
+      throw health.damaged(file, "a bad checksum");
     }
+    return manifest;
   }
 
   void writeManifest(Manifest manifest) throws IOException {

@@ -33,6 +33,7 @@ final class ChainSettler {
   private final Rows echoes = new Rows();
   private final Rows late = new Rows();
   private final Rows main = new Rows();
+  private final List<Rows> scratches = List.of(rows, corrections, echoes, late, main);
 
   ChainSettler(MemTable owner, Sealer sealer, Supplier<List<Part>> streamed) {
     this.owner = owner;
@@ -44,7 +45,7 @@ final class ChainSettler {
    * @param batch sorted; it includes the chain's unsettled rows
    */
   Chain settle(EntityKey entity, Chain chain, Rows batch) {
-    for (Rows scratch : List.of(rows, corrections, echoes, late, main)) {
+    for (Rows scratch : scratches) {
       scratch.reset(batch.width(), batch.dictionaries());
     }
     SealedBlock finishedCorrections = sealer.reopen(chain.corrections(), rows);
@@ -61,6 +62,14 @@ final class ChainSettler {
         extend(chain.late(), late, SETTLED),
         main.size() == 0 ? chain.main() : sealer.seal(main, SETTLED, chain.main(), true),
         chain.length() + 1);
+  }
+
+  long heldBytes() {
+    long bytes = predecessors.heldBytes();
+    for (Rows scratch : scratches) {
+      bytes += scratch.heldBytes();
+    }
+    return bytes;
   }
 
   private void lookUp(EntityKey entity, Chain older) {

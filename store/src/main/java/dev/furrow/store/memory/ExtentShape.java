@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.store.block.Rows;
 import dev.furrow.store.block.BlockHeader;
 
 /**
@@ -21,14 +22,19 @@ final class ExtentShape {
 
   private ExtentShape() {}
 
+  /** The rows in a full tail of a table. It is even, since addresses are two to a word. */
+  static int tailRows(int width, boolean readOften) {
+    int most = readOften ? SHORT_TAIL_ROWS : MAX_TAIL_ROWS;
+    return Rows.fitting(Sealer.CELL_BYTES, width, LINE_ROWS, most) & ~1;
+  }
+
   /** Many loads bring an entity just one row, and so does a stream among millions of entities. */
   static long first(int keyLength, boolean expectsSeveral) {
     return (long) keyLength << 16 | (expectsSeveral ? LINE_ROWS : 2) << 8;
   }
 
   /** The extent after a full one. It starts a new tail, with no rows before it, if that is full. */
-  static long after(long full, boolean readOften) {
-    long most = readOften ? SHORT_TAIL_ROWS : MAX_TAIL_ROWS;
+  static long after(long full, long most, boolean readOften) {
     long rows = (long) rowsBefore(full) + used(full);
     long shape = (long) keyLength(full) << 16;
     if (rows >= most || tailText(full) >= MAX_TAIL_TEXT) {

@@ -45,6 +45,7 @@ public final class MemTable implements Part {
   private final long[] loadIds;
   private final int width;
   private final boolean readOften;
+  private final int tailRows;
   private final Dictionaries dictionaries;
   private final Slabs slabs = new Slabs();
   private final Arrivals arrivals;
@@ -73,10 +74,11 @@ public final class MemTable implements Part {
     this.loadIds = new long[] {loadId};
     this.width = width;
     this.readOften = streamed != null;
+    this.tailRows = ExtentShape.tailRows(width, readOften);
     this.expectsSeveral = readOften;
     this.dictionaries = dictionaries;
     this.arrivals = new Arrivals(slabs, width, dictionaries);
-    this.sealed = new SealedBlocks(this, loadId, streamed);
+    this.sealed = new SealedBlocks(this, loadId, width, streamed);
   }
 
   /** For the writer: whether its entities have fewer than two rows each. */
@@ -240,7 +242,7 @@ public final class MemTable implements Part {
     long shape =
         full == 0
             ? ExtentShape.first(keyLength, expectsSeveral)
-            : ExtentShape.after(word(full, SHAPE), readOften);
+            : ExtentShape.after(word(full, SHAPE), tailRows, readOften);
     long links = full == 0 ? 0 : (word(full, LINKS) & HIGH_HALF) | full;
     if (full != 0 && rowsBefore(shape) == 0) {
       int previous = (int) (links >>> 32);

@@ -1,12 +1,14 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.store.block.StringDictionary;
+import dev.furrow.store.Dictionary;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.bytes.Health;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts a node's unflushed rows: those being added to, and those frozen and being written. Its
- * dictionaries may take a third as much again.
+ * dictionaries may take half as much again.
  */
 public final class MemoryBudget {
   private static final long RECHECK_MILLIS = 100;
@@ -28,8 +30,17 @@ public final class MemoryBudget {
     dictionaries.addAndGet(bytes);
   }
 
-  public boolean mayDictionariesGrow() {
+  /** Whether dictionaries may take any value, and be furnished. */
+  public boolean haveDictionariesRoom() {
     return dictionaries.get() < limit / 3;
+  }
+
+  /** The size up to which a dictionary may grow now. The last of the room is for small ones. */
+  public int maxDictionarySize() {
+    if (haveDictionariesRoom()) {
+      return Dictionary.MAX_SIZE;
+    }
+    return dictionaries.get() < limit / 2 ? StringDictionary.FEW_VALUES : 0;
   }
 
   public void froze(long bytes) {

@@ -25,10 +25,10 @@ final class SealedBlocks {
   /**
    * @param streamed null if nothing reads the rows as they arrive, so each tail is packed just once
    */
-  SealedBlocks(MemTable owner, long loadId, @Nullable Supplier<List<Part>> streamed) {
+  SealedBlocks(MemTable owner, long loadId, int width, @Nullable Supplier<List<Part>> streamed) {
     this.owner = owner;
     this.streamed = streamed;
-    this.sealer = new Sealer(loadId);
+    this.sealer = new Sealer(loadId, width);
   }
 
   /** The rows that a chain's next block starts with. The caller adds a tail, and sorts them. */
@@ -47,10 +47,10 @@ final class SealedBlocks {
    */
   int add(int number, int extent) {
     Chain chain = get(number);
-    if (streamed == null || rows.size() < Sealer.FINISHED_ROWS) {
+    if (streamed == null || rows.size() < sealer.finishedRows) {
       SealedBlock previous = streamed == null ? chain.unsettled() : null;
       SealedBlock block = sealer.seal(rows, BlockHeader.CONTINUES, previous, false);
-      if (streamed == null || !Sealer.isFinished(block)) {
+      if (streamed == null || !sealer.isFinished(block)) {
         return number(chain.withUnsettled(block));
       }
     }
@@ -77,6 +77,7 @@ final class SealedBlocks {
   }
 
   long bytes() {
-    return sealer.bytes() + (long) CHAIN_BYTES * count;
+    long scratch = rows.heldBytes() + (settler == null ? 0 : settler.heldBytes());
+    return scratch + sealer.bytes() + (long) CHAIN_BYTES * count;
   }
 }

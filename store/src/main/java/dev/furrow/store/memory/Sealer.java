@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * rows. The block that they replace stays, for readers of the older tail.
  */
 final class Sealer {
-  static final int FINISHED_ROWS = 256;
+  /** Unpacked, a tail or a finished block takes about this at most, so wide ones have few rows. */
+  static final int CELL_BYTES = 256 << 10;
+
+  private static final int FINISHED_ROWS = 256;
   private static final int FINISHED_BYTES = 32 * 1024;
+
+  final int finishedRows;
 
   private final long loadId;
   private final PackedColumns reopened = new PackedColumns();
@@ -21,12 +26,13 @@ final class Sealer {
   private final Buffer body = new Buffer();
   private long bytes;
 
-  Sealer(long loadId) {
+  Sealer(long loadId, int width) {
+    this.finishedRows = Rows.fitting(CELL_BYTES, width, 1, FINISHED_ROWS);
     this.loadId = loadId;
   }
 
-  static boolean isFinished(SealedBlock block) {
-    return block.rows >= FINISHED_ROWS || block.length() >= FINISHED_BYTES;
+  boolean isFinished(SealedBlock block) {
+    return block.rows >= finishedRows || block.length() >= FINISHED_BYTES;
   }
 
   /**
@@ -56,6 +62,6 @@ final class Sealer {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + body.bytes().length;
   }
 }

@@ -167,6 +167,15 @@ public final class BlockSlice implements Slice {
     return from < to;
   }
 
+  /** Keeps only the rows before a time. */
+  void keepBefore(long time) {
+    int end = Math.clamp(block.firstRowFrom(time), from, to);
+    for (; masked && to > end; to--) {
+      drop(to - 1);
+    }
+    to = end;
+  }
+
   /** Keeps only the last row of a trimmed slice. */
   void keepLast() {
     from = to - 1;

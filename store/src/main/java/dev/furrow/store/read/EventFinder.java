@@ -74,6 +74,12 @@ public final class EventFinder {
     return selected;
   }
 
+  /** See {@link BlockSet#release}. */
+  public long release() {
+    count = 0;
+    return blocks.release() + overlaps.heldBytes();
+  }
+
   public BlockSlice winners(int index) {
     return slices[index];
   }

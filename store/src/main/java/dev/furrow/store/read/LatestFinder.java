@@ -1,5 +1,12 @@
 package dev.furrow.store.read;
 
+import dev.furrow.store.Block;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.List;
+import java.util.ArrayList;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.Sight;
@@ -14,14 +21,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the latest visible row of a stored view. Each row found rules out every older block and
- * segment, so the cost does not depend on the depth of history.
+ * segment, so the cost does not depend on the depth of history. Only retracted rows are passed one
+ * by one.
  */
 public final class LatestFinder {
+  /** After this many retractions, listing all the older blocks costs less than searching again. */
+  private static final int MAX_SEARCHES = 4;
+
+  /** A few milliseconds of walking. */
+  private static final int LONG_WALK_STEPS = 1 << 14;
+
+  private static final Comparator<BlockView> NEWEST_FIRST =
+      (a, b) -> Long.compare(b.maxTime, a.maxTime);
+
+  /** A slice whose last row is live, with that row's time. */
+  private record Tail(BlockSlice slice, long time) {}
+
   private final Visibility visibility = new Visibility();
   private final BlockSet blocks;
   private BlockSlice best;
   private BlockSlice candidate;
   private boolean found;
+  private boolean isWalking;
 
   public LatestFinder(boolean residentOnly) {
     blocks = new BlockSet(residentOnly, this::consider);
@@ -29,20 +50,18 @@ public final class LatestFinder {
     candidate = new BlockSlice(visibility, blocks.draft());
   }
 
-  public @Nullable Slice find(Table table, EntityKey entity, long eventTime, Sight sight) {
+  /**
+   * Returns a slice of that one row, or null.
+   *
+   * @param onLongWork runs, and may throw to end the search, all through one that passes many rows
+   */
+  public @Nullable Slice find(
+      Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
     visibility.reset(table, sight);
     long before = eventTime == Times.NEVER ? eventTime : eventTime + 1;
-    while (true) {
-      found = false;
-      blocks.reset(table.dictionaries(), Times.BEGINNING, before);
-      for (Part part : table.parts(visibility)) {
-        if (part instanceof Run && part.maxTime() < blocks.from()) {
-          break; // the runs after it are older still
-        }
-        if (visibility.mayRead(part, blocks.from(), before)) {
-          part.find(entity, blocks);
-        }
-      }
+    isWalking = false;
+    for (int searches = 0; searches < MAX_SEARCHES; searches++) {
+      search(table, entity, before);
       if (!found) {
         return null;
       }
@@ -51,10 +70,76 @@ public final class LatestFinder {
       }
       before = blocks.from();
     }
+    isWalking = true;
+    search(table, entity, before);
+    return walkBack(onLongWork);
+  }
+
+  /** See {@link BlockSet#release}. */
+  public long release() {
+    return blocks.release();
+  }
+
+  private void search(Table table, EntityKey entity, long before) {
+    found = false;
+    blocks.reset(table.dictionaries(), Times.BEGINNING, before);
+    for (Part part : table.parts(visibility)) {
+      if (part instanceof Run && part.maxTime() < blocks.from()) {
+        break; // the runs after it are older still
+      }
+      if (visibility.mayRead(part, blocks.from(), before)) {
+        part.find(entity, blocks);
+      }
+    }
+  }
+
+  /** Passes each time of the set's blocks once, from the newest, until a row wins there. */
+  private @Nullable Slice walkBack(Runnable onLongWork) {
+    List<BlockView> unopened =
+        IntStream.range(0, blocks.size()).mapToObj(blocks::get).sorted(NEWEST_FIRST).toList();
+    Queue<Tail> tails = new PriorityQueue<>((a, b) -> Long.compare(b.time, a.time));
+    List<Tail> tied = new ArrayList<>();
+    for (int next = 0, steps = 0; ; steps++) {
+      if (steps >= LONG_WALK_STEPS && steps % Block.MAX_ROWS == 0) {
+        onLongWork.run();
+      }
+      while (next < unopened.size()
+          && (tails.isEmpty() || unopened.get(next).maxTime >= tails.element().time)) {
+        BlockView block = unopened.get(next++);
+        BlockSlice slice = new BlockSlice(visibility, block);
+        if (slice.select(block, blocks.from(), blocks.to())) {
+          offer(slice, tails);
+        }
+      }
+      if (tails.isEmpty()) {
+        return null;
+      }
+      long time = tails.element().time;
+      BlockSlice winner = tails.element().slice;
+      for (tied.clear(); !tails.isEmpty() && tails.element().time == time; ) {
+        tied.add(tails.remove());
+        BlockSlice rival = tied.getLast().slice;
+        winner = rival.beats(rival.to() - 1, winner, winner.to() - 1) ? rival : winner;
+      }
+      if (!winner.block().columns().isRetraction(winner.to() - 1)) {
+        winner.keepLast();
+        return winner;
+      }
+      for (Tail tail : tied) {
+        tail.slice.keepBefore(time);
+        offer(tail.slice, tails);
+      }
+    }
+  }
+
+  private static void offer(BlockSlice slice, Queue<Tail> tails) {
+    if (slice.trim()) {
+      tails.add(new Tail(slice, slice.block().time(slice.to() - 1)));
+    }
   }
 
   private void consider(BlockView block) {
-    if (!candidate.select(block, blocks.from(), blocks.to()) || !candidate.trim()) {
+    if (isWalking || !candidate.select(block, blocks.from(), blocks.to()) || !candidate.trim()) {
       return;
     }
     candidate.keepLast();

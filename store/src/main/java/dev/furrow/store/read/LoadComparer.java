@@ -69,6 +69,9 @@ final class LoadComparer {
     }
     for (versions.begin(); versions.nextIdentity(); ) {
       int staged = stagedVersion();
+      while (versions.hasMorePieces() && versions.nextPiece(versions.winner(), staged)) {
+        staged = stagedVersion();
+      }
       stagedIdentities += staged != Versions.NONE ? 1 : 0;
       if (staged != Versions.NONE || load.ownsRange()) {
         compare(versions.winner(), staged);

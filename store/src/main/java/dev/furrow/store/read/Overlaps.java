@@ -59,6 +59,10 @@ final class Overlaps {
     }
   }
 
+  long heldBytes() {
+    return (long) Long.BYTES * (table.length + spareTable.length + settledLosers.elements().length);
+  }
+
   /** Drops an echo that is not known as one yet, and not its original, whose block stays whole. */
   private void preferSettled() {
     for (int i = 0; i < settledLosers.size(); i += 2) {

@@ -57,7 +57,7 @@ public final class Prefetcher {
     return !fetch.isComplete();
   }
 
-  private void clear() {
+  public void clear() {
     count = 0;
     Arrays.fill(memTables, 0, inMemory, null); // or a flushed one would stay alive
     inMemory = 0;

@@ -39,20 +39,43 @@ public final class Scans {
       blocks.reset(table.dictionaries(), range.from(), range.to());
       pinned.parts().forEach(part -> part.find(entity, blocks));
       Versions versions = versions(blocks, pinned, sight, range);
+      // Where an identity comes in pieces, this one goes ahead to find which version wins.
+      Versions scout = versions(blocks, pinned, sight, range);
+      scout.begin();
+      long unscouted = 0;
       for (versions.begin(); versions.nextIdentity(); ) {
-        List<RowVersion> found = new ArrayList<>();
-        int winner = versions.winner();
-        for (int row = versions.from(); row < versions.to(); row++) {
-          if (versions.isAccepted(row)) {
-            found.add(versions.copy(entity, row, winner));
+        unscouted++;
+        long winner = Versions.NONE;
+        if (versions.hasMorePieces()) {
+          for (; unscouted > 0 && scout.nextIdentity(); unscouted--) {
+            winner = scout.placeOfWinner();
           }
+        } else {
+          winner = versions.placeOfWinner();
         }
-        found.sort(Comparator.comparingLong(RowVersion::acceptedAt));
-        if (!found.stream().allMatch(visitor)) {
+        if (!visitVersions(entity, versions, winner, visitor)) {
           return;
         }
       }
     }
+  }
+
+  private static boolean visitVersions(
+      EntityKey entity, Versions versions, long winner, Predicate<RowVersion> visitor) {
+    long place = 0;
+    do {
+      List<RowVersion> found = new ArrayList<>();
+      for (int row = versions.from(); row < versions.to(); row++, place++) {
+        if (versions.isAccepted(row)) {
+          found.add(versions.copy(entity, row, place == winner));
+        }
+      }
+      found.sort(Comparator.comparingLong(RowVersion::acceptedAt));
+      if (!found.stream().allMatch(visitor)) {
+        return false;
+      }
+    } while (versions.nextPiece());
+    return true;
   }
 
   public void scan(TimeRange range, Sight sight, Predicate<RowVersion> visitor) {
@@ -63,8 +86,11 @@ public final class Scans {
         EntityKey entity = EntityWalk.toEntity(walk.key());
         for (versions.begin(); versions.nextIdentity(); ) {
           int winner = versions.winner();
+          while (versions.nextPiece(winner)) {
+            winner = versions.winner();
+          }
           boolean visible = winner != Versions.NONE && !versions.rows().isRetraction(winner);
-          if (visible && !visitor.test(versions.copy(entity, winner, winner))) {
+          if (visible && !visitor.test(versions.copy(entity, winner, true))) {
             return;
           }
         }
@@ -118,7 +144,7 @@ public final class Scans {
       Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
       long sum = 0;
       while (walk.next()) {
-        for (versions.begin(); versions.nextIdentity(); ) {
+        for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
           for (int row = versions.from(); row < versions.to(); row++) {
             if (versions.isAccepted(row)) {
               long seed = mix(mix(table.id(), walk.hash()), versions.loadId(row));

@@ -16,7 +16,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
-/** Steps through one entity's identities in a time range, each with all its versions. */
+/**
+ * Steps through one entity's identities in a time range, each with its versions. Very many versions
+ * come in several pieces.
+ */
 final class Versions {
   static final int NONE = -1;
 
@@ -26,13 +29,17 @@ final class Versions {
   private final TimeRange range;
   private int from;
   private int to;
-  private int ready;
 
   Versions(BlockSet blocks, int width, Visibility visibility, TimeRange range) {
     this.blocks = blocks;
-    this.merge = new RowMerge(blocks, width);
+    this.merge = new RowMerge(blocks, width, this::publishedAt);
     this.visibility = visibility;
     this.range = range;
+  }
+
+  private long publishedAt(long loadId) {
+    LoadState load = visibility.load(loadId);
+    return load == null ? Long.MIN_VALUE : load.publishedAt();
   }
 
   /** Starts on the entity whose blocks the set now holds. */
@@ -42,27 +49,67 @@ final class Versions {
       merge.add(blocks.get(i));
     }
     to = 0;
-    ready = 0;
   }
 
+  /** Moves to the first piece of the next identity. Call it after the last piece of one. */
   boolean nextIdentity() {
     do {
-      while (to == ready) {
-        if (!merge.next(to)) {
+      if (to == rows().size()) {
+        if (!merge.next()) {
           return false;
         }
         to = 0;
-        ready = merge.ready();
       }
-      from = to++;
-      while (to < ready && rows().sameIdentity(from, to)) {
-        to++;
-      }
+      takePieceFrom(to);
     } while (!range.contains(time()));
     return true;
   }
 
-  /** The identity's versions are the rows {@code [from, to)} of these, in the order of the log. */
+  boolean hasMorePieces() {
+    return to == rows().size() && merge.isSplit();
+  }
+
+  /**
+   * Moves to the identity's next piece, if it has one.
+   *
+   * @param kept versions of this piece, or {@link #NONE}, that the next is to start with
+   */
+  boolean nextPiece(int... kept) {
+    if (!hasMorePieces()) {
+      return false;
+    }
+    merge.nextKeeping(Arrays.stream(kept).filter(row -> row != NONE).distinct().sorted().toArray());
+    takePieceFrom(0);
+    return true;
+  }
+
+  private void takePieceFrom(int first) {
+    from = first;
+    to = first + 1;
+    while (to < rows().size() && rows().sameIdentity(from, to)) {
+      to++;
+    }
+  }
+
+  /** Passes to the last piece, and returns how many versions come before the winner, or NONE. */
+  long placeOfWinner() {
+    long place = NONE;
+    long passed = 0;
+    for (int kept = 0; ; ) {
+      int winner = winner();
+      place = winner >= from + kept ? passed + winner - from - kept : place;
+      passed += to - from - kept;
+      if (!nextPiece(winner)) {
+        return place;
+      }
+      kept = winner == NONE ? 0 : 1;
+    }
+  }
+
+  /**
+   * The piece is the rows {@code [from, to)} of these. The versions of the stream, and those of any
+   * one load, are in the order of the log. Those of a later piece became visible no earlier.
+   */
   Rows rows() {
     return merge.rows();
   }
@@ -93,7 +140,7 @@ final class Versions {
     return blocks.get(rows().source(row)).loadId;
   }
 
-  /** The winning version, which may be a retraction, or {@link #NONE}. */
+  /** The piece's winning version, which may be a retraction, or {@link #NONE}. */
   int winner() {
     int winner = NONE;
     long best = 0;
@@ -132,7 +179,7 @@ final class Versions {
         : (Object) rows.cell(column, row);
   }
 
-  RowVersion copy(EntityKey entity, int row, int winner) {
+  RowVersion copy(EntityKey entity, int row, boolean wins) {
     @Nullable Object[] values = new Object[rows().width() - Columns.FIRST_FIELD];
     for (int field = 0; field < values.length; field++) {
       values[field] = value(Columns.FIRST_FIELD + field, row);
@@ -144,12 +191,12 @@ final class Versions {
         acceptedAt(row),
         loadId(row),
         rows().isRetraction(row),
-        standing(row, winner),
+        standing(row, wins),
         Collections.unmodifiableList(Arrays.asList(values)));
   }
 
-  private Standing standing(int row, int winner) {
-    if (row == winner) {
+  private Standing standing(int row, boolean wins) {
+    if (wins) {
       return Standing.CURRENT;
     }
     if (visibility.precedence(loadId(row)) == Visibility.UNSEEN) {

@@ -21,7 +21,11 @@ final class BlockCutter {
   /** A read of a stored view wants just one row. */
   private static final int STORED_BLOCK_ROWS = 16;
 
+  /** A block has no more rows than take this much unpacked, so wide ones have fewer. */
+  private static final int CELL_BYTES = 512 << 10;
+
   private final RunWriter writer;
+  private final int maxRows;
   private final long lateBefore;
   private Rows waiting = new Rows();
   private Rows spare = new Rows();
@@ -37,6 +41,7 @@ final class BlockCutter {
   BlockCutter(RunWriter writer, long lateBefore) {
     this.writer = writer;
     this.lateBefore = lateBefore;
+    maxRows = Rows.fitting(CELL_BYTES, writer.width(), STORED_BLOCK_ROWS, Block.MAX_ROWS);
     waiting.reset(writer.width(), writer.dictionaries());
   }
 
@@ -85,13 +90,17 @@ final class BlockCutter {
       return;
     }
     waiting.append(rows, from, to);
-    if (endsBlock || waiting.size() > 4 * Block.MAX_ROWS) {
-      cutWaiting(endsBlock ? 0 : Block.MAX_ROWS);
+    if (endsBlock) {
+      cutWaiting(0);
+    } else if (waiting.texts().size() > 2 * BlockHeader.MAX_TEXT_BYTES) {
+      cutWaiting(1);
+    } else if (waiting.size() > 3 * maxRows) {
+      cutWaiting(maxRows);
     }
   }
 
   /**
-   * @param reserve rows to leave, so as to see later where the last block should stop
+   * @param reserve the fewest rows to leave, so as to see later where the last block should stop
    */
   private void cutWaiting(int reserve) throws IOException {
     if (waiting.size() > 0) {
@@ -110,6 +119,9 @@ final class BlockCutter {
     int from = start;
     while (end - from > reserve) {
       int to = limitText(rows, from, endOfBlock(rows, from, end));
+      if (to == end && reserve > 0) {
+        break;
+      }
       writer.addBlock(rows, from, to, loadId, flags | (continues ? BlockHeader.CONTINUES : 0));
       continues = to < end && rows.sameIdentity(to - 1, to);
 
@@ -133,11 +145,11 @@ final class BlockCutter {
     return endOfDays(rows, from, end);
   }
 
-  private static int endOfDays(Rows rows, int from, int last) {
+  private int endOfDays(Rows rows, int from, int last) {
+    int limit = Math.min(last, from + maxRows);
     if (last - from < BUSY_DAY_ROWS) {
-      return last;
+      return limit;
     }
-    int limit = Math.min(last, from + Block.MAX_ROWS);
     int end = endOfDay(rows, from, limit);
     if (end - from >= BUSY_DAY_ROWS) {
       return end;
@@ -157,7 +169,7 @@ final class BlockCutter {
   }
 
   private static int limitText(Rows rows, int from, int to) {
-    if (!rows.mayHaveTextOver(BlockHeader.MAX_TEXT_BYTES)) {
+    if (rows.texts().size() <= BlockHeader.MAX_TEXT_BYTES) {
       return to;
     }
     int end = from;

@@ -156,8 +156,8 @@ public final class PartMerger {
     corrections.begin(loadId, CORRECTION, List.of());
     superseded.begin(loadId, SUPERSEDED, List.of());
     echoes.begin(loadId, ECHO, List.of());
-    for (; hasRows; hasRows = merge.next(merge.ready())) {
-      writeByRole(merge.rows(), merge.ready());
+    for (; hasRows; hasRows = merge.next()) {
+      writeByRole(merge.rows());
     }
     main.finish();
     corrections.finish();
@@ -169,8 +169,9 @@ public final class PartMerger {
     return BlockCutter.hasNoId(rows, 0) && BlockCutter.hasNoId(rows, rows.size() - 1);
   }
 
-  private void writeByRole(Rows rows, int count) throws IOException {
-    byte[] roles = settler.assign(rows, count);
+  private void writeByRole(Rows rows) throws IOException {
+    int count = rows.size();
+    byte[] roles = settler.assign(rows, merge.isSplit());
     for (int from = 0, to = 1; from < count; from = to++) {
       while (to < count && roles[to] == roles[from]) {
         to++;
@@ -201,13 +202,13 @@ public final class PartMerger {
     for (BlockView block : inputs) {
       merge.add(block);
     }
-    return merge.next(0);
+    return merge.next();
   }
 
   private void drainInto(BlockCutter cutter) throws IOException {
     do {
-      cutter.add(merge.rows(), 0, merge.ready(), merge.isDrained());
-    } while (merge.next(merge.ready()));
+      cutter.add(merge.rows(), 0, merge.rows().size(), merge.isDrained());
+    } while (merge.next());
     cutter.finish();
   }
 }

@@ -41,6 +41,9 @@ final class Settler {
   private long credit;
   private byte[] roles = {};
 
+  /** Whether the first identity of the next rows had versions among the last. */
+  private boolean wasSplit;
+
   /**
    * @param earlier null to compare versions only within the run
    */
@@ -67,10 +70,13 @@ final class Settler {
   }
 
   /**
-   * The role of each of the first rows, which must have all of the new run's versions of their
-   * identities but for its echoes. It is valid until the next call.
+   * The role of each row of a batch. It is valid until the next call. The batches must have all of
+   * the new run's versions of their identities, but for its echoes.
+   *
+   * @param isSplit whether the last identity has more versions in the next batch
    */
-  byte[] assign(Rows rows, int count) {
+  byte[] assign(Rows rows, boolean isSplit) {
+    int count = rows.size();
     roles = roles.length < count ? new byte[2 * count] : roles;
     credit += count;
     predecessors.reset(rows);
@@ -92,8 +98,16 @@ final class Settler {
         to++;
       }
       boolean isFirst = rows.cell(Columns.TIME, from) > horizon || isSettled(rows, from);
-      assignVersions(rows, from, to, isFirst ? Verdict.FIRST : predecessors.of(from));
+      Verdict first = isFirst ? Verdict.FIRST : predecessors.of(from);
+      if (isSplit && to == count) {
+        // An echo may count as a change, so these need not wait to see what follows them.
+        Arrays.fill(roles, from, to, (byte) SUPERSEDED);
+      } else {
+        boolean followsOthers = wasSplit && from == 0 && first == Verdict.SAME;
+        assignVersions(rows, from, to, followsOthers ? Verdict.DIFFERENT : first);
+      }
     }
+    wasSplit = isSplit;
     return roles;
   }
 

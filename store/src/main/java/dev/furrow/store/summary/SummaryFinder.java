@@ -72,6 +72,11 @@ public final class SummaryFinder implements SummaryRecord {
     return findOutdated(table, entity, then) ? this : null;
   }
 
+  /** See {@link BlockSet#release}. */
+  public long release() {
+    return record.release() + patched.release() + older.release();
+  }
+
   private boolean findOutdated(Table table, EntityKey entity, Sight then) {
     outdatedSlices = 0;
     if (!changed.isEmpty()) {

@@ -48,7 +48,10 @@ final class Appender {
 
   Appender(MemoryBudget budget, Tables tables) {
     this.budget = budget;
-    tables.all().forEach(table -> chargeDictionaries(table.dictionaries().budgetedBytes()));
+    List<StringDictionary> saved =
+        tables.all().stream().flatMap(table -> table.dictionaries().all().stream()).toList();
+    saved.forEach(dictionary -> chargeDictionaries(dictionary.bytes()));
+    saved.forEach(dictionary -> furnishAndCharge(dictionary, dictionary.bytes()));
   }
 
   void append(Table table, long loadId, RowBatch batch, long acceptedAt) {
@@ -142,12 +145,12 @@ final class Appender {
     Texts texts = batch.texts(field);
     long[] cells = run.cells();
     int start = run.start(Columns.FIRST_FIELD + field);
-    boolean mayGrow = budget.mayDictionariesGrow();
-    long before = dictionary.budgetedBytes();
+    int maxSize = budget.maxDictionarySize();
+    long before = dictionary.bytes();
     dictionary.findUsual(texts, from, run.size(), cells, start);
     for (int i = 0, row = from; i < run.size(); i++, row++) {
       if (cells[start + i] == StringDictionary.NO_CODE && !batch.isNull(field, row)) {
-        long cell = dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row), mayGrow);
+        long cell = dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row), maxSize);
         if (cell == StringDictionary.NO_CODE) {
           cell = addText(texts, row, memory);
           run.textBytes[i] += texts.length(row);
@@ -155,7 +158,14 @@ final class Appender {
         cells[start + i] = cell;
       }
     }
-    chargeDictionaries(dictionary.budgetedBytes() - before);
+    furnishAndCharge(dictionary, before);
+  }
+
+  private void furnishAndCharge(StringDictionary dictionary, long before) {
+    if (budget.haveDictionariesRoom()) {
+      dictionary.furnish();
+    }
+    chargeDictionaries(dictionary.bytes() - before);
   }
 
   private void chargeDictionaries(long more) {

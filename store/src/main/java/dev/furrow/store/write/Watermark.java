@@ -72,7 +72,7 @@ final class Watermark {
         }
       }
     }
-    Slice lagging = FINDER.get().find(history, key, time, EVERYTHING);
+    Slice lagging = FINDER.get().find(history, key, time, EVERYTHING, () -> {});
     if (lagging == null) {
       return ShardStore.NO_WATERMARK;
     }

@@ -1,0 +1,110 @@
+package dev.furrow.store;
+
+import dev.furrow.testing.SmallHeap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.engine.Storage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One entity's rows are flushed, merged, compared and listed in a heap far too small for them. */
+class BusyEntityTest {
+  private static final int TABLE = 16;
+  private static final EntityKey ENTITY = EntityKey.of(1);
+  private static final int PRIME = 30_011;
+
+  /** Each gives the nth row a time and an id. */
+  enum Shape {
+    ONE_TIME(100_000, 50, _ -> 5, n -> n * PRIME % 100_000),
+    SHUFFLED(100_000, 50, n -> n * PRIME % 100_000, n -> n),
+    ONE_IDENTITY(100_000, 50, _ -> 5, _ -> 7),
+    WIDE(5000, 2000, n -> n, _ -> 0);
+
+    final int rows;
+    final int fields;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final LongUnaryOperator time;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final LongUnaryOperator id;
+
+    Shape(int rows, int fields, LongUnaryOperator time, LongUnaryOperator id) {
+      this.rows = rows;
+      this.fields = fields;
+      this.time = time;
+      this.id = id;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fitsInASmallHeap(Shape shape, @TempDir Path folder)
+      throws IOException, InterruptedException {
+    SmallHeap.assertRuns(BusyEntityTest.class, 64, folder, shape.name());
+  }
+
+  public static void main(String[] arguments) {
+    Shape shape = Shape.valueOf(arguments[1]);
+    long identities = shape == Shape.ONE_IDENTITY ? 1 : shape.rows;
+    TestLoads loads = new TestLoads();
+    try (Storage storage = new Storage(16 << 20, 1, SegmentHook.NONE)) {
+      ShardStore store = storage.open(Path.of(arguments[0]), loads, _ -> {});
+      long load = loads.begin(TABLE, LoadState.Kind.LOAD, new TimeRange(0, shape.rows), null);
+      write(store, shape, LoadState.STREAMED);
+      write(store, shape, load);
+      long now = store.readableAt();
+      long digest = store.digest(now);
+      store.flush().join();
+      store.compact().join();
+
+      Sight sight = Sight.at(now, loads);
+      assertThat(store.digest(now)).isEqualTo(digest);
+      LoadComparison comparison = store.compare(TABLE, load, sight);
+      assertThat(comparison.unchanged()).isEqualTo(identities);
+      assertThat(comparison.duplicates()).isEqualTo(shape.rows - identities);
+      AtomicLong versions = new AtomicLong();
+      AtomicLong current = new AtomicLong();
+      store.history(
+          TABLE,
+          ENTITY,
+          TimeRange.ALL,
+          sight,
+          row -> {
+            current.addAndGet(row.standing() == RowVersion.Standing.CURRENT ? 1 : 0);
+            return versions.incrementAndGet() > 0;
+          });
+      assertThat(versions).hasValue(shape.rows);
+      assertThat(current).hasValue(identities);
+    }
+  }
+
+  private static void write(ShardStore store, Shape shape, long load) {
+    List<FieldType> types = Collections.nCopies(shape.fields, FieldType.LONG);
+    Row row = new Row(shape.fields);
+    for (long n = 0; n < shape.rows; ) {
+      RowBatch.Builder batch = new RowBatch.Builder(types);
+      for (int i = 0; i < 100; i++, n++) {
+        row.clear().entity(ENTITY).time(shape.time.applyAsLong(n)).id(shape.id.applyAsLong(n));
+        batch.add(row.set(0, n));
+      }
+      long next = store.position() + 1;
+      store.apply(next, next, new ShardWrite(TABLE, load, batch.build(), List.of()));
+      store.advance(next);
+    }
+  }
+}
