@@ -123,12 +123,12 @@ public final class Evaluator {
    */
   public boolean knows(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long asOf) {
     try {
-    return metARow
-        || new Presence(reader, store, entity, Sight.at(asOf, catalog::loadStates))
-            .inAnyTable(plan, catalog);
-} finally {
-release();
-}
+      return metARow
+          || new Presence(reader, store, entity, Sight.at(asOf, catalog::loadStates))
+              .inAnyTable(plan, catalog);
+    } finally {
+      release();
+    }
   }
 
   /**

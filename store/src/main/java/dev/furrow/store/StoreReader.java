@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one entity at a time, from any store, without locks or allocation. Keep one per thread.
  *
- * <p>Slices and blocks are valid until the reader's next read, prefetch or release. A sight later than the
- * store's {@link ShardStore#readableAt()} is refused as unavailable.
+ * <p>Slices and blocks are valid until the reader's next read, prefetch or release. A sight later
+ * than the store's {@link ShardStore#readableAt()} is refused as unavailable.
  */
 public interface StoreReader {
 

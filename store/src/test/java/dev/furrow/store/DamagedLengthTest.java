@@ -1,12 +1,12 @@
 package dev.furrow.store;
 
-import dev.furrow.testing.SmallHeap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.FieldType;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.testing.SmallHeap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;

@@ -1,6 +1,5 @@
 package dev.furrow.store;
 
-import dev.furrow.testing.SmallHeap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
@@ -9,6 +8,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.testing.SmallHeap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

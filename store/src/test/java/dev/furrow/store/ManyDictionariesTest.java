@@ -1,12 +1,12 @@
 package dev.furrow.store;
 
-import dev.furrow.testing.SmallHeap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.FieldType;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.testing.SmallHeap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.furrow.store;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
@@ -12,6 +11,7 @@ import dev.furrow.store.NaiveTable.Identity;
 import dev.furrow.store.NaiveTable.Version;
 import dev.furrow.store.Reads.Seen;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -41,7 +41,8 @@ class RetractedHistoryTest {
   void isFoundInOneWalkWhichCanBeEnded() {
     int rows = 500_000;
     patch(LongStream.range(0, rows).mapToObj(time -> Written.row(1, time, 0L, time)).toList());
-    patch(LongStream.range(4, rows).mapToObj(time -> Written.row(1, time, 0L).retracted()).toList());
+    patch(
+        LongStream.range(4, rows).mapToObj(time -> Written.row(1, time, 0L).retracted()).toList());
     harness.flush();
 
     assertThat(latestValue(Times.NEVER)).isEqualTo(3);
@@ -70,7 +71,8 @@ class RetractedHistoryTest {
         patch(rows);
       }
       for (Written row : rows) {
-        visible.compute(row.time(), (_, _) -> row.retraction() ? null : (Long) row.values().getFirst());
+        visible.compute(
+            row.time(), (_, _) -> row.retraction() ? null : (Long) row.values().getFirst());
       }
       if (random.nextBoolean()) {
         harness.flush();

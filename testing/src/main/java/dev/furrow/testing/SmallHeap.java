@@ -1,12 +1,12 @@
 package dev.furrow.testing;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Runs a test's {@code main} in a JVM that exits if it runs out of memory. */
 public final class SmallHeap {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
@@ -11,13 +12,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,13 +33,21 @@ import tools.jackson.databind.JsonNode;
  */
 public record Backup(
     int format, String cluster, @Micros long time, File catalog, List<Shard> shards) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
   public static final String CATALOG = "catalog";
 
   private static final String MANIFEST = "backup.json";
+  private static final String DIGEST = MANIFEST + ".sha256";
+
+  /** The format that has no digest of its manifest. */
+  private static final int FIRST_FORMAT = 1;
 
   /** A shard's store, which holds its log through {@code position}. */
-  public record Shard(long position, List<File> files) {}
+  public record Shard(long position, List<File> files) {
+    public Shard {
+      files = List.copyOf(files);
+    }
+  }
 
   /** A file, by its name within its folder. */
   public record File(String name, long bytes, String sha256) {
@@ -60,13 +73,14 @@ public record Backup(
 
     public void verify(Path folder) throws IOException {
       requireIntact(folder, sha256Of(contentIn(folder), OutputStream.nullOutputStream()));
+      if (Files.size(folder.resolve(name)) != bytes) {
+        throw FurrowException.badInput(
+            MANIFEST + " is damaged: it misstates the size of " + folder.resolve(name));
+      }
     }
 
     private Content contentIn(Path folder) {
-      Path path = folder.resolve(name);
-      if (!Files.exists(path)) {
-        throw FurrowException.badInput("the backup lacks " + path);
-      }
+      Path path = existing(folder.resolve(name));
       return out -> {
         try (InputStream in = Files.newInputStream(path)) {
           in.transferTo(out);
@@ -87,6 +101,12 @@ public record Backup(
     void writeTo(OutputStream out) throws IOException;
   }
 
+  public Backup {
+    Objects.requireNonNull(cluster);
+    Objects.requireNonNull(catalog);
+    shards = List.copyOf(shards);
+  }
+
   /** Refuses a name that could lead out of its folder. */
   public static void requirePlainName(String name) {
     if (!name.matches("\\w[\\w.-]*")) {
@@ -104,12 +124,36 @@ public record Backup(
       throw FurrowException.badInput(folder + " holds no finished backup: it has no " + MANIFEST);
     }
     byte[] bytes = Files.readAllBytes(path);
-    int format = Json.read(bytes, JsonNode.class).path("format").asInt(0);
-    if (format != FORMAT) {
-      throw FurrowException.badInput(
-          path + " has format " + format + ", and this release reads " + FORMAT);
+    Path digest = folder.resolve(DIGEST);
+    if (Files.exists(digest) && !Arrays.equals(Files.readAllBytes(digest), digestOf(bytes))) {
+      throw FurrowException.badInput(path + " or its digest has changed since the backup");
     }
-    return Json.read(bytes, Backup.class);
+    try {
+      int format = Json.read(bytes, JsonNode.class).path("format").asInt(0);
+      if (format < FIRST_FORMAT || format > FORMAT) {
+        throw FurrowException.badInput(
+            path + " has format " + format + ", and this release reads up to " + FORMAT);
+      }
+      if (format != FIRST_FORMAT) {
+        existing(digest);
+      }
+      return Json.read(bytes, Backup.class);
+    } catch (JacksonException e) {
+      throw FurrowException.badInput(path + " is damaged: " + e.getOriginalMessage());
+    }
+  }
+
+  /** A line as {@code sha256sum} writes it. */
+  private static byte[] digestOf(byte[] manifest) throws IOException {
+    String digest = sha256Of(out -> out.write(manifest), OutputStream.nullOutputStream());
+    return (digest + "  " + MANIFEST + "\n").getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static Path existing(Path path) {
+    if (!Files.exists(path)) {
+      throw FurrowException.badInput("the backup lacks " + path);
+    }
+    return path;
   }
 
   /** Completes a backup whose files are all in the folder. */
@@ -119,7 +163,10 @@ public record Backup(
     }
     sync(folder.resolve("shards"));
     Path draft = folder.resolve(MANIFEST + ".draft");
-    Files.write(draft, Json.bytes(this), CREATE_NEW, WRITE, SYNC);
+    byte[] manifest = Json.bytes(this);
+    Files.write(folder.resolve(DIGEST), digestOf(manifest), CREATE_NEW, WRITE, SYNC);
+    Files.write(draft, manifest, CREATE_NEW, WRITE, SYNC);
+    sync(folder);
     Files.move(draft, folder.resolve(MANIFEST));
     sync(folder);
   }
@@ -131,6 +178,23 @@ public record Backup(
       for (File file : shards.get(shard).files()) {
         file.verify(folderOf(folder, shard));
       }
+      requireSameInstant(shard, folderOf(folder, shard));
+    }
+  }
+
+  /**
+   * Compares this with what a shard's store, already verified, says of itself. Every version of a
+   * store's manifest starts with a checksum, a version, and JSON that has its progress.
+   */
+  void requireSameInstant(int shard, Path store) throws IOException {
+    Bytes.Reader in = new Bytes.Reader(Files.readAllBytes(existing(store.resolve("manifest"))));
+    in.raw(Integer.BYTES + 1);
+    JsonNode progress = Json.read(in.sized(), JsonNode.class).findPath("progress");
+    if (progress.path("time").asLong(-1) != time
+        || progress.path("position").asLong(-1) != shards.get(shard).position()) {
+      throw FurrowException.badInput(
+          "%s is damaged: shard %d is not of the instant or position that it states"
+              .formatted(MANIFEST, shard));
     }
   }
 

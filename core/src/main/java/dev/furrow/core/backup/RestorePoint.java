@@ -36,5 +36,6 @@ public record RestorePoint(String folder, Backup backup) {
     for (Backup.File file : backup.shards().get(shard).files()) {
       file.copy(Backup.folderOf(Path.of(folder), shard), to);
     }
+    backup.requireSameInstant(shard, to);
   }
 }

@@ -2,7 +2,6 @@ package dev.furrow.server.admin;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Role;
-import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -17,33 +16,24 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.NodeContext;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's side of a backup. It picks an instant a little ahead, has every copy of every shard
  * flush exactly as it passes that instant, and then lets the caller download the files.
  */
 public final class BackupRoutes {
-  private static final Logger LOG = LoggerFactory.getLogger(BackupRoutes.class);
-  private static final Duration POLL = Duration.ofMillis(20);
   private static final long FIRST_NOTICE = 500 * Times.MILLISECOND;
   private static final long LONGEST_NOTICE = 4 * Times.SECOND;
   private static final int CATALOG_PATIENCE_SECONDS = 20;
 
   private record CatalogOrder(long time, CompletableFuture<Catalog> result) {}
-
-  private record Loan(String lender, CompletableFuture<Lease> lease) {}
 
   private record Chunk(int file, long offset) {}
 
@@ -114,51 +104,16 @@ public final class BackupRoutes {
       throws InterruptedException {
     CatalogOrder order = new CatalogOrder(time, new CompletableFuture<>());
     catalogOrders.add(order);
-    List<List<Loan>> loans =
-        node.catalog().placements().stream().map(placement -> askCopies(placement, time)).toList();
+    BackupLoans loans = new BackupLoans(node, leases, time);
     Catalog catalog =
         Futures.await(order.result().orTimeout(CATALOG_PATIENCE_SECONDS, TimeUnit.SECONDS));
     List<Lease> best = new ArrayList<>();
     List<Lease> spares = new ArrayList<>();
-    for (int shard = 0; shard < node.shardCount(); shard++) {
-      List<Loan> asked = shard < loans.size() ? loans.get(shard) : List.of();
-      List<Lease> granted = awaitGranted(asked);
-      if (granted.size() < Math.clamp(asked.size(), 1, leasesWanted)) {
-        throw FurrowException.unavailable(
-            "too few copies of shard " + shard + " could stop at the backup's instant; try again");
-      }
+    for (List<Lease> granted : loans.await(leasesWanted)) {
       best.add(granted.getFirst());
       spares.addAll(granted.subList(1, granted.size()));
     }
     return new BackupPlan(cluster, time, catalog.encode(), best, spares);
-  }
-
-  /** The primary first, which spreads the reads over the nodes. */
-  private List<Loan> askCopies(ShardPlacement placement, long time) {
-    return placement.members().stream()
-        .filter(node.timeline().liveNodes()::contains)
-        .sorted(Comparator.comparing(member -> !member.equals(placement.primary())))
-        .map(member -> new Loan(member, leases.lendAt(member, placement.shard(), time)))
-        .toList();
-  }
-
-  /** A flush may take minutes, so only a lender's death ends the wait for it. */
-  private List<Lease> awaitGranted(List<Loan> loans) throws InterruptedException {
-    List<Lease> granted = new ArrayList<>();
-    for (Loan loan : loans) {
-      while (!loan.lease().isDone() && node.timeline().liveNodes().contains(loan.lender())) {
-        Thread.sleep(POLL);
-      }
-      if (loan.lease().state() == Future.State.SUCCESS) {
-        granted.add(loan.lease().resultNow());
-      } else if (loan.lease().state() == Future.State.FAILED) {
-        LOG.info(
-            "{} lends no copy to a backup: {}",
-            loan.lender(),
-            FurrowException.of(loan.lease().exceptionNow()).getMessage());
-      }
-    }
-    return granted;
   }
 
   /** A later catalog won't do: it could publish a load whose last rows the stores lack. */

@@ -1,9 +1,9 @@
 package dev.furrow.store.block;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.furrow.core.Bytes;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The dictionaries of a table, by column. Having one is what makes a column a string. */

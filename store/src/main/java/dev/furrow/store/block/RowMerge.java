@@ -86,8 +86,8 @@ public final class RowMerge {
   }
 
   /**
-   * @param notBefore by load, an acceptance time to which its rows are put off, where they
-   *     take several batches
+   * @param notBefore by load, an acceptance time to which its rows are put off, where they take
+   *     several batches
    */
   public RowMerge(BlockSet blocks, int width, LongUnaryOperator notBefore) {
     this.blocks = blocks;

@@ -1,6 +1,5 @@
 package dev.furrow.store.block;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Bytes;
@@ -8,6 +7,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.rows.Texts;
 import dev.furrow.store.Dictionary;
 import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

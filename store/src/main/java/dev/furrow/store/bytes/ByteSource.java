@@ -1,9 +1,9 @@
 package dev.furrow.store.bytes;
 
-import java.util.zip.CRC32C;
 import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.NotResidentException;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 
 /**
  * The bytes of an immutable file, wherever it is. Readers copy what they need and verify the copy,

@@ -1,6 +1,5 @@
 package dev.furrow.store.bytes;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -8,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A file that is read through the page cache. It is unmapped only once its readers have left. The

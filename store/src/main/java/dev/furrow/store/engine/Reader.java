@@ -188,6 +188,7 @@ public final class Reader implements StoreReader {
   @Override
   public @Nullable Slice latest(
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
-    return latest.find(((FolderStore) store).tableAt(tableId, sight), entity, eventTime, sight, onLongWork);
+    return latest.find(
+        ((FolderStore) store).tableAt(tableId, sight), entity, eventTime, sight, onLongWork);
   }
 }

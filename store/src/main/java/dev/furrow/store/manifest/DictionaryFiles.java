@@ -1,10 +1,10 @@
 package dev.furrow.store.manifest;
 
-import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.core.Bytes;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.table.Table;

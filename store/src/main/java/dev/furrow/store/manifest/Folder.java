@@ -1,9 +1,9 @@
 package dev.furrow.store.manifest;
 
-import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.bytes.ByteSource;
+import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;

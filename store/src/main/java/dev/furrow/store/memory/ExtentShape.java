@@ -1,7 +1,7 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.store.block.Rows;
 import dev.furrow.store.block.BlockHeader;
+import dev.furrow.store.block.Rows;
 
 /**
  * The word that describes an extent of a {@link MemTable}, so that one store publishes a new row.

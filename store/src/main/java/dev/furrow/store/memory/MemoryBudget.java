@@ -1,8 +1,8 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.store.block.StringDictionary;
-import dev.furrow.store.Dictionary;
 import dev.furrow.core.FurrowException;
+import dev.furrow.store.Dictionary;
+import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Health;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,14 +1,8 @@
 package dev.furrow.store.read;
 
-import dev.furrow.store.Block;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.List;
-import java.util.ArrayList;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
+import dev.furrow.store.Block;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.block.BlockSet;
@@ -17,6 +11,12 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
