@@ -5,6 +5,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.features.onnx.OnnxScorer;
+import dev.furrow.features.onnx.Trials;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,13 @@ public interface Scorer extends AutoCloseable {
    * @param artifacts gives a file's content by its digest; called only for a model that has one
    * @return null for an external model
    */
-  static @Nullable Scorer load(Predictor model, Plan manifest, Function<String, byte[]> artifacts) {
+  static @Nullable Scorer load(
+      Predictor model, Plan manifest, Function<String, byte[]> artifacts, Trials trials) {
     return switch (model) {
       case Predictor.External _ -> null;
       case Predictor.Weighted weighted -> new WeightedScorer(weighted, numericWidth(manifest));
       case Predictor.Onnx onnx ->
-          OnnxScorer.load(onnx, numericWidth(manifest), artifacts.apply(onnx.artifact()));
+          OnnxScorer.load(onnx, numericWidth(manifest), artifacts.apply(onnx.artifact()), trials);
     };
   }
 

@@ -10,6 +10,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.features.onnx.Trials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -117,7 +118,7 @@ final class EvaluatorBenchmark {
   private String time(Case timed) {
     int width = timed.plans().getFirst().size();
     Predictor model = new Predictor.Linear(0, Collections.nCopies(width, 0.01), 0);
-    Scorer scorer = Scorer.load(model, timed.plans().getFirst(), null);
+    Scorer scorer = Scorer.load(model, timed.plans().getFirst(), null, Trials.OF_NEW_MODELS);
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocated = threads.getCurrentThreadAllocatedBytes();
     long cpu = threads.getCurrentThreadCpuTime();

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.FurrowException;
+import dev.furrow.features.onnx.Trials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -107,7 +108,7 @@ class ScorerTest {
   }
 
   private static Scorer load(Predictor model, Plan manifest) {
-    return Scorer.load(model, manifest, ScorerTest::resource);
+    return Scorer.load(model, manifest, ScorerTest::resource, Trials.OF_NEW_MODELS);
   }
 
   private static byte[] resource(String name) {
@@ -131,7 +132,12 @@ class ScorerTest {
         .forEach(
             (graph, why) ->
                 assertThatThrownBy(
-                        () -> Scorer.load(XGBOOST, three, _ -> field(7, graph).toByteArray()))
+                        () ->
+                            Scorer.load(
+                                XGBOOST,
+                                three,
+                                _ -> field(7, graph).toByteArray(),
+                                Trials.OF_NEW_MODELS))
                     .hasMessageContaining(why));
   }
 

@@ -76,6 +76,9 @@ final class AliasRules {
     if (decision.since(Edition.SECOND)) {
       warnings.addAll(earlierFailures(model, version, decision.time));
     }
+    if (decision.since(Edition.THIRD)) {
+      warnings.addAll(verdict.ownersWord(model, version.version()));
+    }
     return new Result.Moved(
         version.version(),
         holder == Alias.NONE ? null : holder,
@@ -130,7 +133,13 @@ final class AliasRules {
 
     RollbackReadiness readiness =
         RollbackReadiness.of(
-            decision.catalog, model, command.alias(), target, decision.time, decision.edition());
+            decision.catalog,
+            model,
+            command.alias(),
+            target,
+            decision.time,
+            decision.edition(),
+            !decision.since(Edition.THIRD) || (command.force() && decision.actor.administrator()));
     List<String> risks = new ArrayList<>(readiness.missingFeeds());
     // A preview has no check yet: it is how the server learns which artifact to have loaded.
     if (command.artifact() != null) {

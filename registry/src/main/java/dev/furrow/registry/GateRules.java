@@ -73,6 +73,10 @@ final class GateRules {
       }
       if (next == null || !next.atLeastAsStrictAs(check)) {
         weakenings.add(check.name() + (next == null ? " is dropped" : " is loosened"));
+      } else if (decision.since(Edition.THIRD)
+          && !next.equals(check)
+          && isKeptForItsOwner(decision.catalog, old, next)) {
+        weakenings.add("other teams can no longer record " + check.name());
       }
     }
     if (declared.resultsValidFor().compareTo(old.resultsValidFor()) > 0) {
@@ -88,6 +92,13 @@ final class GateRules {
       weakenings.add("other callers' requests are live traffic");
     }
     return weakenings;
+  }
+
+  private static boolean isKeptForItsOwner(Catalog catalog, GateDefinition gate, Check check) {
+    return check instanceof Check.Recorded recorded
+        && (gate.team().equals(recorded.by())
+            || (catalog.findModel(gate.model()) instanceof Model model
+                && model.team().equals(recorded.by())));
   }
 
   static Result record(Decision decision, Command.RecordResult command) {

@@ -3,7 +3,6 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
-import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
@@ -33,6 +32,7 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
     }
     List<String> objections = new ArrayList<>();
     List<GateResult> passed = new ArrayList<>();
+    StandingFailures failures = new StandingFailures(model, version.version(), edition);
     for (Check check : gate.definition().checks()) {
       if (check instanceof Check.Forbidden forbidden) {
         objections.addAll(Forbiddance.objections(catalog, forbidden, version.spec(), edition));
@@ -45,21 +45,43 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
             "check %s %s (%s)".formatted(check.name(), flaw, remedy(check, gate, version)));
       } else if (result != null
           && edition != Edition.FIRST
-          && new GateHistory(model).failureStandingAgainst(result, check, time)
-              instanceof GateResult failure) {
+          && failures.against(result, check, time) instanceof GateResult failure) {
         objections.add(standing(failure));
       } else if (result != null) {
         passed.add(result);
       }
     }
+    if (edition.compareTo(Edition.THIRD) >= 0
+        && gate.definition().checks().stream().noneMatch(Check::screens)) {
+      objections.add(
+          "the gate has no check whose result could stop a bad model (add a recorded check, or a limit such as `auc: {min: 0.7}`)");
+    }
     return new GateVerdict(List.copyOf(objections), List.copyOf(passed));
   }
 
+  /** Nobody can check a holdout's labels, so it matters whose word a pass is. */
+  List<String> ownersWord(Model model, int version) {
+    StandingFailures judge = new StandingFailures(model, version, Edition.CURRENT);
+    List<GateResult> own =
+        passed.stream()
+            .filter(result -> result.limits() != null && !judge.isIndependent(result))
+            .toList();
+    if (own.isEmpty()
+        || (own.size() < passed.size()
+            && own.stream().allMatch(result -> result.holdout() == null))) {
+      return List.of();
+    }
+    return List.of(
+        "only its own team vouches for %s (set the gate's `run_by` to have another team measure it)"
+            .formatted(String.join(", ", own.stream().map(GateResult::check).toList())));
+  }
+
   /** What was found wrong with a version, unlike results that are only missing or old. */
-  static List<String> findingsAgainst(Catalog catalog, ModelVersion version) {
+  static List<String> findingsAgainst(Catalog catalog, ModelVersion version, Edition edition) {
     Model model = catalog.model(version.spec().name());
     Gate gate = catalog.findGate(model.name());
     List<String> findings = new ArrayList<>();
+    StandingFailures failures = new StandingFailures(model, version.version(), edition);
     for (Check check : gate == null ? List.<Check>of() : gate.definition().checks()) {
       if (check instanceof Check.Forbidden forbidden) {
         Forbiddance.breaches(catalog, forbidden, version.spec(), Edition.CURRENT)
@@ -68,6 +90,9 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
       } else if (model.result(version.version(), check.name()) instanceof GateResult result
           && !result.passed()) {
         findings.add(describe(result));
+      } else if (edition.compareTo(Edition.THIRD) >= 0
+          && failures.ofThisModel(check) instanceof GateResult failure) {
+        findings.add(describe(failure));
       }
     }
     return findings;

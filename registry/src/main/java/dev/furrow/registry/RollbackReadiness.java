@@ -9,8 +9,11 @@ import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -97,28 +100,44 @@ public record RollbackReadiness(
 
   public static RollbackReadiness of(
       Catalog catalog, Model model, String alias, int target, long time) {
-    return of(catalog, model, alias, target, time, Edition.CURRENT);
+    return of(catalog, model, alias, target, time, Edition.CURRENT, false);
   }
 
+  /**
+   * @param overTeams whether it resumes other teams' stored views too
+   */
   static RollbackReadiness of(
-      Catalog catalog, Model model, String alias, int target, long time, Edition edition) {
+      Catalog catalog,
+      Model model,
+      String alias,
+      int target,
+      long time,
+      Edition edition,
+      boolean overTeams) {
     int holder = model.alias(alias).version();
     List<Feature> pinned = catalog.pinned(model.version(target).spec().refs());
     FeatureHealth health = new FeatureHealth(catalog, time);
     Set<String> missing = missingFeeds(health, pinned);
     // What the holder lacks too is refused already, so the rollback makes it no worse.
     missing.removeAll(missingFeeds(health, catalog.pinned(model.version(holder).spec().refs())));
-    List<ViewId> resumes =
-        pinned.stream()
-            .map(Feature::view)
-            .filter(view -> !view.computing())
-            .map(View::id)
-            .distinct()
-            .toList();
     List<String> warnings =
         new ArrayList<>(health.degradations(model.version(target).spec().refs()));
+    List<ViewId> resumes = new ArrayList<>();
+    for (View view : stoppedViews(pinned)) {
+      // Only its team knows whether it is fed again, and once resumed it is fresh for everyone.
+      if (view.definition() instanceof StoredView
+          && !view.definition().team().equals(model.team())
+          && !overTeams) {
+        warnings.add(
+            "%s stays stopped until team %s resumes it (or an administrator forces the rollback)"
+                .formatted(view.id(), view.definition().team()));
+      } else {
+        resumes.add(view.id());
+      }
+    }
+
     if (edition != Edition.FIRST) {
-      warnings.addAll(GateVerdict.findingsAgainst(catalog, model.version(target)));
+      warnings.addAll(GateVerdict.findingsAgainst(catalog, model.version(target), edition));
     }
     // A rehearsal meets such a key only by chance.
     if (refusesUnknown(model, target) && !refusesUnknown(model, holder)) {
@@ -126,7 +145,16 @@ public record RollbackReadiness(
           "version %d refuses keys that no table knows, which the holder scores".formatted(target));
     }
     return new RollbackReadiness(
-        model, alias, target, resumes, List.copyOf(missing), List.copyOf(warnings));
+        model, alias, target, List.copyOf(resumes), List.copyOf(missing), List.copyOf(warnings));
+  }
+
+  private static Collection<View> stoppedViews(List<Feature> pinned) {
+    Map<ViewId, View> stopped = new LinkedHashMap<>();
+    pinned.stream()
+        .map(Feature::view)
+        .filter(view -> !view.computing())
+        .forEach(view -> stopped.put(view.id(), view));
+    return stopped.values();
   }
 
   private static boolean refusesUnknown(Model model, int version) {

@@ -193,7 +193,7 @@ final class Node implements AutoCloseable {
         new ShadowReplay(node, models, evaluators, decisions));
 
     new FeastRoutes(node, routes, reading, scoring, ingest);
-    new InferenceRoutes(node, routes, models, scoring);
+    new InferenceRoutes(node, routes, models, scoring, rehearsals);
 
     new ManifestRoutes(node, routes);
     new ConsoleRoutes(routes);

@@ -303,23 +303,25 @@ class GateEvasionTest {
 
   @Test
   void aSourceOrFieldForbidsWhateverIsComputedFromIt() {
-    gate(owner, "fair", "checks: {forbidden: ['payments:postcode']}");
+    gate(owner, "fair", "checks: {recorded: [review], forbidden: ['payments:postcode']}");
     for (String feature : List.of("spend@v1:area", "spend@v1:northern", "masked@v1:x")) {
       assertRefused(
           "fair", owner.register(model("fair", feature, 1)), "computed from payments:postcode");
     }
     int clean = register("fair", 1);
+    review(risk, "fair", clean, true);
     assertThat(owner.promote("fair", Promotion.of(clean)).version()).isEqualTo(clean);
 
-    gate(owner, "fair", "checks: {forbidden: ['payments:postcode', payments]}");
+    gate(owner, "fair", "checks: {recorded: [review], forbidden: ['payments:postcode', payments]}");
     assertRefused("fair", register("fair", 2), "computed from payments,");
   }
 
   @Test
   void batchesReplaysAndTheOwnersOwnRequestsAreNotLiveTraffic() {
-    gate(owner, "drifting", "checks: {forbidden: [masked]}");
-    owner.promote("drifting", Promotion.of(register("drifting", 1)));
-    gate(owner, "drifting", "checks: {forbidden: [masked], drift: {max_psi: 0.2}}");
+    gate(owner, "drifting", "checks: {recorded: [review]}");
+    review(risk, "drifting", register("drifting", 1), true);
+    owner.promote("drifting", Promotion.of(1));
+    gate(owner, "drifting", "checks: {recorded: [review], drift: {max_psi: 0.2}}");
     int version = register("drifting", 2);
     List<Map<String, Object>> holdout = rows(0, 500, id -> id % 2 == 0);
     score(service, "drifting", 500, 620, id -> Map.of("entity", id, "durable", true));

@@ -22,6 +22,11 @@ public sealed interface Check {
     return false;
   }
 
+  /** Whether it takes a result, and its limits leave room for a bad model to fail. */
+  default boolean screens() {
+    return true;
+  }
+
   /** A check that the cluster runs, and nobody can record by hand. */
   sealed interface Measured extends Check {}
 
@@ -54,6 +59,17 @@ public sealed interface Check {
     @Override
     public String name() {
       return metric.key();
+    }
+
+    /** A model that ranks backwards has an AUC under 0.5, and a KS of 0. */
+    @Override
+    public boolean screens() {
+      return switch (metric) {
+        case AUC -> (min != null && min >= 0.5) || isUnder(maxDrop, 0.5);
+        case KS -> (min != null && min > 0) || isUnder(maxDrop, 1);
+        case BRIER -> isUnder(max, 1) || isUnder(maxDrop, 1);
+        case LOG_LOSS, RMSE -> max != null || maxDrop != null;
+      };
     }
 
     @Override
@@ -99,6 +115,11 @@ public sealed interface Check {
     }
 
     @Override
+    public boolean screens() {
+      return isUnder(max, 1) || isUnder(maxIncrease, 1);
+    }
+
+    @Override
     public boolean atLeastAsStrictAs(Check earlier) {
       return earlier instanceof NullRate old
           && ceilingKept(old.max, max)
@@ -112,6 +133,11 @@ public sealed interface Check {
     @Override
     public String name() {
       return "mismatch";
+    }
+
+    @Override
+    public boolean screens() {
+      return max < 1;
     }
 
     @Override
@@ -133,6 +159,11 @@ public sealed interface Check {
     @Override
     public String name() {
       return "shadow";
+    }
+
+    @Override
+    public boolean screens() {
+      return maxErrorRate < 1 || maxP99 != null || maxShift != null;
     }
 
     @Override
@@ -172,6 +203,11 @@ public sealed interface Check {
     }
 
     @Override
+    public boolean screens() {
+      return minRatio > 0;
+    }
+
+    @Override
     public boolean atLeastAsStrictAs(Check earlier) {
       return earlier instanceof AdverseImpact old
           && minRatio >= old.minRatio
@@ -194,6 +230,11 @@ public sealed interface Check {
     }
 
     @Override
+    public boolean screens() {
+      return false;
+    }
+
+    @Override
     public boolean atLeastAsStrictAs(Check earlier) {
       return earlier instanceof Forbidden old && new HashSet<>(features).containsAll(old.features);
     }
@@ -210,6 +251,10 @@ public sealed interface Check {
     public boolean atLeastAsStrictAs(Check earlier) {
       return earlier instanceof Recorded old && (old.by == null || old.by.equals(by));
     }
+  }
+
+  private static boolean isUnder(@Nullable Double limit, double bound) {
+    return limit != null && limit < bound;
   }
 
   private static <T extends Comparable<T>> boolean floorKept(@Nullable T old, @Nullable T now) {

@@ -75,6 +75,10 @@ record Graph(Proto message) {
     return message.all(11).map(input -> input.text(1));
   }
 
+  Stream<String> weights() {
+    return message.all(5).map(tensor -> tensor.text(8));
+  }
+
   /** The weights and the values of Constant nodes, by name. */
   Stream<Map.Entry<String, Tensor>> constants() {
     return Stream.concat(

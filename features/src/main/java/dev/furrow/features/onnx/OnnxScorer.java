@@ -16,11 +16,6 @@ import java.util.function.ToDoubleFunction;
  * plain} and proved cheap there then runs in this process, and any other stays in its own.
  */
 public final class OnnxScorer implements Scorer {
-  /** How many models a process tries at once. */
-  public static final int TRIALS_AT_ONCE =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4);
-
-  private static final Semaphore TRIALS = new Semaphore(TRIALS_AT_ONCE, true);
 
   /** This also bounds the memory of a run, which takes time to fill. */
   private static final Duration CHEAP_RUN = Duration.ofMillis(1);
@@ -73,17 +68,9 @@ public final class OnnxScorer implements Scorer {
   }
 
   /** Waits for a process to start. Refuses, as bad input, a graph that fails its trial. */
-  public static Scorer load(Predictor.Onnx model, int width, byte[] file) {
-    // A large file is tried with fewer beside it.
-    long share =
-        ModelProcess.memoryLimit(file.length) * TRIALS_AT_ONCE / Runtime.getRuntime().maxMemory();
-    int permits = Math.clamp(share, 1, TRIALS_AT_ONCE);
-    TRIALS.acquireUninterruptibly(permits);
-    try {
-      return new OnnxScorer(new OnnxSession.Signature(width, model.output(), model.index()), file);
-    } finally {
-      TRIALS.release(permits);
-    }
+  public static Scorer load(Predictor.Onnx model, int width, byte[] file, Trials trials) {
+    var signature = new OnnxSession.Signature(width, model.output(), model.index());
+    return trials.inTurn(file.length, () -> new OnnxScorer(signature, file));
   }
 
   private static OnnxSession openHere(OnnxSession.Signature signature, byte[] file, int kib) {

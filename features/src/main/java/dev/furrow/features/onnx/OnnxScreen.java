@@ -102,6 +102,10 @@ final class OnnxScreen {
   }
 
   private static Set<String> falseConstants(Graph graph) {
+    if (graph.nodes().noneMatch(node -> node.operator().equals("Dropout"))
+        || !Ambiguity.isAbsentFrom(graph)) {
+      return Set.of();
+    }
     return graph
         .constants()
         .filter(constant -> constant.getValue().type() == BOOLEANS)

@@ -51,7 +51,8 @@ final class PlainGraphs {
 
   private boolean accepts(Graph graph) {
     if (graph.hasSparseWeights()
-        || graph.nodes().count() + graph.constants().count() + graph.inputs().count() > MAX_NODES) {
+        || graph.nodes().count() + graph.constants().count() + graph.inputs().count() > MAX_NODES
+        || !Ambiguity.isAbsentFrom(graph)) {
       return false;
     }
     graph

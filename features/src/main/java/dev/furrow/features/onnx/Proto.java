@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,23 @@ record Proto(ByteString bytes) {
 
   PrimitiveIterator.OfLong eachNumber(int field) {
     return numbers(field).iterator();
+  }
+
+  /** Whether these fields come at most once. Protobuf would merge the parts of a message. */
+  boolean hasSingleParts(int... fields) {
+    return IntStream.of(fields).allMatch(field -> all(field).limit(2).count() < 2);
+  }
+
+  /** The same for numbers, which protobuf would skip if they came packed. */
+  boolean hasSingleNumbers(int... fields) {
+    return IntStream.of(fields)
+        .allMatch(field -> all(field).findAny().isEmpty() && numbers(field).limit(2).count() < 2);
+  }
+
+  /** Whether the texts of these fields are UTF-8. Others decode alike though they differ. */
+  boolean hasValidTexts(int... fields) {
+    return IntStream.of(fields)
+        .allMatch(field -> all(field).allMatch(text -> text.bytes.isValidUtf8()));
   }
 
   private static final class Cursor {

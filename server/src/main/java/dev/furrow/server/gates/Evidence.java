@@ -6,6 +6,7 @@ import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.Durations;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.gates.ShadowReplay.Trial;
+import dev.furrow.server.scheduling.Ticket;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -26,12 +27,18 @@ final class Evidence {
     private final @Nullable Holdout holdout;
     private final HoldoutScorer scorer;
     private final ShadowReplay shadow;
+    private final Ticket ticket;
     private final Map<Integer, HoldoutScorer.Scored> onHoldout = new HashMap<>();
     private final Map<Integer, List<Trial>> trials = new HashMap<>();
     private @Nullable List<Decision> requests;
 
     Gathered(
-        Contest contest, @Nullable Holdout holdout, HoldoutScorer scorer, ShadowReplay shadow) {
+        Contest contest,
+        @Nullable Holdout holdout,
+        HoldoutScorer scorer,
+        ShadowReplay shadow,
+        Ticket ticket) {
+      this.ticket = ticket;
       this.contest = contest;
       this.holdout = holdout;
       this.scorer = scorer;
@@ -88,15 +95,30 @@ final class Evidence {
     return usedHoldout;
   }
 
+  /** What a version made of the {@link #rows}. */
   Observations onHoldout(ModelVersion version) {
+    return scored(version).everyRow().of(rows());
+  }
+
+  /** The holdout's rows that count: those whose keys the new version's tables know. */
+  int[] rows() {
+    return scored(contest.candidate()).known(holdout().size());
+  }
+
+  double[] labels() {
+    return Observations.pick(holdout().labels(), rows());
+  }
+
+  private HoldoutScorer.Scored scored(ModelVersion version) {
     Holdout rows = holdout();
     HoldoutScorer.Scored scored =
         run.onHoldout.computeIfAbsent(
-            version.version(), _ -> run.scorer.score(version, rows, contest.snapshot()));
+            version.version(),
+            _ -> run.scorer.score(version, rows, contest.snapshot(), run.ticket));
     if (!scored.unknown().isEmpty()) {
       requireSize(rows, scored.unknown());
     }
-    return scored.seen();
+    return scored;
   }
 
   private void requireSize(Holdout rows, BitSet unknown) {
@@ -122,7 +144,10 @@ final class Evidence {
         recent.stream()
             .collect(Collectors.toMap(Decision::caller, _ -> 1, Integer::sum, TreeMap::new));
     return run.trials.computeIfAbsent(
-        version.version(), _ -> run.shadow.replay(version, recent, contest.snapshot()));
+        version.version(),
+        _ ->
+            Unmeasurable.ifRefused(
+                () -> run.shadow.replay(version, recent, contest.snapshot(), run.ticket)));
   }
 
   /** The new version on live traffic, without the requests that it could not answer. */

@@ -25,7 +25,6 @@ import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.training.Labels;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -54,8 +53,7 @@ public final class GateRoutes {
   private final HoldoutScorer scorer;
   private final ShadowReplay shadow;
 
-  /** A run holds its holdout in memory, so a node does one at a time. */
-  private final Semaphore turn = new Semaphore(1, true);
+  private final RunTurns turns = new RunTurns();
 
   public GateRoutes(NodeContext node, Routes routes, HoldoutScorer scorer, ShadowReplay shadow) {
     this.node = node;
@@ -66,6 +64,7 @@ public final class GateRoutes {
     routes.get("/v1/models/{name}/versions/{version}/holdout", checkers, this::columns);
     routes
         .post("/v1/models/{name}/versions/{version}/gate-runs", checkers, this::run)
+        .endsWithItsCaller()
         .bodyLimit(RowBodies.LIMIT);
   }
 
@@ -75,33 +74,32 @@ public final class GateRoutes {
   }
 
   private Run run(Request request) throws InterruptedException {
-    turn.acquire();
-    try {
-      Contest contest = contest(request);
-      var gathered =
-          new Evidence.Gathered(
-              contest, holdout(node.parse(request, Order.class), contest), scorer, shadow);
-      List<Finding> findings =
-          contest.checks().stream()
-              .map(check -> judge(check, new Evidence(gathered, check)))
-              .toList();
-      // No idempotency key: a retry measures again, and latencies never repeat.
-      Result.Recorded recorded =
-          Futures.await(node.timeline().submit(request.actor(), null, command(contest, findings)))
-              .result(Result.Recorded.class);
-      GateVerdict verdict =
-          GateVerdict.of(node.catalog(), contest.candidate(), recorded.acceptedAt());
-      return new Run(
-          contest.model(),
-          contest.candidate().version(),
-          contest.champion() == null ? null : contest.championVersion(),
-          contest.snapshot(),
-          verdict.passed().containsAll(recorded.results()),
-          recorded.results(),
-          verdict.objections());
-    } finally {
-      turn.release();
-    }
+    return turns.take(request.ticket(), () -> measure(request));
+  }
+
+  /** It ends, with nothing recorded, if its caller goes while it is being measured. */
+  private Run measure(Request request) {
+    Contest contest = contest(request);
+    Holdout holdout = holdout(node.parse(request, Order.class), contest);
+    var gathered = new Evidence.Gathered(contest, holdout, scorer, shadow, request.ticket());
+    List<Finding> findings =
+        contest.checks().stream()
+            .map(check -> judge(check, new Evidence(gathered, check)))
+            .toList();
+    // No idempotency key: a retry measures again, and latencies never repeat.
+    Result.Recorded recorded =
+        Futures.await(node.timeline().submit(request.actor(), null, command(contest, findings)))
+            .result(Result.Recorded.class);
+    GateVerdict verdict =
+        GateVerdict.of(node.catalog(), contest.candidate(), recorded.acceptedAt());
+    return new Run(
+        contest.model(),
+        contest.candidate().version(),
+        contest.champion() == null ? null : contest.championVersion(),
+        contest.snapshot(),
+        verdict.passed().containsAll(recorded.results()),
+        recorded.results(),
+        verdict.objections());
   }
 
   private static Finding judge(Check.Measured measured, Evidence evidence) {
@@ -137,6 +135,7 @@ public final class GateRoutes {
             List.of());
     Registry.preview(catalog, node.timeline().now(), request.actor(), nothing)
         .result(Result.Recorded.class);
+    node.requireRoom(request.actor(), nothing);
     return new Contest(
         catalog,
         snapshot,

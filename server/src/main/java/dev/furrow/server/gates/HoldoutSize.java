@@ -24,7 +24,7 @@ record HoldoutSize(Holdout holdout, BitSet unknown) {
     } else if (check instanceof Check.AdverseImpact impact) {
       String[] groups =
           IntStream.range(0, holdout.size())
-              .mapToObj(row -> holdout.text(impact.column(), row))
+              .mapToObj(row -> unknown.get(row) ? null : holdout.text(impact.column(), row))
               .toArray(String[]::new);
       atLeast(
           rule.minEntities(),
@@ -39,9 +39,9 @@ record HoldoutSize(Holdout holdout, BitSet unknown) {
               .mapToInt(group -> entities(row -> group.equals(groups[row])))
               .sorted()
               .toArray();
-      if (sizes.length > 1 && sizes.length <= ImpactCheck.MAX_GROUPS) {
-        atLeast(
-            rule.minEach(), "min_each", sizes[sizes.length - 2], " in its second largest group");
+      if ((sizes.length > 1 || !unknown.isEmpty()) && sizes.length <= ImpactCheck.MAX_GROUPS) {
+        int second = sizes.length > 1 ? sizes[sizes.length - 2] : 0;
+        atLeast(rule.minEach(), "min_each", second, " in its second largest group");
       }
     }
   }

@@ -18,9 +18,10 @@ final class ImpactCheck {
   static void judge(Check.AdverseImpact check, Evidence evidence, Report report) {
     Observations seen = evidence.onHoldout(evidence.contest().candidate());
     double[] scores = seen.finiteScores();
+    int[] rows = evidence.rows();
     Map<String, DoubleSummaryStatistics> groups = new TreeMap<>();
     for (int row = 0; row < scores.length; row++) {
-      if (evidence.holdout().text(check.column(), row) instanceof String group) {
+      if (evidence.holdout().text(check.column(), rows[row]) instanceof String group) {
         boolean favoured =
             (scores[row] < check.threshold())
                 == (check.favourable() == Check.AdverseImpact.Side.BELOW);

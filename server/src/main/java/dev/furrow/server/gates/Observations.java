@@ -20,6 +20,15 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
     return Arrays.hashCode(utf8);
   }
 
+  /** With the scores of these rows only. */
+  Observations of(int[] rows) {
+    return new Observations(scores == null ? null : pick(scores, rows), sample, origin);
+  }
+
+  static double[] pick(double[] values, int[] rows) {
+    return Arrays.stream(rows).mapToDouble(row -> values[row]).toArray();
+  }
+
   double[] feature(int column) {
     return sample.stream().mapToDouble(row -> row[column]).toArray();
   }
@@ -35,7 +44,9 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
     double[] all = anyScores();
     long broken = Arrays.stream(all).filter(score -> !Double.isFinite(score)).count();
     if (broken > 0) {
-      throw new Unmeasurable("%d of %d scores are NaN or infinite".formatted(broken, all.length));
+      throw new Unmeasurable(
+          "%d of %d scores are NaN or infinite, or the model failed on their rows"
+              .formatted(broken, all.length));
     }
     return all;
   }

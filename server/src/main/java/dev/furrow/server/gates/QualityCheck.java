@@ -18,7 +18,7 @@ final class QualityCheck {
   static void judge(Check.Quality check, Evidence evidence, Report report) {
     Contest contest = evidence.contest();
     Observations seen = evidence.onHoldout(contest.candidate());
-    LabelledScores ours = new LabelledScores(seen.finiteScores(), evidence.holdout().labels());
+    LabelledScores ours = new LabelledScores(seen.finiteScores(), evidence.labels());
     double value = ours.measure(check.metric());
     report.metric(check.name(), value);
     report.metric("rows", ours.scores().length);

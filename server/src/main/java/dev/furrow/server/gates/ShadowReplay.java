@@ -26,6 +26,7 @@ import dev.furrow.server.models.Models;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Refusals;
 import dev.furrow.store.ShardStore;
@@ -38,9 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -52,6 +51,7 @@ public final class ShadowReplay {
 
   private static final int MAX_REQUESTS = 100_000;
   private static final int REQUESTS_PER_CALL = 500;
+  private static final long SLICE_NANOS = Duration.ofMillis(250).toNanos();
 
   /**
    * What became of one request.
@@ -131,7 +131,7 @@ public final class ShadowReplay {
   }
 
   /** One trial for each request, in order. */
-  List<Trial> replay(ModelVersion version, List<Decision> requests, long snapshot) {
+  List<Trial> replay(ModelVersion version, List<Decision> requests, long snapshot, Ticket ticket) {
     Trial[] trials = new Trial[requests.size()];
     Map<Integer, List<Asked>> byShard =
         IntStream.range(0, trials.length)
@@ -145,30 +145,37 @@ public final class ShadowReplay {
             .collect(Collectors.groupingBy(asked -> asked.entity().shard(node.shardCount())));
     // One call at a time, so that the replay does not slow itself and then blame the model.
     byShard.forEach(
-        (shard, all) ->
-            all.stream()
-                .gather(Gatherers.windowFixed(REQUESTS_PER_CALL))
-                .forEach(
-                    some -> {
-                      Order order =
-                          new Order(version.spec().name(), version.version(), snapshot, some);
-                      Trial[] answers =
-                          Json.read(
-                              Futures.await(inShard.on(shard, snapshot, Json.bytes(order))),
-                              Trial[].class);
-                      for (int i = 0; i < answers.length; i++) {
-                        trials[some.get(i).index()] = answers[i];
-                      }
-                    }));
+        (shard, all) -> {
+          for (int done = 0; done < all.size(); ) {
+            ticket.check();
+            List<Asked> some = all.subList(done, Math.min(all.size(), done + REQUESTS_PER_CALL));
+            Order order = new Order(version.spec().name(), version.version(), snapshot, some);
+            byte[] answers = Futures.await(inShard.on(shard, snapshot, Json.bytes(order)));
+            for (Trial trial : Json.read(answers, Trial[].class)) {
+              trials[all.get(done++).index()] = trial;
+            }
+          }
+        });
+
     return List.of(trials);
   }
 
-  /** Each request runs twice and the faster counts, which leaves out warm-up and preemption. */
+  /**
+   * Tries the first requests, as many as a slice of time allows. Each runs twice and the faster
+   * counts, which leaves out warm-up and preemption.
+   */
   private List<Trial> replayHere(ShardStore store, LoadedModel model, Order order) {
-    Supplier<List<Trial>> pass =
-        () -> order.requests().stream().map(asked -> attempt(store, model, asked, order)).toList();
-    List<Trial> first = pass.get();
-    List<Trial> second = pass.get();
+    long began = System.nanoTime();
+    List<Trial> first = new ArrayList<>();
+    do {
+      first.add(attempt(store, model, order.requests().get(first.size()), order));
+    } while (first.size() < order.requests().size() && System.nanoTime() - began < SLICE_NANOS);
+    List<Trial> second =
+        order.requests().stream()
+            .limit(first.size())
+            .map(asked -> attempt(store, model, asked, order))
+            .toList();
+
     return IntStream.range(0, first.size())
         .mapToObj(i -> (first.get(i).nanos() <= second.get(i).nanos() ? first : second).get(i))
         .toList();

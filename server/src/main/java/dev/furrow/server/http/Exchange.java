@@ -112,7 +112,7 @@ final class Exchange {
   void abandon() {
     if (response != null) {
       releaseAll();
-    } else if (pass != null && !route().changes) {
+    } else if (pass != null && (!route().changes || route().endsWithItsCaller)) {
       pass.ticket().cancel();
     }
   }

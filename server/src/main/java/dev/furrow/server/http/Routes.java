@@ -40,6 +40,7 @@ public final class Routes {
     final AsyncHandler handler;
     boolean runsOnLoop;
     boolean changes;
+    boolean endsWithItsCaller;
     boolean isVital;
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
@@ -53,6 +54,12 @@ public final class Routes {
       this.access = access;
       this.changes = method.equals(HttpMethod.POST);
       this.handler = handler.apply(this);
+    }
+
+    /** For a change that works long first, and checks its ticket only until it changes anything. */
+    public Route endsWithItsCaller() {
+      endsWithItsCaller = true;
+      return this;
     }
 
     /** Lets a POST run beside its connection's other requests, as a GET does. */

@@ -167,7 +167,8 @@ public final class AliasRoutes {
     ModelVersion version = model.version(required(body.version(), "version"));
     String alias = orChampion(body.alias());
     ArtifactCheck artifact = models.loadEverywhere(version);
-    Rehearsal rehearsal = rehearsals.rehearsePromotion(model, alias, version.version());
+    Rehearsal rehearsal =
+        rehearsals.rehearsePromotion(model, alias, version.version(), body.acceptRefusals());
     Command command =
         new Command.Promote(
             name,

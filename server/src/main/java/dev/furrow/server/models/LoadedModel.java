@@ -5,6 +5,7 @@ import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.core.FeatureNames;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Scorer;
+import dev.furrow.features.onnx.Trials;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
 import java.util.List;
@@ -30,10 +31,11 @@ public record LoadedModel(
     implements AutoCloseable {
 
   /** Refuses a model that does not fit its manifest. */
-  static LoadedModel load(Catalog catalog, ModelSpec spec, Function<String, byte[]> artifacts) {
+  static LoadedModel load(
+      Catalog catalog, ModelSpec spec, Function<String, byte[]> artifacts, Trials trials) {
     Plan plan = Plan.compile(catalog, spec.refs());
     List<String> names = spec.features().stream().map(input -> input.label()).toList();
-    Scorer scorer = Scorer.load(spec.model(), plan, artifacts);
+    Scorer scorer = Scorer.load(spec.model(), plan, artifacts, trials);
     return new LoadedModel(
         plan,
         scorer,

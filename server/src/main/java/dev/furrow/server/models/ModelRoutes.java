@@ -16,6 +16,7 @@ import dev.furrow.catalog.parse.ModelParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.features.onnx.Trials;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.GateVerdict;
 import dev.furrow.registry.Registry;
@@ -106,7 +107,9 @@ public final class ModelRoutes {
     Result.Registered preview =
         Registry.preview(catalog, node.timeline().now(), request.actor(), command)
             .result(Result.Registered.class);
-    try (LoadedModel trial = LoadedModel.load(catalog, spec, _ -> required(artifact, "artifact"))) {
+    try (LoadedModel trial =
+        LoadedModel.load(
+            catalog, spec, _ -> required(artifact, "artifact"), Trials.OF_NEW_MODELS)) {
       Verification.check(spec, trial.scorer(), body.verify(), body.tolerance());
     }
     if (body.dryRun()) {

@@ -7,7 +7,7 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
-import dev.furrow.features.onnx.OnnxScorer;
+import dev.furrow.features.onnx.Trials;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
@@ -44,10 +44,13 @@ public final class Models implements AutoCloseable {
 
   private final NodeContext node;
   private final Artifacts artifacts;
-  private final Executor loader =
-      Executors.newFixedThreadPool(
-          OnnxScorer.TRIALS_AT_ONCE,
-          Thread.ofPlatform().name("model-loader-", 1).daemon().factory());
+  private final Map<Trials, Executor> loaders =
+      Map.of(
+          Trials.OF_NEW_MODELS,
+          loader("model-loader-"),
+          Trials.OF_HOLDERS,
+          loader("holder-loader-"));
+
   private final ModelCache<LoadedModel> cache = new ModelCache<>();
   private final Periodic sweeper;
   private List<Model> preloaded = List.of();
@@ -83,8 +86,20 @@ public final class Models implements AutoCloseable {
     if (known != null && !known.isCompletedExceptionally()) {
       return known;
     }
+    Trials line = hasHeld(version) ? Trials.OF_HOLDERS : Trials.OF_NEW_MODELS;
     return cache.load(
-        version.digest(), () -> CompletableFuture.supplyAsync(() -> load(version), loader));
+        version.digest(),
+        () -> CompletableFuture.supplyAsync(() -> load(version, line), loaders.get(line)));
+  }
+
+  private boolean hasHeld(ModelVersion version) {
+    return node.catalog().findModel(version.spec().name()) instanceof Model model
+        && model.moves().stream().anyMatch(move -> move.version() == version.version());
+  }
+
+  private static Executor loader(String name) {
+    return Executors.newFixedThreadPool(
+        Trials.AT_ONCE, Thread.ofPlatform().name(name, 1).daemon().factory());
   }
 
   /** Whether no version that holds an alias is still being loaded. */
@@ -168,10 +183,13 @@ public final class Models implements AutoCloseable {
     return Stream.concat(Stream.of(alias.version()), alias.rollbackTargets().stream().limit(1));
   }
 
-  private LoadedModel load(ModelVersion version) {
+  private LoadedModel load(ModelVersion version, Trials line) {
     try {
       return LoadedModel.load(
-          node.catalog(), version.spec(), digest -> artifacts.read(digest, version.registeredAt()));
+          node.catalog(),
+          version.spec(),
+          digest -> artifacts.read(digest, version.registeredAt()),
+          line);
     } catch (RuntimeException e) {
       LOG.warn(
           "Version {} of {} did not load: {}",

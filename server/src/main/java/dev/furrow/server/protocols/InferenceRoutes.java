@@ -20,6 +20,7 @@ import dev.furrow.server.http.Response;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.NodeContext;
+import dev.furrow.server.serving.Rehearsals;
 import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
 import java.util.LinkedHashMap;
@@ -85,8 +86,11 @@ public final class InferenceRoutes {
   private final NodeContext node;
   private final Models models;
   private final Scoring scoring;
+  private final Rehearsals rehearsals;
 
-  public InferenceRoutes(NodeContext node, Routes routes, Models models, Scoring scoring) {
+  public InferenceRoutes(
+      NodeContext node, Routes routes, Models models, Scoring scoring, Rehearsals rehearsals) {
+    this.rehearsals = rehearsals;
     this.node = node;
     this.models = models;
     this.scoring = scoring;
@@ -97,13 +101,19 @@ public final class InferenceRoutes {
     for (String model : List.of("/v2/models/{name}", "/v2/models/{name}/versions/{version}")) {
       Stream.of(
               routes.get(model, Access.ANY_TOKEN, this::describe),
-              routes.get(
-                  model + "/ready",
-                  Access.ANY_TOKEN,
-                  request -> Map.of("name", describe(request).name(), "ready", true)),
+              routes.get(model + "/ready", Access.ANY_TOKEN, this::ready),
               routes.post(model + "/infer", Access.role(Role.SCORER), this::infer).onlyReads())
           .forEach(route -> route.errorsAs(InferenceRoutes::plainError));
     }
+  }
+
+  private Map<String, Object> ready(Request request) {
+    Model model = node.catalog().model(describe(request).name());
+    List<String> refusals = rehearsals.holderRefusals(model, aliasOf(request, model, Times.NEVER));
+    if (!refusals.isEmpty()) {
+      throw FurrowException.unavailable(String.join("; ", refusals));
+    }
+    return Map.of("name", model.name(), "ready", true);
   }
 
   private Metadata describe(Request request) {

@@ -1,6 +1,7 @@
 package dev.furrow.server.serving;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.ErrorCode;
@@ -14,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -32,6 +35,8 @@ final class Critique {
   private final Map<String, String> holderRefusals = new LinkedHashMap<>();
   private final Map<String, String> refusals = new LinkedHashMap<>();
   private final Map<String, String> warnings = new LinkedHashMap<>();
+  private final Set<String> untriedCallers = new TreeSet<>();
+  private long triedShards;
   private boolean called;
 
   Critique(Stage.Cast cast) {
@@ -47,8 +52,10 @@ final class Critique {
         shards.merge(
             take.shard(),
             take,
-            BinaryOperator.minBy(Comparator.comparingLong(Critique::refusalsIn)));
-      } else if (take.caller() == null) {
+            BinaryOperator.minBy(
+                Comparator.comparing((Take one) -> !one.tried())
+                    .thenComparingLong(Critique::refusalsIn)));
+      } else if (take.way() == null) {
         note(take, "loading", "", true);
       } else if (now - take.time() < CALLER_KEPT) {
         requests.add(take);
@@ -56,16 +63,41 @@ final class Critique {
     }
     shards.values().forEach(take -> note(take, "shards", "", true));
 
+    triedShards = shards.values().stream().filter(Take::tried).count();
+    weighRequests(requests, now);
+  }
+
+  private void weighRequests(List<Take> requests, long now) {
     called = !requests.isEmpty();
     Map<String, Long> lastHeard =
-        requests.stream().collect(toMap(Take::caller, Take::time, Math::max));
+        requests.stream().collect(toMap(Critique::callerOf, Take::time, Math::max));
+    Set<Stage.Way> tried = requests.stream().filter(Take::tried).map(Take::way).collect(toSet());
     requests.sort(Comparator.comparingLong(Take::time).reversed());
     for (Take take : requests) {
-      if (lastHeard.getOrDefault(take.caller(), now) - take.time() < WAY_KEPT) {
-        String whose = " like that of %s at %s".formatted(take.caller(), Times.format(take.time()));
-        note(take, "caller " + take.caller(), whose, now - take.time() < WAY_KEPT);
+      String caller = callerOf(take);
+      if (lastHeard.getOrDefault(caller, now) - take.time() < WAY_KEPT) {
+        String whose = " like that of %s at %s".formatted(caller, Times.format(take.time()));
+        note(take, "caller " + caller, whose, now - take.time() < WAY_KEPT);
+        if (!tried.contains(take.way())) {
+          untriedCallers.add(caller);
+        }
       }
     }
+    if (!untriedCallers.isEmpty()) {
+      warnings.put(
+          "untried callers",
+          "version %d was not tried in time on the requests of %.300s"
+              .formatted(cast.target(), String.join(", ", untriedCallers)));
+    }
+  }
+
+  private static String callerOf(Take take) {
+    return Objects.requireNonNull(take.way()).caller();
+  }
+
+  /** Whether the target was tried on every shard, and on each caller's requests. */
+  boolean isThorough(int shards) {
+    return triedShards == shards && untriedCallers.isEmpty();
   }
 
   void untriedShards(long count) {
@@ -87,12 +119,21 @@ final class Critique {
     }
   }
 
-  void untriedInputs(List<String> names) {
-    if (!called && !names.isEmpty()) {
+  /**
+   * @param down the nodes that were not asked
+   */
+  void untriedInputs(List<String> names, List<String> down) {
+    if (!names.isEmpty() && (!called || !down.isEmpty())) {
       warnings.put(
           "untried inputs",
-          "version %d needs the inputs %s, and no recent request shows whether callers send them"
-              .formatted(cast.target(), String.join(", ", names)));
+          "version %d needs the inputs %s, and %s"
+              .formatted(
+                  cast.target(),
+                  String.join(", ", names),
+                  called
+                      ? "any request that only %s knew of was not tried"
+                          .formatted(String.join(", ", down))
+                      : "no recent request shows whether callers send them"));
     }
   }
 

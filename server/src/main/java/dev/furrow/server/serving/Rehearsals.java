@@ -4,6 +4,7 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Field;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
@@ -31,8 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class Rehearsals {
   private static final MessageType REHEARSE = new MessageType(75, MessageType.Lane.DATA);
 
-  /** A node that is slow or cut off must not hold up a move. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  /**
+   * For a node's answer to arrive once its time is up. One that is cut off must not hold up a move.
+   */
+  private static final Duration GRACE = Duration.ofMillis(300);
 
   /** A frozen node counts as live for a while. An empty message tells it from one that is busy. */
   private static final Duration GREETING = Duration.ofMillis(150);
@@ -44,6 +47,7 @@ public final class Rehearsals {
     this.node = node;
     this.models = models;
     Stage stage = new Stage(node, models, evaluators, scoring.recentCalls());
+    CallSharing.start(node, scoring.recentCalls());
     node.transport()
         .on(
             REHEARSE,
@@ -55,34 +59,69 @@ public final class Rehearsals {
 
   /** Adds to what the catalog could tell. */
   public List<RollbackReadiness> complete(List<RollbackReadiness> rollbacks) {
-    List<Rehearsal> found = rehearse(rollbacks.stream().map(Rehearsals::castOf).toList());
+    List<Critique> found =
+        rehearse(Stage.Purpose.LOOK, rollbacks.stream().map(Rehearsals::castOf).toList());
     return IntStream.range(0, found.size())
-        .mapToObj(i -> rollbacks.get(i).after(found.get(i)))
+        .mapToObj(i -> rollbacks.get(i).after(found.get(i).rehearsal()))
         .toList();
   }
 
   public Rehearsal rehearse(RollbackReadiness rollback) {
-    return rehearse(List.of(castOf(rollback))).getFirst();
+    return rehearse(Stage.Purpose.MOVE, castOf(rollback)).rehearsal();
   }
 
-  /** Null if no other version holds the alias, since then no answer is at stake. */
-  public @Nullable Rehearsal rehearsePromotion(Model model, String alias, int version) {
+  /** Why the holder of an alias refuses a whole shard's requests, whatever they are. */
+  public List<String> holderRefusals(Model model, String alias) {
+    var cast = new Stage.Cast(model.name(), alias, model.alias(alias).version(), Alias.NONE, false);
+    return rehearse(Stage.Purpose.PROBE, cast).rehearsal().holderRefusals();
+  }
+
+  /**
+   * Null if no other version holds the alias, since then no answer is at stake.
+   *
+   * @param acceptsRefusals if not, it throws UNAVAILABLE rather than leave something untried
+   */
+  public @Nullable Rehearsal rehearsePromotion(
+      Model model, String alias, int version, boolean acceptsRefusals) {
     int holder = model.alias(alias).version();
-    return holder == Alias.NONE || holder == version
-        ? null
-        : rehearse(List.of(new Stage.Cast(model.name(), alias, holder, version, false))).getFirst();
+    if (holder == Alias.NONE || holder == version) {
+      return null;
+    }
+    var cast = new Stage.Cast(model.name(), alias, holder, version, false);
+    for (Stage.Purpose attempt : List.of(Stage.Purpose.MOVE, Stage.Purpose.PATIENT_MOVE)) {
+      Critique critique = rehearse(attempt, cast);
+      Rehearsal found = critique.rehearsal();
+      if (acceptsRefusals
+          || !found.refusals().isEmpty()
+          || critique.isThorough(node.shardCount())) {
+        return found;
+      }
+    }
+    throw FurrowException.unavailable(
+        "%s version %d was not promoted: it could not be tried on every shard and each caller's requests in time (try again, and see `furrow status`)"
+            .formatted(model.name(), version));
   }
 
-  private List<Rehearsal> rehearse(List<Stage.Cast> casts) {
+  private Critique rehearse(Stage.Purpose purpose, Stage.Cast cast) {
+    return rehearse(purpose, List.of(cast)).getFirst();
+  }
+
+  private List<Critique> rehearse(Stage.Purpose purpose, List<Stage.Cast> casts) {
     if (casts.isEmpty()) {
       return List.of();
     }
+
     long time = node.timeline().time();
     List<Stage.Review> reviews = new ArrayList<>();
     List<String> silent = new ArrayList<>();
-    askLiveNodes(new Stage.Order(time, casts))
-        .forEach(
-            (name, review) -> review.join().ifPresentOrElse(reviews::add, () -> silent.add(name)));
+    var asked = askLiveNodes(new Stage.Order(time, purpose, casts));
+    List<String> down =
+        node.catalog().nodes().stream()
+            .map(NodeRecord::name)
+            .filter(name -> !asked.containsKey(name))
+            .toList();
+    asked.forEach(
+        (name, review) -> review.join().ifPresentOrElse(reviews::add, () -> silent.add(name)));
     long untried =
         node.shardCount()
             - reviews.stream().flatMap(review -> review.shards().stream()).distinct().count();
@@ -95,8 +134,8 @@ public final class Rehearsals {
                   time);
               critique.untriedShards(untried);
               critique.silentNodes(silent);
-              critique.untriedInputs(newInputs(casts.get(i)));
-              return critique.rehearsal();
+              critique.untriedInputs(newInputs(casts.get(i)), down);
+              return critique;
             })
         .toList();
   }
@@ -112,20 +151,24 @@ public final class Rehearsals {
 
   private Map<String, CompletableFuture<Optional<Stage.Review>>> askLiveNodes(Stage.Order order) {
     byte[] body = Json.bytes(order);
+    Duration timeout = order.purpose().limit().plus(GRACE);
     Map<String, CompletableFuture<Optional<Stage.Review>>> asked = new TreeMap<>();
     Map<String, CompletableFuture<byte[]>> greeted = new HashMap<>();
     for (NodeRecord peer : node.catalog().nodes()) {
       if (node.timeline().liveNodes().contains(peer.name())) {
         NodeAddress address = NodeContext.addressOf(peer);
         greeted.put(
-            peer.name(), node.transport().call(address, REHEARSE, Transport.EMPTY, TIMEOUT));
+            peer.name(), node.transport().call(address, REHEARSE, Transport.EMPTY, timeout));
         asked.put(
             peer.name(),
             node.transport()
-                .call(address, REHEARSE, body, TIMEOUT)
+                .call(address, REHEARSE, body, timeout)
                 .thenApply(answer -> Optional.of(Json.read(answer, Stage.Review.class)))
                 .exceptionally(_ -> Optional.empty()));
       }
+    }
+    if (order.purpose() == Stage.Purpose.PATIENT_MOVE) {
+      return asked;
     }
     // Counted from the first review, so that a pause of this node condemns no other.
     if (!asked.isEmpty()) {

@@ -1,6 +1,9 @@
 package dev.furrow.server.serving;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.models.Alias;
+import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -12,6 +15,8 @@ import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.store.ShardStore;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -30,8 +37,33 @@ import org.jspecify.annotations.Nullable;
  * alias's holder and to the target of a move. The answers go nowhere, and are not logged.
  */
 final class Stage {
-  private static final Duration WAIT = Duration.ofMillis(300);
+  /** A look does not soon repeat a request that took longer than this. */
+  private static final Duration COSTLY = Duration.ofMillis(50);
+
+  private static final Duration COSTLY_KEPT = Duration.ofSeconds(30);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final EntityKey ANYONE = EntityKey.of(0);
+
+  /** Why a rehearsal is held, which decides how long it may take. */
+  enum Purpose {
+    /** Only the shards are tried. */
+    PROBE,
+    /** For the status, which any number of callers may ask for. */
+    LOOK,
+    MOVE,
+    /** A promotion's second attempt. Unlike a rollback, it can wait. */
+    PATIENT_MOVE;
+
+    /** For copies to catch up, and again for models to load. */
+    Duration patience() {
+      return Duration.ofMillis(this == PATIENT_MOVE ? 1_500 : 300);
+    }
+
+    /** After this a node starts no more work, and says what it has found. */
+    Duration limit() {
+      return Duration.ofSeconds(this == PATIENT_MOVE ? 4 : 1);
+    }
+  }
 
   /**
    * @param target {@link Alias#NONE} if there is none
@@ -42,7 +74,7 @@ final class Stage {
   /**
    * @param time copies that lack this instant are left out
    */
-  record Order(long time, List<Cast> casts) {}
+  record Order(long time, Purpose purpose, List<Cast> casts) {}
 
   record Refusal(ErrorCode code, String message) {}
 
@@ -50,13 +82,43 @@ final class Stage {
    * How each version took a shard as a whole, a caller's request, or with neither, being loaded.
    *
    * @param time when the caller sent it
+   * @param tried false if time ran out, or the target was still being loaded
    */
   record Take(
       @Nullable Integer shard,
-      @Nullable String caller,
+      @Nullable Way way,
       long time,
+      boolean tried,
       @Nullable Refusal holder,
       @Nullable Refusal target) {}
+
+  /** A caller, and a hash of the names of its inputs. */
+  record Way(String caller, int inputNames) {}
+
+  /** A caller's request, and what has come of it so far. */
+  private static final class Audition {
+    final Scene scene;
+    final RecentCalls.Call call;
+    final Question question;
+    final ShardStore store;
+    volatile Take take;
+
+    Audition(Scene scene, RecentCalls.Call call, Question question, ShardStore store) {
+      this.scene = scene;
+      this.call = call;
+      this.question = question;
+      this.store = store;
+      take =
+          new Take(
+              null, new Way(question.caller(), call.inputNames()), call.time(), false, null, null);
+    }
+  }
+
+  /**
+   * A call is replaced when its caller sends another, and a model when its alias or override
+   * changes.
+   */
+  private record Costly(RecentCalls.Call call, Model model, Cast cast) {}
 
   private record Player(ModelVersion version, CompletableFuture<LoadedModel> loading) {}
 
@@ -73,6 +135,13 @@ final class Stage {
   private final Evaluators evaluators;
   private final RecentCalls calls;
 
+  /** One thread, so that looks take a core at most, and never stand before a move or a score. */
+  private final Executor looks =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("status").daemon().factory());
+
+  private final Cache<Costly, Take> costly =
+      Caffeine.newBuilder().maximumSize(1_000).expireAfterWrite(COSTLY_KEPT).build();
+
   Stage(NodeContext node, Models models, Evaluators evaluators, RecentCalls calls) {
     this.node = node;
     this.models = models;
@@ -81,11 +150,14 @@ final class Stage {
   }
 
   CompletableFuture<Review> play(Order order) {
+    long deadline = System.nanoTime() + order.purpose().limit().toNanos();
     Map<Integer, CompletableFuture<ShardStore>> copies = new TreeMap<>();
     for (CopyStatus copy : node.shards().status()) {
-      copies.put(copy.shard(), node.shards().awaitReadable(copy.shard(), order.time(), WAIT));
+      copies.put(
+          copy.shard(),
+          node.shards().awaitReadable(copy.shard(), order.time(), order.purpose().patience()));
     }
-    return settled(copies.values())
+    return settled(order, copies.values())
         .thenComposeAsync(
             _ -> {
               Map<Integer, ShardStore> stores = new TreeMap<>();
@@ -95,12 +167,14 @@ final class Stage {
                       stores.put(shard, copy.resultNow());
                     }
                   });
-              return play(order, stores);
+              return play(order, stores, deadline);
             },
             node.workers().interactive());
   }
 
-  private CompletableFuture<Review> play(Order order, Map<Integer, ShardStore> stores) {
+  private CompletableFuture<Review> play(
+      Order order, Map<Integer, ShardStore> stores, long deadline) {
+    requireTime(deadline);
     List<Scene> scenes =
         order.casts().stream()
             .map(
@@ -111,15 +185,51 @@ final class Stage {
                         player(cast, cast.target() == Alias.NONE ? cast.holder() : cast.target())))
             .toList();
     return settled(
+            order,
             scenes.stream()
                 .flatMap(scene -> Stream.of(scene.holder().loading(), scene.target().loading()))
                 .toList())
-        .thenApplyAsync(
-            _ ->
-                new Review(
-                    List.copyOf(stores.keySet()),
-                    scenes.stream().map(scene -> takes(scene, stores)).toList()),
-            node.workers().interactive());
+        .thenComposeAsync(
+            _ -> review(order.purpose(), scenes, stores, deadline), node.workers().interactive());
+  }
+
+  private CompletableFuture<Review> review(
+      Purpose purpose, List<Scene> scenes, Map<Integer, ShardStore> stores, long deadline) {
+    List<List<Take>> takes = new ArrayList<>();
+    List<List<Audition>> auditions = new ArrayList<>();
+    for (Scene scene : scenes) {
+      requireTime(deadline);
+      List<Take> ofScene = new ArrayList<>();
+      if (purpose != Purpose.PROBE) {
+        ofScene.add(
+            new Take(null, null, 0, true, unloaded(scene.holder()), unloaded(scene.target())));
+      }
+      ofScene.addAll(tryShards(scene, stores));
+      takes.add(ofScene);
+      auditions.add(purpose == Purpose.PROBE ? List.of() : auditions(scene, stores));
+    }
+    List<Audition> all = auditions.stream().flatMap(List::stream).toList();
+    return CompletableFuture.runAsync(
+            () -> all.stream().takeWhile(_ -> isAhead(deadline)).forEach(one -> hear(one, purpose)),
+            purpose == Purpose.LOOK && !all.isEmpty() ? looks : node.workers().interactive())
+        .completeOnTimeout(null, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+        .thenApply(
+            _ -> {
+              for (int i = 0; i < takes.size(); i++) {
+                takes.get(i).addAll(auditions.get(i).stream().map(one -> one.take).toList());
+              }
+              return new Review(List.copyOf(stores.keySet()), takes);
+            });
+  }
+
+  private static boolean isAhead(long deadline) {
+    return deadline - System.nanoTime() > 0;
+  }
+
+  private static void requireTime(long deadline) {
+    if (!isAhead(deadline)) {
+      throw FurrowException.unavailable("the rehearsal ran out of time");
+    }
   }
 
   private Player player(Cast cast, int number) {
@@ -127,9 +237,10 @@ final class Stage {
     return new Player(version, models.get(version));
   }
 
-  private List<Take> takes(Scene scene, Map<Integer, ShardStore> stores) {
+  private List<Take> tryShards(Scene scene, Map<Integer, ShardStore> stores) {
     List<Take> takes = new ArrayList<>();
-    takes.add(new Take(null, null, 0, unloaded(scene.holder()), unloaded(scene.target())));
+    boolean tried = scene.target().loading().isDone();
+
     Cast cast = scene.cast();
     Question plain =
         new Question(
@@ -141,29 +252,39 @@ final class Stage {
         (shard, store) -> {
           // The target first: lag only grows, so the holder can't seem better than it is.
           Refusal target = refusal(scene.target(), store, plain, Assessment::requireServable);
-          takes.add(
-              new Take(
-                  shard,
-                  null,
-                  0,
-                  refusal(scene.holder(), store, plain, Assessment::requireServable),
-                  target));
+          Refusal holder = refusal(scene.holder(), store, plain, Assessment::requireServable);
+          takes.add(new Take(shard, null, 0, tried, holder, target));
         });
-    for (RecentCalls.Call call : calls.of(cast.model(), cast.alias())) {
+    return takes;
+  }
+
+  private List<Audition> auditions(Scene scene, Map<Integer, ShardStore> stores) {
+    List<Audition> auditions = new ArrayList<>();
+    for (RecentCalls.Call call : calls.of(scene.cast().model(), scene.cast().alias())) {
       Question question = call.question();
       if (stores.get(question.request().entity().shard(node.shardCount()))
           instanceof ShardStore store) {
-        Refusal target = refusal(scene.target(), store, question, Assessment::make);
-        takes.add(
-            new Take(
-                null,
-                question.caller(),
-                call.time(),
-                refusal(scene.holder(), store, question, Assessment::make),
-                target));
+        auditions.add(new Audition(scene, call, question, store));
       }
     }
-    return takes;
+    return auditions;
+  }
+
+  private void hear(Audition one, Purpose purpose) {
+    Scene scene = one.scene;
+    Costly key = new Costly(one.call, node.catalog().model(scene.cast().model()), scene.cast());
+    if (purpose == Purpose.LOOK && costly.getIfPresent(key) instanceof Take earlier) {
+      one.take = earlier;
+      return;
+    }
+    long began = THREADS.getCurrentThreadCpuTime();
+    boolean tried = scene.target().loading().isDone();
+    Refusal target = refusal(scene.target(), one.store, one.question, Assessment::make);
+    Refusal holder = refusal(scene.holder(), one.store, one.question, Assessment::make);
+    one.take = new Take(null, one.take.way(), one.call.time(), tried, holder, target);
+    if (tried && THREADS.getCurrentThreadCpuTime() - began > COSTLY.toNanos()) {
+      costly.put(key, one.take);
+    }
   }
 
   private @Nullable Refusal unloaded(Player player) {
@@ -209,9 +330,10 @@ final class Stage {
     }
   }
 
-  private static CompletableFuture<?> settled(Collection<? extends CompletableFuture<?>> futures) {
+  private static CompletableFuture<?> settled(
+      Order order, Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-        .orTimeout(WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(order.purpose().patience().toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(_ -> null);
   }
 }

@@ -1,0 +1,12 @@
+# A rollback resumed another team's stopped feed
+
+**How it showed.** One team stopped its stored view. Another team's plain rollback resumed it, and it was then fresh for everyone. Also, `/v2/models/NAME/ready` was true while every score was refused.
+
+**Cause.** A rollback resumed every stopped view that its target pins, whoever owned it. `ready` only asked whether the model was loaded.
+
+**Fix.** Resuming a stored view is its team's word that it is fed, so a rollback resumes only those of the model's own team. Another team's stays stopped, with a warning, unless an administrator forces the rollback.
+`ready` tries the holder on every shard, and gives 503 with its refusals.
+
+**Tests.** `StoppedFeedsTest`, `UnseenRefusalsTest`.
+
+**Cost.** After a forced rollback onto another team's stopped view, scores are refused until that team resumes it, or the model has an override. `ready` now asks every live node.

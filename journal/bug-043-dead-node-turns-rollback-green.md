@@ -1,0 +1,12 @@
+# A node's death made a rollback look safe
+
+**How it showed.** A caller sent an input to one node, and then stopped sending it, at another. Once that node was killed, the rollback to a version that needs the input
+had nothing in its way.
+
+**Cause.** Only the node that answered a request remembered it, so the caller's older request looked like its newest. A dead node was skipped without a word.
+
+**Fix.** A node sends each new way of calling to the other copies of its shard at once, and a known one every 5 s. While a node is down, a version that needs other inputs also gets a warning that names it.
+
+**Test.** `UnseenRefusalsTest`.
+
+**Cost.** One new message between nodes, about once in 5 s for each model, caller and set of inputs. Not measured.

@@ -1,0 +1,15 @@
+# A gate lost or hid failures
+
+**How it showed.** A model that failed on one holdout row made the whole run an error, so another team's failing run recorded nothing, and the model was
+promoted. A champion's failure on a row blocked its successor the same way. Unknown keys took `adverse_impact` from 0.2 to 0.92. The owner's rerun removed another team's failure from a
+rollback's warning. After a handover, the former team's failure did not stand. An owner could shut other teams out of a recorded check with `by`.
+
+**Cause.** The scorer's refusal escaped the check. Unknown keys were left out only of the holdout's size. Promotion and rollback each had their own idea of a failure, and
+"another team" was judged by the version's team, not the model's.
+
+**Fix.** A row that a model fails on is a NaN, and a model that does not load is a failed check. Rows of unknown keys are left out of every measure and sample.
+`StandingFailures` decides for promotions and rollbacks, by who owned the model when the result was recorded. Setting `by` to the owner's team weakens a gate. Entries of earlier editions keep the former rules.
+
+**Tests.** `FailingRowsTest`, `GateOwnershipTest`.
+
+**Cost.** A holdout with unknown keys gives other figures than before. Over 5,000 rows, the sample for drift is now 2,500 to 5,000 of the known ones.

@@ -1,0 +1,58 @@
+package dev.furrow.registry;
+
+import static dev.furrow.registry.Harness.ADMIN;
+import static dev.furrow.registry.Harness.daysAgo;
+import static dev.furrow.registry.Harness.rollingBack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.ViewId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Team risk has stopped the stored view that both versions of team cards' model pin. */
+class StoppedFeedsTest {
+  private static final ViewId BUREAU = ViewId.parse("bureau@v1");
+
+  private final Harness cluster = Harness.lending();
+  private final Actor owner = cluster.token("olga", "cards", Role.MODEL_OWNER);
+
+  @BeforeEach
+  void stop() {
+    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(60), daysAgo(0));
+    cluster.promoteNew("bureau@v1:score");
+    cluster.promoteNew("bureau@v1:score");
+    cluster.run(new Command.StopView(BUREAU, true, "its feed has ended"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherTeamsRollbackLeavesItStopped(boolean force) {
+    Result.Moved moved = cluster.run(owner, rollingBack(null, force)).as(Result.Moved.class);
+
+    assertThat(cluster.catalog().view(BUREAU).computing()).isFalse();
+    assertThat(moved.resumed()).isEmpty();
+    assertThat(moved.warnings()).anyMatch(line -> line.contains("until team risk resumes it"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdministratorsResumesItOnlyByForce(boolean force) {
+    cluster.run(ADMIN, rollingBack(null, force));
+
+    assertThat(cluster.catalog().view(BUREAU).computing()).isEqualTo(force);
+  }
+
+  @Test
+  void anEarlierEditionsRollbackStillResumesIt() {
+    Proposal entry =
+        new Proposal(cluster.clock, owner, null, rollingBack(null, false), Edition.SECOND);
+
+    assertThat(cluster.registry.apply(entry).result(Result.Moved.class).resumed())
+        .containsExactly(BUREAU);
+  }
+}
