@@ -15,7 +15,7 @@ from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
 from explore import Model, Verdict, explore
-from gate import Gate, Replacement
+from gate import Addition, Gate, Retirement, Seats
 from loads import Loads
 from moves import Moves
 from reform import Reform
@@ -24,7 +24,20 @@ from waits import Waits
 
 MODELS: dict[str, type[Model[Any]]] = {
     model.__name__.lower(): model
-    for model in (Cuts, Waits, Moves, Reform, Stamps, Clocks, Attempts, Loads, Gate, Replacement)
+    for model in (
+        Cuts,
+        Waits,
+        Moves,
+        Reform,
+        Stamps,
+        Clocks,
+        Attempts,
+        Loads,
+        Gate,
+        Addition,
+        Retirement,
+        Seats,
+    )
 }
 
 

@@ -9,9 +9,7 @@ from typing import ClassVar, NamedTuple
 from explore import Model, is_prefix, put
 
 FORGETFUL, LEAVING, NOBODY = 0, 2, -1
-MAX_TERM, MAX_ENTRIES = 2, 3
 OLD, JOINT, NEW = range(3)
-QUORUM_SETS = {OLD: [{0, 1, 2}], JOINT: [{0, 1, 2}, {0, 1, 3}], NEW: [{0, 1, 3}]}
 Log = tuple[tuple[int, int], ...]  # (term, membership from this entry on)
 
 
@@ -53,14 +51,6 @@ def membership(log: Log) -> int:
     return log[-1][1] if log else OLD
 
 
-def voters(log: Log) -> set[int]:
-    return set().union(*QUORUM_SETS[membership(log)])
-
-
-def has_quorum(member: Member) -> bool:
-    return all(len(member.backers & s) >= 2 for s in QUORUM_SETS[membership(member.disk.log)])
-
-
 class Gate(Model[State]):
     """Three members, and no change of membership."""
 
@@ -73,14 +63,34 @@ class Gate(Model[State]):
         "self": "those rules hold for its own candidacy too",
     }
 
+    old = new = frozenset({0, 1, 2})
+    max_term, max_entries = 2, 3
+
     def starts(self) -> list[State]:
         return [State((Member(),) * 3)]
 
+    def quorum_sets(self, log: Log) -> tuple[frozenset[int], ...]:
+        return ((self.old,), (self.old, self.new), (self.new,))[membership(log)]
+
+    def voters(self, log: Log) -> frozenset[int]:
+        sets = self.quorum_sets(log)
+        return sets[0] | sets[-1]
+
+    def has_quorum(self, member: Member) -> bool:
+        return all(2 * len(member.backers & s) > len(s) for s in self.quorum_sets(member.disk.log))
+
     def next_membership(self, s: State, n: int, log: Log) -> int | None:
-        return OLD if len(log) < MAX_ENTRIES else None
+        return OLD if len(log) < self.max_entries else None
 
     def may_lead(self, n: int, log: Log) -> bool:
-        return n in QUORUM_SETS[membership(log)][-1] or self.broken == "known"
+        return n in self.quorum_sets(log)[-1]
+
+    def recognizes(self, s: State, own: Log, n: int, candidates: Log) -> bool:
+        """Whether a voter with its own log considers candidate n."""
+        if self.may_lead(n, own):
+            return last(candidates) >= last(own)
+        seated = self.may_lead(n, s.committed) or self.broken == "known"
+        return seated and last(candidates) > last(own)
 
     def admits_vote(self, s: State, n: int, candidate: Disk) -> bool:
         return n != FORGETFUL or (
@@ -97,14 +107,14 @@ class Gate(Model[State]):
     def steps(self, s: State) -> Iterator[tuple[str, State]]:
         running = [n for n in range(len(s.members)) if not (s.dismissed and n == LEAVING)]
         for n in running:
-            peers = [peer for peer in running if peer != n and peer in voters(s.members[n].disk.log)]
+            peers = [peer for peer in running if peer != n and peer in self.voters(s.members[n].disk.log)]
             yield from self.lead(s, n, peers) if s.members[n].leads else self.stand(s, n, peers)
         yield from self.recover(s)
 
     def stand(self, s: State, n: int, peers: list[int]) -> Iterator[tuple[str, State]]:
         member = s.members[n]
         disk = member.disk
-        if disk.term < MAX_TERM and self.may_lead(n, disk.log):
+        if disk.term < self.max_term and self.may_lead(n, disk.log):
             raised = Disk(disk.term + 1, n, disk.log)
             admitted = self.admits_vote(s, n, raised) or self.broken == "self"
             candidate = Member(raised, False, frozenset({n} if admitted else ()))
@@ -115,11 +125,11 @@ class Gate(Model[State]):
         for peer in peers if member.backers else ():
             theirs = s.members[peer].disk
             free = theirs.term < disk.term or theirs[:2] == (disk.term, NOBODY)
-            fit = self.may_lead(n, theirs.log) and last(disk.log) >= last(theirs.log)
+            fit = self.recognizes(s, theirs.log, n, disk.log)
             if free and fit and self.admits_vote(s, peer, disk):
                 backed = member._replace(backers=member.backers | {peer})
                 leaders = s.leaders
-                if has_quorum(backed):
+                if self.has_quorum(backed):
                     backed, leaders = Member(disk, True, frozenset({n})), leaders | {(disk.term, n)}
                 members = put(put(s.members, n, backed), peer, Member(Disk(disk.term, n, theirs.log)))
                 yield f"{peer} votes for {n}", s._replace(members=members, leaders=leaders)
@@ -138,7 +148,7 @@ class Gate(Model[State]):
                 follower = Member(Disk(term, theirs.voted_for if theirs.term == term else NOBODY, kept))
                 backed = leader._replace(backers=leader.backers | {peer})
                 members = put(put(s.members, n, backed), peer, follower)
-                commits = has_quorum(backed) and last(log)[0] == term and len(log) > len(s.committed)
+                commits = self.has_quorum(backed) and last(log)[0] == term and len(log) > len(s.committed)
                 after = s._replace(members=members, committed=log if commits else s.committed)
                 yield f"{peer} takes the log of {n}", after
 
@@ -156,9 +166,9 @@ class Gate(Model[State]):
                 gate = gate._replace(is_open=True, heard=frozenset())
             yield f"0 hears from {peer}", s._replace(gate=gate)
 
-    def awaited(self, gate: Recovery, own: Disk) -> set[int]:
+    def awaited(self, gate: Recovery, own: Disk) -> frozenset[int]:
         freshest = own.log if self.broken == "freshest" else max(own.log, gate.log, key=last)
-        return voters(freshest) - gate.heard - {FORGETFUL}
+        return self.voters(freshest) - gate.heard - {FORGETFUL}
 
     def fault(self, s: State) -> str:
         if len({term for term, _ in s.leaders}) < len(s.leaders):
@@ -173,34 +183,86 @@ class Gate(Model[State]):
         return s.backup is None and s.members[FORGETFUL].leads and len(s.committed) >= 2
 
 
-class Replacement(Gate):
-    """Member 3 replaces member 2 by joint consensus, and then one more entry is written."""
-
-    rules: ClassVar = {
-        "freshest": "the voters to ask are those of the freshest log among the answers",
-        "known": "as in Ratis, a candidate must be in its own and its voter's newest membership",
-        "handover": "a leader never retires itself: it hands over, and its successor does",
-        "dismiss": "a replaced member keeps its disk until every voter knows of the change",
-    }
+class Change(Gate):
+    """The voters change from old to new as Ratis does it."""
 
     def starts(self) -> list[State]:
         def led_by(n: int) -> State:
-            members = (*(Member(Disk(1, n)),) * 3, Member())
+            members = tuple(Member(Disk(1, n)) if m in self.old else Member() for m in range(4))
             leader = Member(Disk(1, n), True, frozenset({n}))
             return State(put(members, n, leader), frozenset({(1, n)}))
 
-        return [led_by(n) for n in voters(())]
+        return [led_by(FORGETFUL), led_by(1)]  # Member 2 is just like member 1.
 
     def next_membership(self, s: State, n: int, log: Log) -> int | None:
-        if n == LEAVING and self.broken != "handover":
+        term = s.members[n].disk.term
+        if len(log) == self.max_entries:
             return None
-        waiting = membership(log) == JOINT and not is_prefix(log, s.committed)
-        return None if waiting or len(log) == MAX_ENTRIES else min(membership(log) + 1, NEW)
+        if term > max(1, last(log)[0]):
+            # A new leader's first entry ends a change, whether or not its start was committed.
+            return OLD if membership(log) == OLD else NEW
+        if n not in self.new and self.broken != "handover":
+            return None
+        return min(membership(log) + 1, NEW) if is_prefix(log, s.committed) else None
+
+
+class Addition(Change):
+    """Member 3 is seated."""
+
+    rules: ClassVar = {
+        "known": "a candidate that its voter does not know of must have a committed seat",
+    }
+    new = frozenset({0, 1, 2, 3})
+    max_entries = 2
+
+
+class Retirement(Change):
+    """Member 2 is half retired, after member 3 was seated. Member 1 has missed both."""
+
+    rules: ClassVar = {
+        "freshest": "the voters to ask are those of the freshest log among the answers",
+        "handover": "a leader never retires itself: it hands over, and its successor does",
+        "dismiss": "a retired member keeps its disk until every voter knows of the change",
+    }
+    old, new = frozenset({0, 1, 2, 3}), frozenset({0, 1, 3})
+    max_entries = 4
+
+    def starts(self) -> list[State]:
+        log = ((1, OLD), (1, JOINT))
+
+        def led_by(n: int) -> State:
+            members = put((Member(Disk(1, n, log)),) * 4, 1, Member(Disk(1, n)))
+            leader = Member(Disk(1, n, log), True, frozenset({n}))
+            return State(put(members, n, leader), frozenset({(1, n)}), log)
+
+        return [led_by(n) for n in (0, 2, 3)]
+
+    def quorum_sets(self, log: Log) -> tuple[frozenset[int], ...]:
+        return super().quorum_sets(log) if log else (Gate.old,)
 
     def lead(self, s: State, n: int, peers: list[int]) -> Iterator[tuple[str, State]]:
         yield from super().lead(s, n, peers)
         leader = s.members[n]
-        known = leader.backers >= voters(leader.disk.log) or self.broken == "dismiss"
+        known = leader.backers >= self.voters(leader.disk.log) or self.broken == "dismiss"
         if known and membership(leader.disk.log) == membership(s.committed) == NEW:
             members = put(s.members, LEAVING, Member())
             yield "2 is dismissed", s._replace(members=members, dismissed=True)
+
+
+class Seats(Change):
+    """Member 3 is seated through two elections. No disk forgets."""
+
+    rules: ClassVar = {"single": "a change adds or retires one voter, and never both"}
+    max_term = 3
+
+    def __init__(self, broken: str = "") -> None:
+        super().__init__(broken)
+        self.new = frozenset({0, 1, 3} if broken else {0, 1, 2, 3})
+
+    def starts(self) -> list[State]:
+        return [super().starts()[0]._replace(backup=None)]
+
+    def succeeded(self, s: State) -> bool:
+        """The newcomer has the vote of a member that missed the change."""
+        newcomer = s.members[3]
+        return not newcomer.leads and any(not s.members[n].disk.log for n in newcomer.backers)

@@ -5,6 +5,7 @@ import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What is fixed when a cluster is created, and what has befallen its time.
@@ -30,6 +31,11 @@ public record ClusterRecord(
     return new ClusterRecord(id, shards, copies, createdAt, lost, changed, upgradedAt);
   }
 
+  public ClusterRecord without(TimeRange forgotten) {
+    List<TimeRange> all = Stream.concat(lost.stream(), Stream.of(forgotten)).toList();
+    return new ClusterRecord(id, shards, copies, createdAt, all, clock, upgradedAt);
+  }
+
   public ClusterRecord upgraded(long time) {
     return new ClusterRecord(id, shards, copies, createdAt, lost, clock, time);
   }
@@ -44,7 +50,7 @@ public record ClusterRecord(
     for (TimeRange range : lost) {
       if (range.contains(acceptanceTime)) {
         throw FurrowException.refused(
-            "%s is not in this cluster's history: it was restored at %s from a backup as of %s"
+            "%s is not in this cluster's history: it was restored at %s from a backup or disk as of %s"
                 .formatted(
                     Times.format(acceptanceTime),
                     Times.format(range.to()),

@@ -31,7 +31,7 @@ final class Link {
   private final List<Frame> unsent = new ArrayList<>();
   private long unsentBytes;
   private long lastCall;
-  private long closedAt = System.nanoTime() - RECONNECT_PAUSE_NANOS;
+  private long failedAt = System.nanoTime() - RECONNECT_PAUSE_NANOS;
   private boolean connecting;
   private @Nullable Channel channel;
 
@@ -83,7 +83,7 @@ final class Link {
       fail(frame.call(), ErrorCode.OVERLOADED, "is not keeping up");
     } else if (channel != null) {
       channel.writeAndFlush(frame, channel.voidPromise());
-    } else if (System.nanoTime() - closedAt < RECONNECT_PAUSE_NANOS) {
+    } else if (System.nanoTime() - failedAt < RECONNECT_PAUSE_NANOS) {
       fail(frame.call(), ErrorCode.UNAVAILABLE, "is unreachable");
     } else {
       unsent.add(frame);
@@ -97,8 +97,11 @@ final class Link {
 
   void onClosed() {
     connecting = false;
+    if (channel == null) {
+      // The end of a connection that worked says nothing of the next, so only this one pauses.
+      failedAt = System.nanoTime();
+    }
     channel = null;
-    closedAt = System.nanoTime();
     takeUnsent().forEach(frame -> fail(frame.call(), ErrorCode.UNAVAILABLE, "is unreachable"));
     List.copyOf(calls.keySet())
         .forEach(id -> fail(id, ErrorCode.OUTCOME_UNKNOWN, "hung up before it answered"));

@@ -72,6 +72,12 @@ public sealed interface Command {
       CreateCluster create, ClusterRecord origin, @Micros long time, List<Long> positions)
       implements Internal {}
 
+  /**
+   * Records that the registry carries on from one member's disk, whose log ended at {@code after}.
+   * The lost members may have acknowledged more.
+   */
+  record RecoverRegistry(@Micros long after, String reason) implements Internal {}
+
   /** Adds a node, or updates its address and zone. A draining node goes on draining. */
   record JoinNode(String name, String host, int port, String zone) implements Internal {}
 

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** A new cluster's start from a backup. Once the cluster exists, these commands change nothing. */
+/** A cluster's start from a backup, or from the one disk that outlived the others. */
 final class RestoreRules {
   private RestoreRules() {}
 
@@ -70,6 +70,37 @@ final class RestoreRules {
     return decision.done();
   }
 
+  /** As after a restore, but most often nothing is lost, so the gaps start accepted. */
+  static Result recover(Decision decision, Command.RecoverRegistry command) {
+    if (!decision.catalog.created()) {
+      return decision.done();
+    }
+    TimeRange lost = new TimeRange(command.after() + 1, decision.time);
+    ClusterRecord cluster = decision.catalog.cluster();
+    decision.change(new Change.PutCluster(cluster.without(lost)));
+    for (Load load : decision.catalog.pendingLoads()) {
+      decision.change(new Change.PutLoad(load.abandoned(decision.time)));
+    }
+    String detail =
+        "what was acknowledged after %s may have been lost with most of the registry's disks"
+            .formatted(Times.format(command.after()));
+    long id = decision.catalog.gaps().size();
+    for (Table table : decision.catalog.tables()) {
+      if (table.takesHttpRows()) {
+        TimeRange range = atRisk(table, lost);
+        var word =
+            new Gap.Acceptance(decision.time, range, decision.actor.name(), command.reason());
+        var first = new Gap.Version(decision.time, range, command.after(), detail, word);
+        String key = "recovery " + lost.to();
+        decision.change(
+            new Change.PutGap(
+                new Gap(++id, table.id(), key, Gap.Cause.RESTORE, List.of(first), Times.NEVER)));
+      }
+    }
+    decision.audit("recover_registry", cluster.id(), detail, command.reason());
+    return decision.done();
+  }
+
   static Result report(Decision decision, Command.ReportHttpRows command) {
     Table table = decision.catalog.table(command.tableId());
     if (!table.takesHttpRows()) {
@@ -87,20 +118,22 @@ final class RestoreRules {
     String detail = "rows sent over HTTP after " + backupTime + " are not in the backup";
     for (Table table : decision.catalog.tables()) {
       if (table.takesHttpRows()) {
-        long claimed =
-            Math.max(Objects.requireNonNull(table.stream()).completeFrom(), table.origin());
-        long from = decision.since(Edition.THIRD) ? Math.min(claimed, lost.from()) : lost.from();
         GapRules.add(
             decision,
             ++id,
             table,
             "restore " + lost.to(),
             Gap.Cause.RESTORE,
-            new TimeRange(from, lost.to()),
+            decision.since(Edition.THIRD) ? atRisk(table, lost) : lost,
             lost.from() - 1,
             detail);
       }
     }
+  }
+
+  private static TimeRange atRisk(Table table, TimeRange lost) {
+    long claimed = Math.max(Objects.requireNonNull(table.stream()).completeFrom(), table.origin());
+    return new TimeRange(Math.min(claimed, lost.from()), lost.to());
   }
 
   private static String unusedAdministratorName(Decision decision) {

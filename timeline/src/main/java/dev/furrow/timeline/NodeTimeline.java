@@ -12,6 +12,7 @@ import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
+import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.Feed;
 import dev.furrow.timeline.feed.LeaderLocator;
 import dev.furrow.timeline.feed.Memory;
@@ -31,6 +32,7 @@ import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.RandomIds;
 import dev.furrow.timeline.wire.Reply;
 import dev.furrow.timeline.wire.Update;
+import dev.furrow.timeline.wire.Whereabouts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -42,9 +44,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's timeline: it follows the leader's feed, and runs a registry member if it has a seat. */
 public final class NodeTimeline implements Timeline, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeTimeline.class);
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
   private static final Duration REMEMBER_EVERY = Duration.ofSeconds(1);
@@ -56,16 +61,21 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final Feed feed = new Feed(RandomIds.next());
   private final Loop feedLoop = new Loop("timeline-feed");
   private final Loop memoryLoop = new Loop("timeline-memory");
+  private final Absences absences = new Absences();
   private final Peers peers;
+  private final Whereabouts whereabouts;
   private final Memory memory;
   private final LeaderLocator locator;
   private final Pulse pulse;
   private final Submitter submitter;
   private final Member member;
   private volatile Supplier<List<ShardReport>> reports = List::of;
+  private volatile boolean started;
+  private volatile boolean heardOfHistory;
   private volatile boolean halted;
+  private long strayHistory;
 
-  /** Reads the node's disk, and does nothing more until {@link #start}. */
+  /** Reads the node's disk, and does no more than listen until {@link #start}. */
   public NodeTimeline(LocalNode local, Transport transport, TimelineSettings settings)
       throws IOException {
     this.local = local;
@@ -78,20 +88,36 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     locator = new LeaderLocator(Seating.foundingMembers(local.cluster().founders()));
     pulse = new Pulse(peers, locator, settings.contact(), this::heartbeat);
     submitter = new Submitter(peers, locator, feed);
-    member = new Member(new Surroundings(local, settings, peers, memory), new MemberHost());
+    whereabouts = new Whereabouts(peers, transport, feed.processId(), this::isVoter);
+    member =
+        new Member(
+            new Surroundings(
+                local, feed.processId(), settings, peers, whereabouts, memory, absences),
+            new MemberHost());
+    // A founder listens for a registry while the rest of the node starts.
+    listen(Messages.LEADER_HINT, (_, body) -> onHint(Messages.decode(body, Peers.Peer.class)));
+    listen(Messages.HEARTBEAT, (from, body) -> onHeartbeat(from, Heartbeat.decode(body)));
+    transport.on(Messages.PING, (_, _) -> completedFuture(Messages.encode(presence())));
   }
 
   public void start() {
+    started = true;
     listen(Messages.UPDATE, (from, body) -> feedLoop.execute(() -> onUpdate(from, body)));
     listen(Messages.HALT, (_, body) -> feedLoop.execute(() -> onHalt(body)));
-    listen(Messages.LEADER_HINT, (_, body) -> onHint(Messages.decode(body, Peers.Peer.class)));
-    listen(Messages.HEARTBEAT, (from, body) -> onHeartbeat(from, Heartbeat.decode(body)));
     transport.on(Messages.SUBMIT, (_, body) -> onSubmit(body));
-    listen(Messages.PING, (_, _) -> {});
     transport.onHangUp(this::onHangUp);
     member.start(transport);
     pulse.start();
     memoryLoop.repeat(this::remember);
+  }
+
+  private Whereabouts.Presence presence() {
+    return new Whereabouts.Presence(feed.processId(), member.seatedDisk());
+  }
+
+  private boolean isVoter(Voter voter) {
+    List<Voter> own = voters();
+    return (own.isEmpty() ? feed.voters() : own).contains(voter);
   }
 
   private void listen(MessageType type, BiConsumer<String, byte[]> receiver) {
@@ -117,7 +143,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
         feed.isProofAwaited(),
         feed.restarts(),
         applied.time(),
-        applied.equals(Bookmark.NONE) ? memory.entry() : applied,
+        seen(),
         reports.get());
   }
 
@@ -127,13 +153,14 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     Feed.Result result = halted ? Feed.Result.IGNORED : feed.apply(update);
     if (result == Feed.Result.APPLIED || result == Feed.Result.CHANGED) {
       locator.fedBy(from, System.nanoTime());
+      absences.told(update.roll(), System.nanoTime());
     }
     // The leader waits to hear of a change, a gap, and a node that has begun to follow it.
     if (result != Feed.Result.IGNORED && (result != Feed.Result.APPLIED || update.first())) {
       pulse.soon();
     }
     if (result == Feed.Result.CHANGED) {
-      peers.learn(feed.catalog());
+      whereabouts.consider(feed.catalog());
     }
     if (first) {
       var _ = memoryLoop.call(this::remember);
@@ -147,30 +174,49 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
 
   private void onHalt(byte[] body) {
     Halt halt = Messages.decode(body, Halt.class);
-    if (halt.processId() == feed.processId() && !halted) {
+    if (halt.processId() != feed.processId() || halted) {
+      return;
+    }
+    if (halt.binds(seen(), voters().size() == 1)) {
       halted = true;
       pulse.close();
       // The handler may close this timeline, which waits for the feed's thread.
       Thread.ofPlatform()
           .name("timeline-halt")
           .start(() -> settings.onHalt().accept(halt.reason()));
+    } else if (halt.history() != strayHistory) {
+      strayHistory = halt.history();
+      LOG.error("This node carries on, but {}", halt.reason());
     }
   }
 
   private void onHint(Peers.Peer leader) {
-    peers.learn(leader);
-    if (locator.hint(leader.node(), System.nanoTime())) {
+    heardOfHistory = true;
+    whereabouts.consider(leader);
+    if (started && locator.hint(leader.node(), System.nanoTime())) {
       pulse.soon();
     }
   }
 
   private void onHeartbeat(String from, Heartbeat heartbeat) {
+    if (!heartbeat.seen().equals(Bookmark.NONE)) {
+      heardOfHistory = true;
+    }
+    var _ =
+        whereabouts
+            .admits(new Peers.Peer(from, heartbeat.address()), heartbeat.processId())
+            .thenAccept(admitted -> pass(from, heartbeat, admitted));
+  }
+
+  /** Even a namesake is told of the leader, lest it found a registry. */
+  private void pass(String from, Heartbeat heartbeat, boolean admitted) {
     RegistryReplica replica = member.replica();
     String leader = locator.leader();
-    if (replica != null && replica.isLeader()) {
+    if (admitted && replica != null && replica.isLeader()) {
       replica.onHeartbeat(from, heartbeat);
-    } else if (leader != null && !leader.equals(local.name()) && isProofFresh()) {
-      transport.send(heartbeat.address(), Messages.LEADER_HINT, Messages.encode(peers.of(leader)));
+    } else if (leader != null && (!admitted || !leader.equals(local.name())) && isProofFresh()) {
+      peers.send(
+          heartbeat.address().of(from), Messages.LEADER_HINT, Messages.encode(peers.of(leader)));
     }
   }
 
@@ -178,9 +224,10 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private void onHangUp(String node) {
     RegistryReplica replica = member.replica();
     if (replica != null && (replica.isLeader() || node.equals(locator.leader()))) {
+      // What reset that connection may also take the one that carries the first ping.
       var _ =
-          peers
-              .call(node, Messages.PING, Transport.EMPTY, PING_TIMEOUT)
+          ping(node)
+              .exceptionallyCompose(_ -> ping(node))
               .whenComplete(
                   (_, failure) -> {
                     if (failure != null) {
@@ -188,6 +235,10 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
                     }
                   });
     }
+  }
+
+  private CompletableFuture<byte[]> ping(String node) {
+    return peers.call(node, Messages.PING, Transport.EMPTY, PING_TIMEOUT);
   }
 
   private CompletableFuture<byte[]> onSubmit(byte[] proposal) {
@@ -204,10 +255,13 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     return proofAgeNanos(time()) < FRESH_PROOF_NANOS;
   }
 
-  /** The membership as this node's own member knows it; empty if it runs none. */
+  private Bookmark seen() {
+    Bookmark applied = feed.entry();
+    return applied.equals(Bookmark.NONE) ? memory.entry() : applied;
+  }
+
   List<Voter> voters() {
-    RegistryReplica replica = member.replica();
-    return replica == null ? List.of() : replica.group().voters();
+    return member.voters();
   }
 
   @Override
@@ -308,7 +362,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final class MemberHost implements Member.Host {
     @Override
     public boolean hasHistory() {
-      return memory.hasHistory() || !feed.entry().equals(Bookmark.NONE);
+      return heardOfHistory || memory.hasHistory() || !feed.entry().equals(Bookmark.NONE);
     }
 
     @Override

@@ -239,7 +239,7 @@ final class ManyNodesTrial {
 
     @Override
     public void send(NodeAddress to, MessageType type, byte[] body) {
-      SimulatedNode node = simulated.get(to);
+      SimulatedNode node = simulated.get(new NodeAddress(to.host(), to.port()));
       if (node != null) {
         node.receive(self, type, body);
       } else {
@@ -250,7 +250,7 @@ final class ManyNodesTrial {
     @Override
     public CompletableFuture<byte[]> call(
         NodeAddress to, MessageType type, byte[] body, Duration timeout) {
-      return simulated.containsKey(to)
+      return simulated.containsKey(new NodeAddress(to.host(), to.port()))
           ? completedFuture(EMPTY)
           : real.call(to, type, body, timeout);
     }

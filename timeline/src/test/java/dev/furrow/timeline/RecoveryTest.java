@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,9 +22,7 @@ class RecoveryTest {
   @TempDir Path root;
 
   private static void assertStaysDown(TestCluster cluster) {
-    await()
-        .during(Duration.ofSeconds(3))
-        .until(() -> cluster.nodes().stream().noneMatch(node -> node.timeline.isLeader()));
+    TestCluster.assertNoneLeads(cluster.nodes());
   }
 
   private static List<Path> files(Path folder, String pattern) throws IOException {

@@ -53,6 +53,7 @@ final class TestCluster implements AutoCloseable {
   private final ClusterIdentity identity;
   private final BiFunction<String, TimelineSettings, TimelineSettings> tuning;
   private final Map<String, NodeAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<String, String> zones = new ConcurrentHashMap<>();
   private final Map<String, TestNode> running = new ConcurrentSkipListMap<>();
   private final List<PretendShards> allShards = new ArrayList<>();
   private volatile Filter filter = (_, _, _) -> true;
@@ -101,21 +102,32 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestNode start(String name) {
-    LocalNode local = LocalNode.of(identity, name, address(name), "127.0.0.1", "");
+    return start(name, name);
+  }
+
+  /** Starts a node that takes that name. Here it goes by its machine's, as do its port and disk. */
+  TestNode start(String machine, String name) {
+    LocalNode local =
+        LocalNode.of(identity, name, address(machine), "127.0.0.1", zones.getOrDefault(name, ""));
     try {
       TestNode node =
           new TestNode(
               local,
-              transport -> new FilteredTransport(name, transport),
+              transport -> new FilteredTransport(machine, transport),
               halt ->
                   tuning.apply(
-                      name, TimelineSettings.of(root.resolve("identity"), folder(name), halt)));
-      running.put(name, node);
+                      name, TimelineSettings.of(root.resolve("identity"), folder(machine), halt)));
+      running.put(machine, node);
       allShards.add(node.shards);
       return node;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Counts from the node's next start. */
+  void place(String name, String zone) {
+    zones.put(name, zone);
   }
 
   void stop(String name) {
@@ -207,6 +219,13 @@ final class TestCluster implements AutoCloseable {
     return leader().timeline.voters();
   }
 
+  /** Watches for three seconds. */
+  static void assertNoneLeads(List<TestNode> nodes) {
+    await()
+        .during(Duration.ofSeconds(3))
+        .until(() -> nodes.stream().noneMatch(node -> node.timeline.isLeader()));
+  }
+
   /** Until then, a member that goes down leaves another waiting for its answer. */
   void awaitOpenGates() {
     await("every member takes part")
@@ -263,7 +282,9 @@ final class TestCluster implements AutoCloseable {
 
     private boolean passes(NodeAddress to, MessageType type) {
       return addresses.entrySet().stream()
-          .anyMatch(node -> node.getValue().equals(to) && filter.passes(self, node.getKey(), type));
+          .anyMatch(
+              node ->
+                  to.port() == node.getValue().port() && filter.passes(self, node.getKey(), type));
     }
 
     @Override

@@ -44,6 +44,19 @@ final class TestNode implements AutoCloseable {
     return Futures.await(timeline.submit(Actor.CLUSTER, null, note)).time();
   }
 
+  /** The same, however long the registry takes to work again. */
+  void noteInTheEnd(String text) {
+    var note = new Command.Note("test", text, "", null);
+    await(name + " commits")
+        .atMost(TestCluster.PATIENCE)
+        .ignoreExceptions()
+        .until(() -> Futures.await(timeline.submit(Actor.CLUSTER, text, note)) != null);
+  }
+
+  void drain(String node) {
+    Futures.await(timeline.submit(Actor.CLUSTER, null, new Command.DrainNode(node, true)));
+  }
+
   /** Every note committed before the call. */
   List<String> notes() {
     return audit("test").stream().map(AuditEntry::subject).toList();

@@ -106,6 +106,6 @@ final class Peers {
 
   private @Nullable NodeAddress addressOf(String node) {
     NodeRecord record = catalog.findNode(node);
-    return record == null ? null : new NodeAddress(record.host(), record.port());
+    return record == null ? null : new NodeAddress(record.host(), record.port()).of(node);
   }
 }

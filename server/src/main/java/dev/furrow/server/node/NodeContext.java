@@ -77,6 +77,6 @@ public record NodeContext(
   }
 
   public static NodeAddress addressOf(NodeRecord node) {
-    return new NodeAddress(node.host(), node.port());
+    return new NodeAddress(node.host(), node.port()).of(node.name());
   }
 }

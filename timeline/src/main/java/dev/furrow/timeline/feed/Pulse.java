@@ -6,8 +6,10 @@ import dev.furrow.timeline.wire.Loop;
 import dev.furrow.timeline.wire.Messages;
 import dev.furrow.timeline.wire.Peers;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends heartbeats, from a thread of its own so that no other work can make the node look dead. */
@@ -59,9 +61,11 @@ public final class Pulse implements AutoCloseable {
   private void beat() {
     sentAt = System.nanoTime();
     byte[] heartbeat = heartbeats.get().encode();
-    locator.targets(sentAt).forEach(node -> peers.send(node, Messages.HEARTBEAT, heartbeat));
-    if (contact != null && locator.isLost(sentAt)) {
-      peers.send(contact, Messages.HEARTBEAT, heartbeat);
+    Set<String> targets = locator.targets(sentAt);
+    targets.forEach(node -> peers.send(node, Messages.HEARTBEAT, heartbeat));
+    if (locator.isLost(sentAt)) {
+      Stream.concat(Stream.ofNullable(contact), peers.formerAddresses(targets).stream())
+          .forEach(address -> peers.send(address, Messages.HEARTBEAT, heartbeat));
     }
   }
 

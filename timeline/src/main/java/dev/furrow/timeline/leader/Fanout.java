@@ -143,7 +143,11 @@ final class Fanout {
     Bookmark seen = heartbeat.seen();
     String reason = null;
     boolean known = state.catalog().findNode(subscriber.node) != null;
-    if (subscriber.needsStart(heartbeat) && state.contradicts(seen)) {
+    if (!seen.equals(Bookmark.NONE) && seen.history() != state.newest().history()) {
+      reason =
+          "two registries were founded with this cluster's identity, as when a founder starts on"
+              + " an empty folder out of the others' reach. Empty the data folder of that founder";
+    } else if (subscriber.needsStart(heartbeat) && state.contradicts(seen)) {
       reason =
           "the registry does not have the entry of "
               + Times.format(seen.time())
@@ -153,7 +157,8 @@ final class Fanout {
       reason = "this node was removed from the cluster; empty its data folder to join it anew";
     }
     if (reason != null) {
-      Halt halt = new Halt(heartbeat.processId(), reason);
+      Halt halt =
+          new Halt(heartbeat.processId(), reason, state.newest().history(), roll.voters().size());
       peers.send(subscriber.node, Messages.HALT, Messages.encode(halt));
       subscribers.remove(subscriber.node);
     }

@@ -15,13 +15,11 @@ import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Heartbeat;
 import dev.furrow.timeline.wire.Loop;
 import dev.furrow.timeline.wire.Messages;
-import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Update;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,15 +34,14 @@ import org.slf4j.LoggerFactory;
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final Duration IDLE_TICK = Duration.ofMillis(180);
-  private static final Duration STUCK_AFTER = Duration.ofMillis(1_500);
-  private static final Duration HINT_EVERY = Duration.ofMillis(500);
+  private static final Duration HINT_EVERY = Duration.ofMillis(250);
   private static final long FOLLOWS_WITHIN = Times.SECOND;
   private static final long COURTESY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A longer gap means that the leader itself was paused, which is not the nodes' silence. */
   private static final long LONGEST_STEP_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** The last leader has been silent since before the election, and gets only this much more. */
+  /** A node that has been silent since before the election gets only this much more. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(300);
 
   /** A reply that waits for every node to have the change. */
@@ -63,8 +60,8 @@ final class Leader {
   private final Placer placer;
   private final Genesis genesis;
   private final SeatKeeper seats;
+  private final Fitness fitness;
   private final Deque<Courtesy> courtesies = new ArrayDeque<>();
-  private final Map<String, Long> formerProcesses = new HashMap<>();
   private final Set<String> joining = new HashSet<>();
   private List<String> dead = List.of();
   private CompletableFuture<?> placing = CompletableFuture.completedFuture(null);
@@ -84,9 +81,20 @@ final class Leader {
     placer = new Placer(roster, node.settings().replaceAfter());
     genesis = new Genesis(node.local().cluster(), node.settings().identityFolder());
     seats = new SeatKeeper(node, group, proposer, loop);
+    fitness = new Fitness(group, roster, ticker);
+    inheritSilences();
+  }
+
+  private void inheritSilences() {
     long longest = Roster.DEAD_AFTER.minus(LAST_CHANCE).toNanos();
+    for (NodeRecord other : state.catalog().nodes()) {
+      roster.inherit(other.name(), node.absences().of(other.name(), advancedAt));
+      if (node.absences().isDown(other.name())) {
+        roster.presumeSilent(other.name(), Duration.ofNanos(longest));
+      }
+    }
     group
-        .lastLeaderContact()
+        .lastLeaders()
         .forEach(
             (last, at) -> {
               if (group.isGone(last)) {
@@ -101,10 +109,14 @@ final class Leader {
     return term;
   }
 
+  void beginWith(Command first) {
+    proposer.beginWith(first);
+  }
+
   void announce() {
     LOG.info("{} leads the registry in term {}", node.local().name(), term);
-    node.peers().learn(state.catalog());
-    fanout.setRoll(new Update.Roll(dead, group.voters()));
+    node.whereabouts().consider(state.catalog());
+    fanout.setRoll(new Update.Roll(dead, seats.seated()));
     hint(List.copyOf(node.peers().known().keySet()));
   }
 
@@ -116,13 +128,6 @@ final class Leader {
 
   void onHeartbeat(String from, Heartbeat heartbeat, long receivedAt) {
     advanceRoster();
-    if (isImpostor(from, heartbeat)) {
-      return;
-    }
-    if (roster.processId(from) != heartbeat.processId()) {
-      formerProcesses.put(from, roster.processId(from));
-    }
-    node.peers().learn(new Peers.Peer(from, heartbeat.address()));
     boolean follows = heartbeat.applied() > state.time() - FOLLOWS_WITHIN;
     roster.heard(from, heartbeat.processId(), heartbeat.disk(), follows, heartbeat.reports());
     timekeeper.observe(from, heartbeat.wallClock(), receivedAt);
@@ -137,14 +142,6 @@ final class Leader {
   void onGone(String name) {
     roster.presumeDead(name);
     step();
-  }
-
-  /** While a process is live, its name is not for a late message of the last one, nor a second. */
-  private boolean isImpostor(String from, Heartbeat heartbeat) {
-    return roster.isLive(from)
-        && roster.processId(from) != heartbeat.processId()
-        && (formerProcesses.getOrDefault(from, 0L) == heartbeat.processId()
-            || !node.peers().of(from).address().equals(heartbeat.address()));
   }
 
   /** Records a new node, or a known one's new address. A removed one has to forget its past. */
@@ -201,11 +198,7 @@ final class Leader {
 
   void step() {
     advanceRoster();
-    if (ticker.isStuckFor(STUCK_AFTER) && group.voters().size() > 1) {
-      // Raft's heartbeats go on while a leader's own disk hangs, so nobody else would notice.
-      LOG.warn("A tick is not being committed, so {} steps down", node.local().name());
-      group.stepDown(null);
-    }
+    fitness.check();
     ticker.tickIfIdleFor(IDLE_TICK);
     noteDeaths();
     timekeeper.step(proposer);
@@ -252,7 +245,7 @@ final class Leader {
         fanout.drop(name);
       }
     }
-    fanout.setRoll(new Update.Roll(dead, group.voters()));
+    fanout.setRoll(new Update.Roll(dead, seats.seated()));
     if (roster.now().minus(hintedAt).compareTo(HINT_EVERY) >= 0) {
       hintedAt = roster.now();
       hint(names.stream().filter(name -> !roster.isLive(name)).toList());

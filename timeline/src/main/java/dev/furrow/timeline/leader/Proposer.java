@@ -24,12 +24,18 @@ final class Proposer {
   private final Loop loop;
   private final EntryClock clock;
   private final Map<Long, CompletableFuture<Outcome>> pending = new HashMap<>();
+  private @Nullable Command first;
   private long nextTag = RandomIds.next();
 
   Proposer(RaftGroup group, Loop loop, EntryClock clock) {
     this.group = group;
     this.loop = loop;
     this.clock = clock;
+  }
+
+  /** Puts this command before any other. */
+  void beginWith(Command command) {
+    first = command;
   }
 
   CompletableFuture<Outcome> propose(Command command) {
@@ -39,6 +45,10 @@ final class Proposer {
   CompletableFuture<Outcome> propose(Actor actor, @Nullable String key, Command command) {
     if (!clock.isReady()) {
       return refuse(ErrorCode.UNAVAILABLE, "the registry's leader has yet to hear enough clocks");
+    }
+    if (first instanceof Command due) {
+      first = null;
+      propose(due);
     }
     if (pending.size() >= MAX_PENDING && !(command instanceof Command.Tick)) {
       return refuse(ErrorCode.OVERLOADED, "the registry has too many changes waiting");

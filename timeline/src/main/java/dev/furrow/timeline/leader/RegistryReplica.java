@@ -2,13 +2,14 @@ package dev.furrow.timeline.leader;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
 import dev.furrow.timeline.raft.RaftGroup;
+import dev.furrow.timeline.raft.RaftLink;
 import dev.furrow.timeline.raft.ReplicatedState;
 import dev.furrow.timeline.wire.Heartbeat;
 import dev.furrow.timeline.wire.Loop;
-import dev.furrow.timeline.wire.Messages;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * the {@link Leader}'s work, so neither needs a lock. Otherwise Ratis's thread applies the log.
  */
 public final class RegistryReplica implements Closeable {
-  private static final Duration RAFT_TIMEOUT = Duration.ofSeconds(2);
-
   private static final Duration STEP = Duration.ofMillis(100);
 
   private record Received(Heartbeat heartbeat, long nanos) {}
@@ -36,20 +36,26 @@ public final class RegistryReplica implements Closeable {
   private final Object role = new Object();
 
   private final Surroundings node;
+  private final Supplier<@Nullable String> survival;
   private final RegistryState state;
   private final RaftGroup group;
   private volatile boolean opened;
   private volatile @Nullable Leader leader;
 
-  public RegistryReplica(Surroundings node, RaftGroup.Settings settings) throws IOException {
+  /**
+   * @param survival gives an operator's reason, if this member has outlived the others' disks
+   */
+  public RegistryReplica(
+      Surroundings node,
+      RaftGroup.Settings settings,
+      RaftLink link,
+      Supplier<@Nullable String> survival)
+      throws IOException {
+    this.survival = survival;
     this.node = node;
     state = new RegistryState(settings.history());
     try {
-      group =
-          new RaftGroup(
-              settings,
-              new Applier(),
-              (to, message) -> node.peers().call(to, Messages.RAFT, message, RAFT_TIMEOUT));
+      group = new RaftGroup(settings, new Applier(), link);
     } catch (IOException | RuntimeException e) {
       loop.close();
       throw e;
@@ -131,6 +137,9 @@ public final class RegistryReplica implements Closeable {
     if (leading == null && term != 0) {
       synchronized (role) {
         leading = new Leader(node, group, state, loop, term);
+        if (group.voters().size() == 1 && survival.get() instanceof String reason) {
+          leading.beginWith(new Command.RecoverRegistry(state.time(), reason));
+        }
         leader = leading;
       }
       leading.announce();

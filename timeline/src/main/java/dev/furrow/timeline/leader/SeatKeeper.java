@@ -14,9 +14,11 @@ import dev.furrow.timeline.wire.Messages;
 import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Seat;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,7 @@ final class SeatKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
   private static final Duration ENLIST_TIMEOUT = Duration.ofSeconds(10);
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
-
+  private static final long ROLL_CALL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long NEWCOMER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Peers peers;
@@ -55,23 +57,26 @@ final class SeatKeeper {
       return;
     }
     List<Voter> voters = group.voters();
-    Seating.Change change = seating.next(voters, catalog, roster).orElse(null);
+    Seating.Change change = seating.next(voters, catalog, roster, group::takesPart).orElse(null);
     if (change == null) {
       dismissOthers(voters, catalog, roster, term);
-    } else if (change.retire() != null && isSelf(change.retire())) {
+    } else if (group.self().equals(change.retire())) {
       // A leader outside the new membership would hold promises that no gate asks about.
-      voters.stream()
-          .filter(voter -> !isSelf(voter) && roster.isLive(voter.node()))
-          .filter(voter -> roster.disk(voter.node()) == voter.disk())
+      Seating.without(group.self(), voters).stream()
+          .filter(voter -> roster.isLive(voter.node()) && group.takesPart(voter))
           .findFirst()
           .ifPresent(successor -> await(change, group.stepDown(successor)));
     } else {
       await(
           change,
-          withNewcomer(change, voters)
-              .thenComposeAsync(
-                  next -> next.equals(voters) ? done() : reconfigure(voters, next), loop));
+          enlist(change.enlist(), voters)
+              .thenComposeAsync(added -> replace(voters, change.retire(), added), loop));
     }
+  }
+
+  /** The voters, and one that is about to be, whose node is therefore not ready yet. */
+  List<Voter> seated() {
+    return Stream.concat(group.voters().stream(), Stream.ofNullable(newcomer)).distinct().toList();
   }
 
   /**
@@ -88,10 +93,6 @@ final class SeatKeeper {
       newcomerSeenAt = System.nanoTime();
       var _ = group.stepDown(null);
     }
-  }
-
-  private boolean isSelf(Voter voter) {
-    return voter.node().equals(peers.self().node());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
@@ -111,36 +112,67 @@ final class SeatKeeper {
     newcomer = null;
   }
 
-  private CompletableFuture<List<Voter>> withNewcomer(Seating.Change change, List<Voter> voters) {
-    List<Voter> next = new ArrayList<>(voters);
-    next.remove(change.retire());
-    String node = change.enlist();
+  private CompletableFuture<Optional<Voter>> enlist(@Nullable String node, List<Voter> voters) {
     if (node == null) {
-      return CompletableFuture.completedFuture(next);
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     byte[] offer = Messages.encode(new Seat(group.history(), voters));
     return peers
         .call(node, Messages.ENLIST, offer, ENLIST_TIMEOUT)
-        .thenApply(
-            reply -> {
-              Voter enlisted = Messages.decode(reply, Voter.class);
-              next.add(enlisted);
-              return voters.contains(enlisted) ? voters : next;
-            });
+        .thenApply(reply -> Optional.of(Messages.decode(reply, Voter.class)));
   }
 
-  private CompletableFuture<Void> reconfigure(List<Voter> before, List<Voter> after) {
-    if (!group.voters().equals(before)) {
+  /** One voter at a time. One that takes no part goes first, since it only raises the majority. */
+  private CompletableFuture<Void> replace(
+      List<Voter> before, @Nullable Voter retired, Optional<Voter> added) {
+    if (!group.voters().equals(before) || added.filter(before::contains).isPresent()) {
       return done();
     }
-    LOG.info("Changing the registry's members from {} to {}", before, after);
-    var note = new Command.Note("change_members", "registry", before + " to " + after, null);
-    newcomer = after.stream().filter(voter -> !before.contains(voter)).findFirst().orElse(null);
+    newcomer = added.orElse(null);
     newcomerSeenAt = System.nanoTime();
-    return group.reconfigure(after).thenComposeAsync(_ -> audit(note), loop);
+    UnaryOperator<List<Voter>> add = now -> Stream.concat(now.stream(), added.stream()).toList();
+    UnaryOperator<List<Voter>> retire = now -> Seating.without(retired, now);
+    boolean retireFirst = retired != null && !group.takesPart(retired);
+    CompletableFuture<Void> steps =
+        reconfigure(retireFirst ? retire : add)
+            .thenComposeAsync(_ -> reconfigure(retireFirst ? add : retire), loop);
+    // One that fails halfway has changed the members too.
+    return steps
+        .exceptionally(_ -> null)
+        .thenComposeAsync(_ -> audit(before), loop)
+        .thenCompose(_ -> steps);
   }
 
-  private CompletableFuture<Void> audit(Command.Note note) {
+  private CompletableFuture<Void> reconfigure(UnaryOperator<List<Voter>> change) {
+    List<Voter> before = group.voters();
+    List<Voter> after = change.apply(before);
+    if (after.equals(before)) {
+      return done();
+    }
+    // Voters that died a moment ago still seem to take part, so they must answer once more.
+    long asked = System.nanoTime();
+    boolean weakens = before.stream().anyMatch(v -> !after.contains(v) && group.takesPart(v));
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    loop.after(weakens ? ROLL_CALL_NANOS : 0, () -> answered.complete(null));
+    return answered.thenCompose(
+        _ -> {
+          if (weakens && !Seating.hasMajority(after, v -> group.takesPartSince(v, asked))) {
+            throw FurrowException.unavailable("too few of " + after + " take part");
+          }
+          if (!group.voters().equals(before)) {
+            throw FurrowException.unavailable("another leader has changed the members");
+          }
+          LOG.info("Changing the registry's members from {} to {}", before, after);
+          return group.reconfigure(after);
+        });
+  }
+
+  private CompletableFuture<Void> audit(List<Voter> before) {
+    List<Voter> after = group.voters();
+    if (after.equals(before)) {
+      return done();
+    }
+    var note = new Command.Note("change_members", "registry", before + " to " + after, null);
     // The change stands even if a new leader's election loses the note.
     return proposer.propose(note).handle((_, _) -> null);
   }

@@ -2,9 +2,17 @@ package dev.furrow.timeline.leader;
 
 import dev.furrow.net.LocalNode;
 import dev.furrow.timeline.TimelineSettings;
+import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.wire.Peers;
+import dev.furrow.timeline.wire.Whereabouts;
 
 /** The node that a registry member runs in. */
 public record Surroundings(
-    LocalNode local, TimelineSettings settings, Peers peers, Memory memory) {}
+    LocalNode local,
+    long process,
+    TimelineSettings settings,
+    Peers peers,
+    Whereabouts whereabouts,
+    Memory memory,
+    Absences absences) {}

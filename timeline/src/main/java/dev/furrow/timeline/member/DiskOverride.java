@@ -3,15 +3,19 @@ package dev.furrow.timeline.member;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's word that a member's disk has lost nothing, so that it need not wait for a member
- * that is down. The word is a file, because no token can be checked while the registry is down. It
- * counts once, and is kept under another name until the audit log has it.
+ * that is down, or may carry on alone if most disks are gone. The word is a file, because no token
+ * can be checked while the registry is down. It counts once, and is kept under another name until
+ * the audit log has it.
  */
 public final class DiskOverride {
   static final String FILE = "disk-is-intact";
@@ -20,10 +24,12 @@ public final class DiskOverride {
 
   private final Path given;
   private final Path used;
+  private final Path usedAlone;
 
   public DiskOverride(Path timelineFolder) {
     given = timelineFolder.resolve(FILE);
     used = timelineFolder.resolve(FILE + ".used");
+    usedAlone = timelineFolder.resolve(FILE + ".alone");
   }
 
   Path path() {
@@ -39,9 +45,32 @@ public final class DiskOverride {
     return true;
   }
 
+  /** Whether the word was given since the registry last worked. It then counts as used for this. */
+  boolean useToCarryOnAlone() throws IOException {
+    for (Path word : List.of(given, used)) {
+      if (reasonIn(word) != null) {
+        Files.move(word, usedAlone, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel folder = FileChannel.open(word.toAbsolutePath().getParent())) {
+          folder.force(true);
+        }
+      }
+    }
+    return reasonToCarryOnAlone() != null;
+  }
+
+  /** Kept until the registry works again, by when it has recorded what it may have lost. */
+  @Nullable String reasonToCarryOnAlone() {
+    try {
+      return reasonIn(usedAlone);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Drops a word that was not needed, which would otherwise vouch for some later start. */
   void discard() throws IOException {
     Files.deleteIfExists(given);
+    Files.deleteIfExists(usedAlone);
   }
 
   @Nullable String unauditedReason() throws IOException {

@@ -1,8 +1,9 @@
 package dev.furrow.timeline.member;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.furrow.core.FurrowException;
 import dev.furrow.net.LocalNode;
-import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
 import dev.furrow.timeline.TimelineSettings;
 import dev.furrow.timeline.gate.LogPosition;
@@ -12,18 +13,17 @@ import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.leader.RegistryReplica;
 import dev.furrow.timeline.leader.Surroundings;
 import dev.furrow.timeline.placement.Seating;
+import dev.furrow.timeline.raft.DamagedLogException;
 import dev.furrow.timeline.raft.RaftGroup;
 import dev.furrow.timeline.wire.DiskReport;
 import dev.furrow.timeline.wire.Dismissal;
 import dev.furrow.timeline.wire.Loop;
 import dev.furrow.timeline.wire.Messages;
-import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.RandomIds;
 import dev.furrow.timeline.wire.Seat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,14 +41,16 @@ public final class Member implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final Duration STEP = Duration.ofMillis(100);
   private static final Duration RESTING_STEP = Duration.ofSeconds(1);
-  private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(1);
   private static final int STUCK_STEPS = 5;
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A registry that has outgrown its founders calls a node that is down four times a second. */
+  private static final long LISTENING_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** What the rest of the node knows and does for its member. */
   public interface Host {
-    /** Whether the node has ever seen an entry, or its identity has been used. */
+    /** Whether the node has ever seen an entry or heard of one, or its identity has been used. */
     boolean hasHistory();
 
     /** Whether the registry has committed an entry in the last moments. */
@@ -60,30 +62,34 @@ public final class Member implements AutoCloseable {
   private final Surroundings node;
   private final LocalNode local;
   private final TimelineSettings settings;
-  private final Peers peers;
+  private final Fence fence;
+  private final Inquiries inquiries;
   private final Host host;
   private final MemberDisk disk;
   private final DiskOverride override;
   private final List<String> foundingMembers;
+  private final long foundsFrom = System.nanoTime() + LISTENING_NANOS;
   private final Loop loop = new Loop("registry-seat");
   private final ExecutorService raftCalls =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("registry-call-", 1).daemon().factory());
 
   private volatile @Nullable RegistryReplica replica;
-  private volatile boolean unreadable;
+  private volatile boolean damaged;
   private long stuckAt = -1;
   private int stuckSteps;
   private LogPosition logEnd = LogPosition.START;
   private int idleSteps;
   private long takingPartAt = System.nanoTime();
+  private long gatedAt;
   private long complainedAt = System.nanoTime() - COMPLAINT_NANOS + PATIENCE_NANOS;
 
   public Member(Surroundings node, Host host) throws IOException {
     this.node = node;
     this.local = node.local();
     this.settings = node.settings();
-    this.peers = node.peers();
+    fence = new Fence(node);
+    inquiries = new Inquiries(node, fence);
     this.host = host;
     disk = new MemberDisk(settings.folder());
     override = new DiskOverride(settings.folder());
@@ -92,13 +98,12 @@ public final class Member implements AutoCloseable {
 
   public void start(Transport transport) {
     transport.on(
-        Messages.RAFT, (_, body) -> CompletableFuture.supplyAsync(() -> onRaft(body), raftCalls));
+        Messages.RAFT,
+        (_, body) ->
+            CompletableFuture.supplyAsync(
+                () -> fence.receive(self(), body, this::onRaft), raftCalls));
     transport.on(
-        Messages.INQUIRE,
-        (from, body) -> {
-          peers.learn(new Peers.Peer(from, Messages.decode(body, NodeAddress.class)));
-          return CompletableFuture.supplyAsync(() -> Messages.encode(report()), raftCalls);
-        });
+        Messages.INQUIRE, (from, body) -> inquiries.answer(from, body, this::report, raftCalls));
     transport.on(
         Messages.ENLIST,
         (_, body) -> loop.call(() -> Messages.encode(enlist(Messages.decode(body, Seat.class)))));
@@ -124,8 +129,15 @@ public final class Member implements AutoCloseable {
     RegistryReplica running = replica;
     return running != null
         && voter.equals(self())
+        && running.group().voters().contains(voter)
         && running.group().gate().admitsPreVote(running.group().lastApplied())
         && running.group().couldLeadAtOnce();
+  }
+
+  /** The membership as this node's own member knows it; empty if it runs none. */
+  public List<Voter> voters() {
+    RegistryReplica running = replica;
+    return running == null ? List.of() : running.group().voters();
   }
 
   private Voter self() {
@@ -147,12 +159,12 @@ public final class Member implements AutoCloseable {
   private DiskReport report() {
     MemberDisk.Label label = disk.label();
     RegistryReplica running = replica;
-    if (label.seat() == null || unreadable) {
+    if (label.seat() == null || damaged) {
       boolean hasHistory = label.seat() != null || host.hasHistory();
       return new DiskReport(label.id(), label.seat(), hasHistory, Standing.NOTHING);
     }
     if (running == null) {
-      throw FurrowException.unavailable(local.name() + " is still reading its registry log");
+      throw FurrowException.unavailable(local.name() + " has not read its registry log");
     }
     return new DiskReport(label.id(), label.seat(), true, running.group().standing());
   }
@@ -170,8 +182,15 @@ public final class Member implements AutoCloseable {
       stop();
     } else if (running != null && passGate(running.group().gate(), seat)) {
       takingPartAt = System.nanoTime();
-      auditOverride();
-      if (isLeftBehind(running.group())) {
+      if (host.registryIsWorking()) {
+        settleOverride();
+      } else if (!running.group().isElected()) {
+        outliveLostMajority(running.group());
+      }
+      if (fence.isDisownedSince(gatedAt + PATIENCE_NANOS, running.group().voters())) {
+        LOG.warn("Another process has started as {}, so this one goes back to its gate", self());
+        stop();
+      } else if (isLeftBehind(running.group())) {
         giveUpSeat("it gets no entries, and the other members carry on");
       } else {
         restartIfStuck(running.group());
@@ -186,7 +205,10 @@ public final class Member implements AutoCloseable {
   }
 
   private Duration seekFoundersSeat() throws IOException {
-    Map<String, DiskReport> reports = inquire(foundingMembers);
+    if (System.nanoTime() - foundsFrom < 0) {
+      return STEP;
+    }
+    Map<String, DiskReport> reports = inquiries.ask(foundingMembers, null);
     Seat seat = Founding.seatFor(self(), foundingMembers, reports, RandomIds::next);
     if (seat != null) {
       LOG.info("Taking a founder's seat in the registry, among {}", seat.firstVoters());
@@ -205,7 +227,6 @@ public final class Member implements AutoCloseable {
 
   private @Nullable RegistryReplica open(Seat seat) {
     boolean firstUse = disk.claimFirstUse();
-    unreadable = false;
     try {
       var raft =
           new RaftGroup.Settings(
@@ -214,15 +235,22 @@ public final class Member implements AutoCloseable {
               self(),
               seat.firstVoters(),
               settings.snapshotEvery());
-      var opened = new RegistryReplica(node, raft);
+      var opened =
+          new RegistryReplica(
+              node,
+              raft,
+              (to, message) -> fence.call(raft.self(), to, message),
+              override::reasonToCarryOnAlone);
       if (firstUse) {
         opened.group().gate().trustDisk();
       }
-      takingPartAt = System.nanoTime();
+      takingPartAt = gatedAt = System.nanoTime();
       replica = opened;
+      damaged = false;
       return opened;
     } catch (IOException | RuntimeException e) {
-      unreadable = true;
+      // A full disk still holds its promises, so only damage lets the others do without its word.
+      damaged = DamagedLogException.caused(e);
       LOG.error("The registry's log in {} can't be read: {}", disk.raftFolder(), e.toString());
       return null;
     }
@@ -230,8 +258,9 @@ public final class Member implements AutoCloseable {
 
   private boolean passGate(RecoveryGate gate, Seat seat) throws IOException {
     if (!gate.isOpen()) {
+      gatedAt = System.nanoTime();
       List<Voter> awaited = gate.awaited();
-      Map<String, DiskReport> reports = inquire(awaited.stream().map(Voter::node).toList());
+      Map<String, DiskReport> reports = inquiries.ask(nodesOf(awaited), self());
       for (Voter voter : awaited) {
         DiskReport report = reports.get(voter.node());
         if (report != null) {
@@ -240,8 +269,9 @@ public final class Member implements AutoCloseable {
       }
     }
     if (gate.isOpen()) {
-      override.discard();
-    } else if (override.use()) {
+      return true;
+    }
+    if (override.use()) {
       LOG.warn("Trusting this disk on an operator's word, without {}", gate.awaited());
       gate.trustDisk();
     } else {
@@ -249,7 +279,7 @@ public final class Member implements AutoCloseable {
           ("This registry member must hear from %s before it votes, in case its disk is an old"
                   + " copy. If they can't come back, and this disk was never restored or damaged,"
                   + " write your name and reason into %s")
-              .formatted(gate.awaited().stream().map(Voter::node).toList(), override.path()));
+              .formatted(nodesOf(gate.awaited()), override.path()));
     }
     return gate.isOpen();
   }
@@ -263,7 +293,15 @@ public final class Member implements AutoCloseable {
     long waiting = group.firstUnapplied();
     stuckSteps = waiting >= 0 && waiting == stuckAt ? stuckSteps + 1 : 0;
     stuckAt = waiting;
-    if (stuckSteps >= STUCK_STEPS && (group.isElected() || everyVoterAnswers(group))) {
+    if (stuckSteps < STUCK_STEPS) {
+      return;
+    }
+    boolean elected = group.isElected();
+    if (elected && group.voters().size() > 1) {
+      group.giveWay().exceptionally(_ -> null).completeOnTimeout(null, 3, SECONDS).join();
+    }
+    // A restart would not hurry a slow entry or snapshot.
+    if (!group.isApplying() && (elected || everyVoterAnswers(group))) {
       LOG.warn("The registry member does not apply entry {}, and will be restarted", waiting);
       stuckSteps = 0;
       group.abort();
@@ -281,34 +319,42 @@ public final class Member implements AutoCloseable {
 
   /** If not, a restarted member would wait at its gate, and a follower does more good as it is. */
   private boolean everyVoterAnswers(RaftGroup group) {
-    List<String> nodes = group.voters().stream().map(Voter::node).distinct().toList();
-    return inquire(nodes).size() == nodes.size();
+    List<String> nodes = nodesOf(group.voters());
+    return inquiries.ask(nodes, null).size() == nodes.size();
   }
 
-  private void auditOverride() throws IOException {
+  private void outliveLostMajority(RaftGroup group) throws IOException {
+    List<Voter> voters = group.voters();
+    Map<String, DiskReport> reports = inquiries.ask(nodesOf(voters), null);
+    LostMajority loss = LostMajority.among(voters, reports, group.history());
+    if (loss == null) {
+      return;
+    }
+    if (loss.heir().equals(self()) && override.useToCarryOnAlone()) {
+      LOG.warn("Carrying the registry on from this disk alone, on an operator's word");
+      group.carryOnAlone(loss.term() + 1);
+    } else {
+      complain(
+          ("Most of the registry's disks are gone. If they can't come back, write your name and"
+                  + " reason into timeline/%s in the data folder of %s, which has the most")
+              .formatted(DiskOverride.FILE, loss.heir().node()));
+    }
+  }
+
+  private static List<String> nodesOf(List<Voter> voters) {
+    return voters.stream().map(Voter::node).distinct().toList();
+  }
+
+  private void settleOverride() throws IOException {
+    override.discard();
     String reason = override.unauditedReason();
-    if (reason != null && host.registryIsWorking()) {
+    if (reason != null) {
       boolean recorded =
           host.audit("trust_registry_disk", reason).handle((_, e) -> e == null).join();
       if (recorded) {
         override.audited();
       }
     }
-  }
-
-  private Map<String, DiskReport> inquire(List<String> nodes) {
-    byte[] question = Messages.encode(local.address());
-    Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
-    nodes.forEach(n -> calls.put(n, peers.call(n, Messages.INQUIRE, question, INQUIRY_TIMEOUT)));
-    Map<String, DiskReport> reports = new HashMap<>();
-    calls.forEach(
-        (node, call) -> {
-          byte[] answer = call.exceptionally(_ -> Transport.EMPTY).join();
-          if (answer.length > 0) {
-            reports.put(node, Messages.decode(answer, DiskReport.class));
-          }
-        });
-    return reports;
   }
 
   private Voter enlist(Seat offered) throws IOException {
@@ -339,7 +385,7 @@ public final class Member implements AutoCloseable {
     LOG.warn("Giving up the registry seat of {}: {}", self(), why);
     stop();
     disk.erase();
-    unreadable = false;
+    damaged = false;
     idleSteps = 0;
   }
 

@@ -183,6 +183,11 @@ public final class Placer {
       var reformation = new Reformation(placement, cut, roster, copies(), primaries);
       PlacementStep step = reformation.reform();
       boolean waited = roster.now().minus(watch.hadMajorityAt).compareTo(REFORM_AFTER) >= 0;
+      // Their silence may have begun under an earlier leader.
+      Duration longAgo = REFORM_AFTER.plus(Roster.DEAD_AFTER);
+      waited |=
+          placement.members().stream().filter(n -> roster.silence(n).compareTo(longAgo) < 0).count()
+              < placement.majority();
       return step == null && waited ? reformation.recruit() : step;
     }
 

@@ -28,6 +28,7 @@ public final class Roster {
     Duration heardAt = Duration.ZERO;
     Duration followedAt = Duration.ZERO;
     Duration upSince = Duration.ZERO;
+    Duration inherited = Duration.ZERO;
     boolean hasFollowed;
     Map<Integer, ShardReport> reports = Map.of();
   }
@@ -49,6 +50,11 @@ public final class Roster {
   /** Counts a node as silent for this long already. */
   public void presumeSilent(String node, Duration silence) {
     entries.computeIfAbsent(node, _ -> new Entry()).heardAt = now.minus(silence);
+  }
+
+  /** Adds an earlier absence to a node's silence, once it has had time to be heard and is not. */
+  public void inherit(String node, Duration absence) {
+    entries.computeIfAbsent(node, _ -> new Entry()).inherited = absence;
   }
 
   /** Counts a node as dead until it is heard again. */
@@ -79,12 +85,15 @@ public final class Roster {
     entry.processId = processId;
     entry.disk = disk;
     entry.heardAt = now;
+    entry.inherited = Duration.ZERO;
     entry.reports = HashMap.newHashMap(reports.size());
     reports.forEach(report -> entry.reports.put(report.shard(), report));
   }
 
   public Duration silence(String node) {
-    return now.minus(entry(node).heardAt);
+    Entry entry = entry(node);
+    return now.minus(entry.heardAt)
+        .plus(now.compareTo(DEAD_AFTER) > 0 ? entry.inherited : Duration.ZERO);
   }
 
   public boolean isSilent(String node) {

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.placement;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
 import dev.furrow.catalog.Catalog;
@@ -8,13 +9,17 @@ import dev.furrow.net.ClusterIdentity.Founder;
 import dev.furrow.timeline.gate.Voter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who should sit in the registry, one change at a time. */
 public final class Seating {
-  /** Enlists a node, retires a voter, or both at once. */
+  /** Enlists a node, retires a voter, or does one and then the other. */
   public record Change(@Nullable String enlist, @Nullable Voter retire) {}
 
   private final Duration replaceAfter;
@@ -45,17 +50,75 @@ public final class Seating {
     return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
   }
 
-  public Optional<Change> next(List<Voter> voters, Catalog catalog, Roster roster) {
-    for (Voter voter : voters) {
-      Change change = replacing(voter, voters, catalog, roster);
-      if (change != null) {
-        return Optional.of(change);
-      }
+  /** Whether a registry of these voters would work. */
+  public static boolean hasMajority(List<Voter> voters, Predicate<Voter> takesPart) {
+    return 2 * voters.stream().filter(takesPart).count() > voters.size();
+  }
+
+  /**
+   * The next change that leaves a working majority.
+   *
+   * @param takesPart whether a voter is up and confirms entries
+   */
+  public Optional<Change> next(
+      List<Voter> voters, Catalog catalog, Roster roster, Predicate<Voter> takesPart) {
+    return Stream.concat(
+            voters.stream().map(voter -> replacing(voter, voters, catalog, roster)),
+            Stream.of(
+                resizing(voters, catalog, roster, takesPart),
+                spreading(voters, catalog, roster, takesPart)))
+        .filter(Objects::nonNull)
+        .filter(
+            change ->
+                change.enlist() != null || hasMajority(without(change.retire(), voters), takesPart))
+        .findFirst();
+  }
+
+  /** A change of leader can leave a replacement half done, with a voter too many or too few. */
+  private static @Nullable Change resizing(
+      List<Voter> voters, Catalog catalog, Roster roster, Predicate<Voter> takesPart) {
+    int due = seatsAmong(catalog.nodes().stream().filter(node -> !node.draining()).count());
+    if (voters.size() > Math.max(3, due)) {
+      return new Change(null, leastNeeded(voters, catalog, takesPart));
     }
     long fit = catalog.nodes().stream().filter(node -> isFit(node, roster)).count();
-    boolean mayGrow = voters.size() < seatsAmong(fit);
-    return Optional.ofNullable(mayGrow ? spare(voters, null, catalog, roster) : null)
-        .map(node -> new Change(node, null));
+    boolean mayGrow = voters.size() < (voters.size() % 2 == 0 ? due : seatsAmong(fit));
+    String spare = mayGrow ? spare(voters, null, catalog, roster) : null;
+    return spare == null ? null : new Change(spare, null);
+  }
+
+  /** Moves a seat out of the zone that has the most, as when another zone is back. */
+  private static @Nullable Change spreading(
+      List<Voter> voters, Catalog catalog, Roster roster, Predicate<Voter> takesPart) {
+    Voter crowded = leastNeeded(voters, catalog, takesPart);
+    List<String> staying = nodesOf(without(crowded, voters));
+    int crowding = Zones.sharing(catalog, crowded.node(), staying);
+    if (crowding == 0 || !voters.stream().allMatch(takesPart)) {
+      return null;
+    }
+    String spare = spare(voters, crowded, catalog, roster);
+    return spare != null && Zones.sharing(catalog, spare, staying) < crowding
+        ? new Change(spare, crowded)
+        : null;
+  }
+
+  /** Every leader picks the same, so one that hands over to be retired is not handed back to. */
+  private static Voter leastNeeded(
+      List<Voter> voters, Catalog catalog, Predicate<Voter> takesPart) {
+    List<String> seated = nodesOf(voters);
+    return Collections.max(
+        voters,
+        comparing((Voter voter) -> !takesPart.test(voter))
+            .thenComparingInt(voter -> Zones.sharing(catalog, voter.node(), seated))
+            .thenComparing(Voter::node));
+  }
+
+  public static List<Voter> without(@Nullable Voter leaving, List<Voter> voters) {
+    return voters.stream().filter(voter -> !voter.equals(leaving)).toList();
+  }
+
+  private static List<String> nodesOf(List<Voter> voters) {
+    return voters.stream().map(Voter::node).toList();
   }
 
   private @Nullable Change replacing(
@@ -72,7 +135,11 @@ public final class Seating {
       return new Change(null, voter);
     }
     boolean diskLost = roster.isLive(name) && roster.disk(name) != voter.disk();
-    return diskLost ? new Change(name, voter) : null;
+    if (!diskLost) {
+      return null;
+    }
+    boolean reseated = voters.contains(new Voter(name, roster.disk(name)));
+    return new Change(reseated ? null : name, voter);
   }
 
   private boolean isLost(String node, Roster roster) {
@@ -88,9 +155,8 @@ public final class Seating {
   /** A fit node with no seat, in the zone that has the fewest. */
   private static @Nullable String spare(
       List<Voter> voters, @Nullable Voter leaving, Catalog catalog, Roster roster) {
-    List<String> seated = voters.stream().map(Voter::node).toList();
-    List<String> staying =
-        voters.stream().filter(voter -> !voter.equals(leaving)).map(Voter::node).toList();
+    List<String> seated = nodesOf(voters);
+    List<String> staying = nodesOf(without(leaving, voters));
     return catalog.nodes().stream()
         .filter(node -> isFit(node, roster) && !seated.contains(node.name()))
         .map(NodeRecord::name)

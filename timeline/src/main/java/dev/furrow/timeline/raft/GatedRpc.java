@@ -1,5 +1,6 @@
 package dev.furrow.timeline.raft;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.core.Bytes;
@@ -11,18 +12,22 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -52,6 +57,12 @@ final class GatedRpc implements RaftServerRpc {
   private static final int TAKE_OVER = 4;
   private static final int LAST_ENTRY = 5;
 
+  /** The shortest election time-out, within which a follower stays true to its leader. */
+  private static final long LOYALTY_NANOS = MILLISECONDS.toNanos(400);
+
+  /** A leader that lasts no longer may not have told anyone that the one before it is down. */
+  private static final long SHORT_REIGN_NANOS = MILLISECONDS.toNanos(3_000);
+
   private static final long SNAPSHOT_RETRY_NANOS = MILLISECONDS.toNanos(100);
 
   /** The last leader to get through the gate, and when. */
@@ -63,7 +74,12 @@ final class GatedRpc implements RaftServerRpc {
   private final Voter self;
   private final RaftLink link;
   private final Map<RaftPeerId, Following> followers = new ConcurrentHashMap<>();
+  private final Map<String, Long> leaders = new ConcurrentHashMap<>();
+  private final Map<Voter, Long> confirmedAt = new ConcurrentHashMap<>();
   private volatile @Nullable RecoveryGate gate;
+  private volatile @Nullable Ballots ballots;
+  private volatile BooleanSupplier seated = () -> false;
+  private volatile long abstainsUntil = System.nanoTime();
   private volatile @Nullable Contact lastContact;
 
   GatedRpc(Voter self, RaftLink link) {
@@ -72,12 +88,28 @@ final class GatedRpc implements RaftServerRpc {
   }
 
   /** Until this is called, nothing passes. */
-  void guardWith(RecoveryGate gate) {
+  void guardWith(RecoveryGate gate, Ballots ballots, BooleanSupplier seated) {
+    this.ballots = ballots;
+    this.seated = seated;
     this.gate = gate;
+  }
+
+  /** Asks for no votes for that long, so that another member gets to lead. */
+  void abstainFor(Duration time) {
+    abstainsUntil = System.nanoTime() + time.toNanos();
+  }
+
+  /** Whether that voter has confirmed this member's entries since that {@code nanoTime}. */
+  boolean hasConfirmedSince(Voter voter, long nanos) {
+    return confirmedAt.getOrDefault(voter, nanos) - nanos > 0;
   }
 
   void onLeading(LeaderState leader, FollowerInfo follower) {
     followers.put(follower.getId(), new Following(leader, follower));
+  }
+
+  Map<String, Long> lastLeaders() {
+    return Map.copyOf(leaders);
   }
 
   @Nullable Contact lastContact() {
@@ -89,15 +121,26 @@ final class GatedRpc implements RaftServerRpc {
    * and syncs the entries outside it. A vote in between would not count those entries, and a second
    * append would be confirmed because the first had begun.
    */
-  synchronized byte[] receive(RaftServer server, Supplier<LogPosition> lastEntry, byte[] message)
+  synchronized byte[] receive(
+      RaftServer.Division member, Supplier<LogPosition> lastEntry, byte[] message)
       throws IOException {
+    RaftServer server = member.getRaftServer();
     Bytes.Reader in = new Bytes.Reader(message).expectVersion(VERSION, "a registry message");
     int kind = in.int8();
     require(in.string().equals(self.toString()), "the message is for another disk");
     byte[] body = in.sized();
+    boolean senderIsSeated = in.int8() == 1;
     MessageLite reply =
         switch (kind) {
-          case VOTE -> server.requestVote(admitted(RequestVoteRequestProto.parseFrom(body)));
+          case VOTE -> {
+            var request = admitted(RequestVoteRequestProto.parseFrom(body));
+            // The gate's questions reach only candidates whose seats a majority know of.
+            boolean entitled =
+                senderIsSeated
+                    && lastEntry.get().isBefore(lastEntryOf(request))
+                    && !hasLeader(member);
+            yield vote(server, request, entitled);
+          }
           case APPEND -> {
             var request = AppendEntriesRequestProto.parseFrom(body);
             admitLeader(request.getServerRequest(), request.getLeaderTerm());
@@ -117,29 +160,71 @@ final class GatedRpc implements RaftServerRpc {
     return reply.toByteArray();
   }
 
+  private boolean hasLeader(RaftServer.Division member) {
+    Contact contact = lastContact;
+    return member.getInfo().isLeader()
+        || (contact != null && System.nanoTime() - contact.nanos() < LOYALTY_NANOS);
+  }
+
+  private RequestVoteReplyProto vote(
+      RaftServer server, RequestVoteRequestProto request, boolean entitled) throws IOException {
+    Ballots cast = requireNonNull(ballots);
+    RequestVoteReplyProto reply = server.requestVote(cast.forRatis(request, entitled));
+    if (reply.getServerReply().getSuccess()) {
+      cast.granted(request);
+    }
+    return reply;
+  }
+
+  private static LogPosition lastEntryOf(RequestVoteRequestProto request) {
+    var entry = request.getCandidateLastEntry();
+    return new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
   /**
    * Starts an election here, as if the leader had handed over. Ratis ignores it in a later term.
    */
   synchronized void takeOver(RaftServer.Division member, Voter leader, LogPosition last)
       throws IOException {
-    var header =
-        RaftRpcRequestProto.newBuilder()
-            .setRequestorId(ByteString.copyFromUtf8(leader.toString()))
-            .setReplyId(member.getId().toByteString())
-            .setRaftGroupId(
-                RaftGroupIdProto.newBuilder().setId(member.getGroup().getGroupId().toByteString()));
     member
         .getRaftServer()
         .startLeaderElection(
             StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(header)
+                .setServerRequest(header(leader, member))
                 .setLeaderLastEntry(toProto(last))
                 .build());
   }
 
+  /** Appends a membership of this voter alone, as if a leader of that term had sent it. */
+  synchronized void imposeSoleVoter(RaftServer.Division member, LogPosition last, long term)
+      throws IOException {
+    var voter = RaftPeer.newBuilder().setId(member.getId()).build().getRaftPeerProto();
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header(new Voter("operator", 0), member))
+            .setLeaderTerm(term)
+            .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+            .setPreviousLog(toProto(last))
+            .addEntries(
+                LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(last.index() + 1)
+                    .setConfigurationEntry(RaftConfigurationProto.newBuilder().addPeers(voter)));
+    member.getRaftServer().appendEntries(request.build());
+  }
+
+  private static RaftRpcRequestProto header(Voter from, RaftServer.Division to) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(ByteString.copyFromUtf8(from.toString()))
+        .setReplyId(to.getId().toByteString())
+        .setRaftGroupId(
+            RaftGroupIdProto.newBuilder().setId(to.getGroup().getGroupId().toByteString()))
+        .build();
+  }
+
   /** Where another member's log ends. */
   CompletableFuture<LogPosition> lastEntryOf(Voter other) {
-    return link.call(other.node(), message(LAST_ENTRY, other, new byte[0]))
+    return link.call(other, message(LAST_ENTRY, other, new byte[0]))
         .thenApply(
             reply -> {
               try {
@@ -158,14 +243,16 @@ final class GatedRpc implements RaftServerRpc {
   private void admitLeader(RaftRpcRequestProto header, long term) throws IOException {
     RecoveryGate rules = gate;
     require(rules != null && rules.admitsLeader(term), "the recovery gate refuses this leader");
-    lastContact = new Contact(voter(header.getRequestorId()), System.nanoTime());
+    Contact contact = new Contact(voter(header.getRequestorId()), System.nanoTime());
+    lastContact = contact;
+    leaders.put(contact.leader().node(), contact.nanos());
+    leaders.values().removeIf(at -> contact.nanos() - at > SHORT_REIGN_NANOS);
   }
 
   /** A candidate votes for itself, so requests are checked on the way out as well as in. */
   private RequestVoteRequestProto admitted(RequestVoteRequestProto request) throws IOException {
     RecoveryGate rules = gate;
-    var entry = request.getCandidateLastEntry();
-    LogPosition last = new LogPosition(entry.getTerm(), entry.getIndex());
+    LogPosition last = lastEntryOf(request);
     require(
         rules != null
             && (request.getPreVote()
@@ -183,6 +270,7 @@ final class GatedRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    require(System.nanoTime() - abstainsUntil >= 0, "this member lets another lead");
     return RequestVoteReplyProto.parseFrom(
         call(VOTE, request.getServerRequest(), admitted(request)));
   }
@@ -197,6 +285,8 @@ final class GatedRpc implements RaftServerRpc {
     }
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
       forgetLostEntries(request.getServerRequest(), reply.getNextIndex());
+    } else {
+      confirmedAt.put(voter(request.getServerRequest().getReplyId()), System.nanoTime());
     }
     return reply;
   }
@@ -254,7 +344,7 @@ final class GatedRpc implements RaftServerRpc {
       throws IOException {
     Voter to = voter(header.getReplyId());
     try {
-      return link.call(to.node(), message(kind, to, request.toByteArray())).get();
+      return link.call(to, message(kind, to, request.toByteArray())).get();
     } catch (ExecutionException e) {
       throw new IOException(to + ": " + FurrowException.of(e).getMessage(), e);
     } catch (InterruptedException e) {
@@ -263,8 +353,10 @@ final class GatedRpc implements RaftServerRpc {
     }
   }
 
-  private static byte[] message(int kind, Voter to, byte[] body) {
-    return new Bytes.Writer().int8(VERSION).int8(kind).string(to.toString()).sized(body).toArray();
+  /** Ends by saying whether this member knows its own seat to be committed. */
+  private byte[] message(int kind, Voter to, byte[] body) {
+    Bytes.Writer out = new Bytes.Writer().int8(VERSION).int8(kind).string(to.toString());
+    return out.sized(body).int8(seated.getAsBoolean() ? 1 : 0).toArray();
   }
 
   private static Voter voter(ByteString id) {

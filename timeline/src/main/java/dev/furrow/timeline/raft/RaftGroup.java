@@ -51,6 +51,10 @@ public final class RaftGroup implements Closeable {
   /** About a second of a busy registry. */
   private static final int FEW_ENTRIES = 50;
 
+  /** Long enough for two elections among the others. */
+  private static final Duration ABSTENTION = Duration.ofSeconds(3);
+
+  private static final long FOLLOWS_WITHIN_NANOS = Duration.ofMillis(1_500).toNanos();
   private static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
@@ -72,6 +76,7 @@ public final class RaftGroup implements Closeable {
   private final Settings settings;
   private final RaftGroupId id;
   private final GatedRpc rpc;
+  private final RatisThreads threads;
   private final StateAdapter machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -82,13 +87,14 @@ public final class RaftGroup implements Closeable {
     this.settings = settings;
     id = RaftGroupId.valueOf(new UUID(0, settings.history()));
     rpc = new GatedRpc(settings.self(), link);
+    threads = new RatisThreads(settings.self());
     RaftServer.Division first = start(state);
     division = dropLogBehindSnapshot(first) ? start(state) : first;
     server = division.getRaftServer();
     machine = (StateAdapter) division.getStateMachine();
     requireNoGap();
     gate = new RecoveryGate(settings.self(), standing());
-    rpc.guardWith(gate);
+    rpc.guardWith(gate, new Ballots(division), () -> machine.hasCommitted(server.getId()));
   }
 
   private RaftServer.Division start(ReplicatedState state) throws IOException {
@@ -96,6 +102,7 @@ public final class RaftGroup implements Closeable {
     boolean founder = settings.firstVoters().contains(settings.self());
     List<RaftPeer> peers = founder ? peers(settings.firstVoters()) : List.of();
     boolean alone = peers.size() == 1;
+    RaftFiles.check(settings.directory().resolve(id.getUuid().toString()), alone);
     RaftServer started =
         RaftServer.newBuilder()
             .setServerId(peer(settings.self()).getId())
@@ -103,6 +110,7 @@ public final class RaftGroup implements Closeable {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.of(settings.directory(), settings.snapshotEvery(), alone))
             .setParameters(LinkRpcType.parameters(rpc))
+            .setThreadGroup(threads)
             .setStateMachine(new StateAdapter(state))
             .build();
     try {
@@ -110,6 +118,7 @@ public final class RaftGroup implements Closeable {
       return started.getDivision(id);
     } catch (IOException | RuntimeException e) {
       started.close();
+      threads.endLeftovers();
       throw e;
     }
   }
@@ -141,7 +150,7 @@ public final class RaftGroup implements Closeable {
     if (division.getRaftLog().getStartIndex() > needed) {
       abort();
       close();
-      throw new IOException("no readable snapshot holds the entries from " + needed);
+      throw new DamagedLogException("no readable snapshot holds the entries from " + needed);
     }
   }
 
@@ -155,7 +164,7 @@ public final class RaftGroup implements Closeable {
 
   /** Answers another member's message. Blocks while the log syncs. */
   public byte[] receive(byte[] message) throws IOException {
-    return rpc.receive(server, () -> standing().last(), message);
+    return rpc.receive(division, () -> standing().last(), message);
   }
 
   /** Completes once the entry is applied here. After a failure it may be committed all the same. */
@@ -172,12 +181,21 @@ public final class RaftGroup implements Closeable {
     return succeeded(() -> server.submitClientRequestAsync(request));
   }
 
-  /** Changes the membership by joint consensus, once new members have caught up. */
+  /**
+   * Changes the membership, once a new member has caught up. Add or retire only one voter: Ratis's
+   * next leader would finish a change that was never committed, which is safe only if any majority
+   * of the old voters meets any of the new.
+   */
   public CompletableFuture<Void> reconfigure(List<Voter> voters) {
     var request =
         new SetConfigurationRequest(
             client, server.getId(), id, calls.incrementAndGet(), peers(voters));
     return succeeded(() -> server.setConfigurationAsync(request));
+  }
+
+  /** Makes this member the only voter, with no majority's consent. */
+  public void carryOnAlone(long term) throws IOException {
+    rpc.imposeSoleVoter(division, standing().last(), term);
   }
 
   /** Gives up the lead: to a successor at once, or with none to whoever wins the election. */
@@ -187,6 +205,30 @@ public final class RaftGroup implements Closeable {
         new TransferLeadershipRequest(
             client, server.getId(), id, calls.incrementAndGet(), next, 1_000);
     return succeeded(() -> server.transferLeadershipAsync(request));
+  }
+
+  /** Steps down for being unfit to lead, and stays out of the election that follows. */
+  public CompletableFuture<Void> giveWay() {
+    rpc.abstainFor(ABSTENTION);
+    Voter successor =
+        voters().stream()
+            .filter(voter -> !voter.equals(self()) && takesPart(voter))
+            .findFirst()
+            .orElse(null);
+    return stepDown(successor).exceptionallyCompose(_ -> stepDown(null));
+  }
+
+  /** On the leader: whether that voter is this one, or is up and confirms its entries. */
+  public boolean takesPart(Voter voter) {
+    return takesPartSince(voter, System.nanoTime() - FOLLOWS_WITHIN_NANOS);
+  }
+
+  public boolean takesPartSince(Voter voter, long nanos) {
+    return voter.equals(self()) || rpc.hasConfirmedSince(voter, nanos);
+  }
+
+  public Voter self() {
+    return settings.self();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
@@ -209,10 +251,12 @@ public final class RaftGroup implements Closeable {
     return leads && term == division.getInfo().getCurrentTerm() ? term : 0;
   }
 
-  /** The last leader that this member followed, and the {@code nanoTime} of its last message. */
-  public Map<String, Long> lastLeaderContact() {
-    GatedRpc.Contact contact = rpc.lastContact();
-    return contact == null ? Map.of() : Map.of(contact.leader().node(), contact.nanos());
+  /**
+   * The last leader that this member followed, any that it followed just before, and the {@code
+   * nanoTime} of each one's last message.
+   */
+  public Map<String, Long> lastLeaders() {
+    return rpc.lastLeaders();
   }
 
   /**
@@ -324,6 +368,25 @@ public final class RaftGroup implements Closeable {
     return applied < due ? applied + 1 : -1;
   }
 
+  /** Whether the log is being applied, or a snapshot taken or loaded, however slowly. */
+  public boolean isApplying() {
+    return machine.isWorking();
+  }
+
+  /** The last entry that this member's own disk has synced. */
+  public long synced() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  /** On the leader: the last entry that a majority has synced without it, or -1. */
+  public long syncedByOthers() {
+    long[] matched = division.getInfo().getFollowerMatchIndices();
+    int beyondMajority = matched == null ? -1 : matched.length - (voters().size() / 2 + 1);
+    return matched == null || beyondMajority < 0
+        ? -1
+        : Arrays.stream(matched).sorted().toArray()[beyondMajority];
+  }
+
   /** A member that has the log can win an election, but leads only once it has applied it all. */
   public boolean couldLeadAtOnce() {
     return division.getRaftLog().getLastCommittedIndex() - lastApplied().index() < FEW_ENTRIES;
@@ -341,7 +404,7 @@ public final class RaftGroup implements Closeable {
 
   /** False once Ratis has given up: its disk failed, or it learned that it was removed. */
   public boolean isRunning() {
-    return division.getInfo().isAlive() && !machine.logFailed();
+    return division.getInfo().isAlive() && !machine.logFailed() && !threads.failed();
   }
 
   private static List<RaftPeer> peers(List<Voter> voters) {

@@ -1,10 +1,11 @@
 package dev.furrow.timeline.raft;
 
+import dev.furrow.timeline.gate.Voter;
 import java.util.concurrent.CompletableFuture;
 
-/** Carries a message to another node's {@link RaftGroup#receive}, and the reply back. */
+/** Carries a message to another member's {@link RaftGroup#receive}, and the reply back. */
 @FunctionalInterface
 public interface RaftLink {
   /** The future must fail, in bounded time, if there is no reply. */
-  CompletableFuture<byte[]> call(String node, byte[] message);
+  CompletableFuture<byte[]> call(Voter to, byte[] message);
 }

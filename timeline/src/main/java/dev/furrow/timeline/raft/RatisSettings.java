@@ -25,7 +25,7 @@ final class RatisSettings {
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     elections(properties, alone);
-    log(properties, alone);
+    log(properties);
 
     Snapshot.setAutoTriggerEnabled(properties, true);
     Snapshot.setAutoTriggerThreshold(properties, snapshotEvery);
@@ -51,7 +51,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
   }
 
-  private static void log(RaftProperties properties, boolean alone) {
+  private static void log(RaftProperties properties) {
     // Recording the commit index would double the entries and the syncs.
     Log.setLogMetadataEnabled(properties, false);
     // Composing takes any append for a repeat of one under way that starts at the same index.
@@ -65,10 +65,8 @@ final class RatisSettings {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(RaftGroup.MAX_ENTRY + MIB / 2));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(RaftGroup.MAX_ENTRY + MIB));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MIB));
-    // A log that ends at its first damaged entry is just an old disk, which the gate makes safe.
-    // A lone member has nobody to recover from, and must not drop entries in silence.
-    Log.setCorruptionPolicy(
-        properties, alone ? Log.CorruptionPolicy.EXCEPTION : Log.CorruptionPolicy.WARN_AND_RETURN);
+    // Otherwise Ratis would cut the log off at a read that merely failed.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
   }
 
   private static TimeDuration millis(long millis) {

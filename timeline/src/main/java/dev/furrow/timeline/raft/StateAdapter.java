@@ -1,17 +1,26 @@
 package dev.furrow.timeline.raft;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.furrow.core.FurrowException;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -21,15 +30,17 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Presents a {@link ReplicatedState} as a Ratis state machine with one-file snapshots. */
 final class StateAdapter extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
   private volatile boolean logFailed;
+  private volatile boolean working;
+  private volatile List<RaftPeerId> committedVoters = List.of();
 
   StateAdapter(ReplicatedState state) {
     this.state = state;
@@ -37,6 +48,31 @@ final class StateAdapter extends BaseStateMachine {
 
   boolean logFailed() {
     return logFailed;
+  }
+
+  /** Whether it is in the midst of an entry or a snapshot, however slowly. */
+  boolean isWorking() {
+    return working;
+  }
+
+  /** Whether a membership that is known to be committed has that voter. */
+  boolean hasCommitted(RaftPeerId voter) {
+    return committedVoters.contains(voter);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto membership) {
+    committedVoters =
+        membership.getPeersList().stream().map(peer -> RaftPeerId.valueOf(peer.getId())).toList();
+  }
+
+  private <E extends Exception> void work(CheckedRunnable<E> task) throws E {
+    working = true;
+    try {
+      task.run();
+    } finally {
+      working = false;
+    }
   }
 
   @Override
@@ -57,7 +93,7 @@ final class StateAdapter extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
-    getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    work(() -> getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class));
   }
 
   private void loadSnapshot() throws IOException {
@@ -66,34 +102,53 @@ final class StateAdapter extends BaseStateMachine {
       return;
     }
     File file = snapshot.getFile().getPath().toFile();
-    try (FileChannel received = FileChannel.open(file.toPath(), StandardOpenOption.WRITE)) {
+    try (FileChannel received = FileChannel.open(file.toPath(), WRITE)) {
       // Ratis does not sync a snapshot that it installs, though it drops the log before it.
       received.force(true);
     }
-    if (snapshot.hasMd5()) {
-      MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
+    if (snapshot.hasMd5()
+        && !MD5FileUtil.computeMd5ForFile(file).equals(snapshot.getFile().getFileDigest())) {
+      throw new DamagedLogException(file + " fails its checksum");
     }
-    state.restore(Files.readAllBytes(file.toPath()));
+    try {
+      state.restore(Files.readAllBytes(file.toPath()));
+    } catch (FurrowException e) {
+      if (!snapshot.hasMd5()) {
+        // It was never finished, so the log before it is still there for the next start.
+        Files.delete(file.toPath());
+      }
+      throw e;
+    }
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
 
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
+    work(() -> writeSnapshot(last));
+    return last.getIndex();
+  }
+
+  private void writeSnapshot(TermIndex last) throws IOException {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    try (OutputStream out = new AtomicFileOutputStream(file)) {
-      out.write(state.snapshot());
+    // Ratis's AtomicFileOutputStream would put in place what a full disk has cut short.
+    Path draft = file.toPath().resolveSibling("draft");
+    try {
+      Files.write(draft, state.snapshot(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+      Files.move(draft, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
     }
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
-    return last.getIndex();
   }
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    state.apply(entry.getTerm(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+    byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    work(() -> state.apply(entry.getTerm(), bytes));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -20,10 +21,12 @@ public record CheckedFile<T>(Path path, Class<T> type) {
 
   /** Null if the file is missing or damaged. */
   public @Nullable T read() throws IOException {
-    if (!Files.exists(path)) {
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(path);
+    } catch (NoSuchFileException e) {
       return null;
     }
-    byte[] bytes = Files.readAllBytes(path);
     if (bytes.length > Integer.BYTES) {
       byte[] body = Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length);
       if (new Bytes.Reader(bytes).int32() == checksum(body)) {

@@ -31,7 +31,7 @@ public final class Messages {
 
   public static final MessageType SUBMIT = new MessageType(9, CONTROL);
 
-  /** From a member, to a node that hung up: are you still there? */
+  /** To a node that hung up, or whose name another claims: which process are you? */
   public static final MessageType PING = new MessageType(10, CONTROL);
 
   static final int VERSION = 1;

@@ -123,7 +123,7 @@ class RaftGroupTest {
     }
   }
 
-  private static final class NoState implements ReplicatedState {
+  static final class NoState implements ReplicatedState {
     @Override
     public void apply(long term, byte[] entry) {}
 

@@ -1,0 +1,103 @@
+package dev.furrow.timeline.member;
+
+import dev.furrow.core.Bytes;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import dev.furrow.net.NodeAddress;
+import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.leader.Surroundings;
+import dev.furrow.timeline.wire.Messages;
+import dev.furrow.timeline.wire.Peers;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Carries Raft's messages, to and from only one process for each voter: the last to have asked this
+ * node at its gate. A copy of a folder has the same disk id, but by the time that its gate opens,
+ * every other voter has shut the original out. It is then no worse than a restored disk.
+ */
+final class Fence {
+  private static final Duration RAFT_TIMEOUT = Duration.ofSeconds(2);
+  private static final long UNKNOWN = 0;
+
+  private final Surroundings node;
+  private final Map<Voter, Long> processes = new ConcurrentHashMap<>();
+
+  /** When each voter last showed that it takes another process for this member. */
+  private final Map<Voter, Long> disownedAt = new ConcurrentHashMap<>();
+
+  Fence(Surroundings node) {
+    this.node = node;
+  }
+
+  /** From now on, only that process speaks for the voter. */
+  void bind(Voter voter, long process) {
+    processes.put(voter, process);
+  }
+
+  /** Whether one of these voters has taken another process for this member, since that time. */
+  boolean isDisownedSince(long nanos, Collection<Voter> voters) {
+    return voters.stream().anyMatch(voter -> disownedAt.getOrDefault(voter, nanos) - nanos > 0);
+  }
+
+  /** The message is followed by who sends it, whom it is for, and its length. */
+  CompletableFuture<byte[]> call(Voter self, Voter to, byte[] message) {
+    Bytes.Writer out = new Bytes.Writer(message.length + 128).raw(message, 0, message.length);
+    out.string(self.toString()).string(node.local().address().toString()).int64(node.process());
+    out.string(to.toString()).int64(processes.getOrDefault(to, UNKNOWN)).int32(message.length);
+    return node.peers()
+        .call(to.node(), Messages.RAFT, out.toArray(), RAFT_TIMEOUT)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && FurrowException.of(failure).code() == ErrorCode.REFUSED) {
+                disownedAt.put(to, System.nanoTime());
+              }
+            })
+        .thenApply(
+            reply -> {
+              Bytes.Reader in = new Bytes.Reader(reply);
+              requireBound(to, in.int64());
+              return in.sized();
+            });
+  }
+
+  byte[] receive(Voter self, byte[] envelope, UnaryOperator<byte[]> member) {
+    int length = part(envelope, envelope.length - Integer.BYTES).int32();
+    Bytes.Reader in = part(envelope, length);
+    Voter from = Voter.parse(in.string());
+    Peers.Peer sender = new Peers.Peer(from.node(), NodeAddress.parse(in.string()));
+    long process = in.int64();
+    if (!Voter.parse(in.string()).equals(self)) {
+      throw FurrowException.unavailable("the message is for another disk");
+    }
+    long expected = in.int64();
+    if (expected != UNKNOWN && expected != node.process()) {
+      disownedAt.put(from, System.nanoTime());
+      throw FurrowException.unavailable("the message is for another process");
+    }
+    boolean admitted = node.whereabouts().admits(sender, process).getNow(false);
+    if (!admitted && !processes.containsKey(from)) {
+      throw FurrowException.unavailable("another process may have the name " + from.node());
+    }
+    requireBound(from, process);
+    byte[] reply = member.apply(Arrays.copyOf(envelope, length));
+    // A successor that asked meanwhile was not told of what this message did.
+    requireBound(from, process);
+    return new Bytes.Writer(reply.length + 16).int64(node.process()).sized(reply).toArray();
+  }
+
+  private static Bytes.Reader part(byte[] envelope, int from) {
+    return new Bytes.Reader(Arrays.copyOfRange(envelope, from, envelope.length));
+  }
+
+  private void requireBound(Voter voter, long process) {
+    if (processes.computeIfAbsent(voter, _ -> process) != process) {
+      throw FurrowException.refused("another process has started as " + voter);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.furrow.timeline.member;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import dev.furrow.core.FurrowException;
+import dev.furrow.net.NodeAddress;
+import dev.furrow.net.Transport;
+import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.leader.Surroundings;
+import dev.furrow.timeline.wire.DiskReport;
+import dev.furrow.timeline.wire.Messages;
+import dev.furrow.timeline.wire.Peers.Peer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Asks other nodes what their disks hold, and answers them. */
+final class Inquiries {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * @param atGate the voter that this process is about to become, if any
+   * @param asked all who are being asked
+   */
+  record Question(NodeAddress address, long process, @Nullable Voter atGate, List<String> asked) {}
+
+  /**
+   * @param addresses of those who are being asked, since several may have moved at once
+   */
+  record Answer(DiskReport report, Map<String, NodeAddress> addresses) {}
+
+  private final Surroundings node;
+  private final Fence fence;
+
+  Inquiries(Surroundings node, Fence fence) {
+    this.node = node;
+    this.fence = fence;
+  }
+
+  /** Waits for the answers, and leaves out the nodes that give none. */
+  Map<String, DiskReport> ask(List<String> nodes, @Nullable Voter atGate) {
+    byte[] question =
+        Messages.encode(new Question(node.local().address(), node.process(), atGate, nodes));
+    Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
+    nodes.forEach(n -> calls.put(n, node.peers().call(n, Messages.INQUIRE, question, TIMEOUT)));
+    Map<String, DiskReport> reports = new HashMap<>();
+    calls.forEach(
+        (name, call) -> {
+          byte[] bytes = call.exceptionally(_ -> Transport.EMPTY).join();
+          if (bytes.length > 0) {
+            Answer answer = Messages.decode(bytes, Answer.class);
+            reports.put(name, answer.report());
+            answer.addresses().forEach((n, at) -> node.whereabouts().consider(new Peer(n, at)));
+          }
+        });
+    return reports;
+  }
+
+  CompletableFuture<byte[]> answer(
+      String from, byte[] body, Supplier<DiskReport> report, Executor mayBlock) {
+    Question question = Messages.decode(body, Question.class);
+    return node.whereabouts()
+        .admits(new Peer(from, question.address()), question.process())
+        .thenCompose(
+            admitted -> {
+              if (!admitted) {
+                throw FurrowException.refused("another process has the name " + from);
+              }
+              if (question.atGate() != null) {
+                fence.bind(question.atGate(), question.process());
+              }
+              Map<String, NodeAddress> addresses = new HashMap<>(node.peers().known());
+              addresses.keySet().retainAll(question.asked());
+              return supplyAsync(
+                  () -> Messages.encode(new Answer(report.get(), addresses)), mayBlock);
+            });
+  }
+}

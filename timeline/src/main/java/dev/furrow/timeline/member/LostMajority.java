@@ -1,0 +1,44 @@
+package dev.furrow.timeline.member;
+
+import static java.util.Comparator.comparing;
+
+import dev.furrow.timeline.gate.Standing;
+import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.wire.DiskReport;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A registry that can never elect again, because too many of its voters' nodes have answered that
+ * those disks are gone. Silence proves nothing.
+ *
+ * @param heir the survivor that has the most, on which all survivors agree
+ * @param term the highest that any has seen
+ */
+record LostMajority(Voter heir, long term) {
+  static @Nullable LostMajority among(
+      List<Voter> voters, Map<String, DiskReport> reports, long history) {
+    Map<Voter, Standing> survivors = new HashMap<>();
+    for (Voter voter : voters) {
+      DiskReport report = reports.get(voter.node());
+      if (report == null) {
+        return null;
+      }
+      survivors.put(voter, report.standingOf(voter, history));
+    }
+    survivors.values().removeIf(Standing.NOTHING::equals);
+    if (survivors.isEmpty() || 2 * survivors.size() > voters.size()) {
+      return null;
+    }
+    var heir =
+        Collections.max(
+            survivors.entrySet(),
+            comparing((Map.Entry<Voter, Standing> each) -> each.getValue().last())
+                .thenComparing(each -> each.getKey().node()));
+    long term = survivors.values().stream().mapToLong(Standing::term).max().orElseThrow();
+    return new LostMajority(heir.getKey(), term);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.furrow.timeline;
+
+import static dev.furrow.timeline.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.catalog.access.AuditEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that are lost, and disks that only seem so. */
+class LostDisksTest {
+  @TempDir Path root;
+
+  @Test
+  void aLogThatCanNotBeOpenedIsNotTakenForAnEmptyOne() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stopAll();
+      Path old = cluster.backUp("n2");
+      cluster.startAll().awaitOpenGates();
+      cluster.stop("n3");
+      cluster.node("n1").noteInTheEnd("held by n1 and n2");
+      cluster.stopAll();
+      cluster.restore("n2", old);
+
+      Path obstacle = blockLock(cluster.folder("n1"));
+      Stream.of("n1", "n2", "n3").forEach(cluster::start);
+      TestCluster.assertNoneLeads(cluster.nodes());
+
+      Files.delete(obstacle);
+      assertThat(cluster.node("n3").awaitCurrent().notes()).containsExactly("held by n1 and n2");
+    }
+  }
+
+  /** Ratis leaves the file that it was replacing empty. */
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "snapshot.*md5", "snapshot[._0-9]*"})
+  void aFileThatAFullDiskCutShortLosesNoEntry(String emptied) throws Exception {
+    try (var cluster = new TestCluster(root, 1).startAll()) {
+      cluster.node("n1").note("kept");
+      cluster.stopAll();
+      try (Stream<Path> tree = Files.walk(cluster.folder("n1"))) {
+        Path file =
+            tree.filter(path -> path.getFileName().toString().matches(emptied))
+                .findAny()
+                .orElseThrow();
+        Files.write(file, new byte[0]);
+        // A snapshot's checksum is written after it.
+        Files.deleteIfExists(Path.of(file + ".md5"));
+      }
+
+      assertThat(cluster.start("n1").awaitCurrent().notes()).containsExactly("kept");
+    }
+  }
+
+  /** Ratis then fails where it does on a full disk: in writing its lock file. */
+  private static Path blockLock(Path folder) throws IOException {
+    try (Stream<Path> tree = Files.walk(folder)) {
+      Path current = tree.filter(path -> path.endsWith("current")).findFirst().orElseThrow();
+      Path lock = current.resolveSibling("in_use.lock");
+      Files.deleteIfExists(lock);
+      return Files.createDirectory(lock);
+    }
+  }
+
+  @Test
+  void theLastDiskOfThreeCarriesOnAtAnOperatorsWord() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stop("n3");
+      long kept = cluster.node("n1").note("kept");
+      cluster.stop("n2");
+      for (String lost : List.of("n2", "n3")) {
+        cluster.wipe(lost);
+        cluster.start(lost);
+      }
+      TestNode survivor = cluster.node("n1");
+      await().atMost(PATIENCE).until(() -> !survivor.timeline.isLeader());
+      TestCluster.assertNoneLeads(cluster.nodes());
+
+      Files.writeString(cluster.folder("n1").resolve("disk-is-intact"), "two burned down");
+      cluster.awaitVoters("n1", "n2", "n3");
+      cluster.awaitOpenGates();
+      cluster.stop("n1");
+      TestNode heir = cluster.node("n2");
+      heir.noteInTheEnd("after");
+      assertThat(heir.notes()).containsExactly("kept", "after");
+      assertThat(heir.audit("recover_registry"))
+          .extracting(AuditEntry::reason)
+          .containsExactly("two burned down");
+      assertThat(heir.timeline.catalog().cluster().lost())
+          .singleElement()
+          .matches(lost -> lost.from() > kept);
+    }
+  }
+
+  @Test
+  void aWordMakesNoLoneMemberWhileTheOthersAreMerelySilent() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stopAll();
+      cluster.wipe("n2");
+      Path word = Files.writeString(cluster.folder("n1").resolve("disk-is-intact"), "I think so");
+      Stream.of("n1", "n2").forEach(cluster::start);
+      await().atMost(PATIENCE).until(() -> !Files.exists(word));
+      TestCluster.assertNoneLeads(cluster.nodes());
+
+      assertThat(cluster.start("n3").awaitCurrent().timeline.catalog().cluster().lost()).isEmpty();
+    }
+  }
+}

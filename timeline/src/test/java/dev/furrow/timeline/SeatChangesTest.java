@@ -1,0 +1,122 @@
+package dev.furrow.timeline;
+
+import static dev.furrow.timeline.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.timeline.gate.Voter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Seats that move while other members are away. */
+class SeatChangesTest {
+  @TempDir Path root;
+
+  @Test
+  void aSeatMovesOneVoterAtATime() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      cluster.node("n1").drain("n3");
+      cluster.awaitVoters("n1", "n2", "n4");
+      cluster.stopAll();
+
+      assertThat(changesIn(cluster.folder("n1")))
+          .isNotEmpty()
+          .allSatisfy(
+              change ->
+                  assertThat(
+                          Stream.concat(
+                                  change.getPeersList().stream(), change.getOldPeersList().stream())
+                              .distinct())
+                      .hasSize(Math.min(change.getPeersCount(), change.getOldPeersCount()) + 1)
+                      .hasSize(Math.max(change.getPeersCount(), change.getOldPeersCount())));
+    }
+  }
+
+  private static List<RaftConfigurationProto> changesIn(Path folder) throws IOException {
+    List<RaftConfigurationProto> changes = new ArrayList<>();
+    try (Stream<Path> tree = Files.walk(folder)) {
+      for (Path file : tree.filter(f -> f.getFileName().toString().startsWith("log_")).toList()) {
+        LogSegment.readSegmentFile(
+            file.toFile(),
+            LogSegmentPath.matchLogSegment(file).getStartEnd(),
+            SizeInBytes.valueOf("8MB"),
+            CorruptionPolicy.EXCEPTION,
+            null,
+            entry -> changes.add(entry.getConfigurationEntry()));
+      }
+    }
+    return changes.stream().filter(change -> change.getOldPeersCount() > 0).toList();
+  }
+
+  @Test
+  void aDrainedMemberKeepsItsSeatWhileTheMajorityNeedsIt() throws Exception {
+    try (var cluster = new TestCluster(root, 5).startAll()) {
+      cluster.awaitOpenGates();
+      Stream.of("n4", "n5").forEach(cluster::stop);
+      TestNode first = cluster.node("n1");
+      first.noteInTheEnd("without two");
+      await().atMost(PATIENCE).until(() -> !first.timeline.liveNodes().contains("n5"));
+
+      first.drain("n3");
+      await()
+          .during(Duration.ofSeconds(3))
+          .until(() -> first.timeline.voters().stream().anyMatch(v -> v.node().equals("n3")));
+      first.noteInTheEnd("still working");
+
+      cluster.start("n4");
+      cluster.start("n5");
+      await().atMost(PATIENCE).until(() -> !first.timeline.members().contains("n3"));
+    }
+  }
+
+  @Test
+  void aMemberThatMissedAChangeOfSeatsVotesForTheNewcomer() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      String asleep = cluster.nodesBut(leader).get(0).name;
+      String drained = cluster.nodesBut(leader).get(1).name;
+      TestNode newcomer = cluster.node("n4");
+      cluster.isolate(asleep);
+      newcomer.drain(drained);
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(newcomer.timeline.voters())
+                      .extracting(Voter::node)
+                      .containsExactlyInAnyOrder(leader.name, asleep, "n4"));
+      newcomer.noteInTheEnd("before");
+
+      cluster.stop(leader.name);
+      cluster.heal();
+      newcomer.noteInTheEnd("after");
+      assertThat(newcomer.notes()).containsExactly("before", "after");
+    }
+  }
+
+  @Test
+  void aSeatMovesFromAZoneThatHasTwoToOneThatHasNone() throws Exception {
+    try (var cluster = new TestCluster(root, 3)) {
+      cluster.place("n1", "a");
+      cluster.place("n2", "a");
+      cluster.place("n3", "b");
+      cluster.place("n4", "c");
+      cluster.startAll().start("n4");
+
+      cluster.awaitVoters("n1", "n3", "n4");
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.furrow.timeline;
+
+import static dev.furrow.timeline.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.timeline.wire.Messages;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Leaders that are up, and can't do their job or misjudge who else is. */
+class UnfitLeaderTest {
+  @TempDir Path root;
+
+  @Test
+  void aLeaderThatNobodyCanConnectToGivesWay() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode unreachable = cluster.leader();
+      cluster.filter((from, to, _) -> from.equals(to) || !to.equals(unreachable.name));
+
+      cluster.nodesBut(unreachable).getFirst().noteInTheEnd("without it");
+      await().atMost(PATIENCE).until(() -> !unreachable.isCurrent());
+    }
+  }
+
+  @Test
+  void aNodeThatHungUpIsAskedAgainIfThePingIsLost() throws Exception {
+    try (var cluster = new TestCluster(root, 2).startAll()) {
+      AtomicInteger heartbeats = new AtomicInteger();
+      AtomicInteger pings = new AtomicInteger();
+      cluster.filter(
+          (from, _, type) ->
+              !from.equals("twin")
+                  || !type.equals(Messages.HEARTBEAT)
+                  || heartbeats.incrementAndGet() < 2);
+      // A connection in n2's name that ends while n2 is well.
+      TestNode twin = cluster.start("twin", "n2");
+      await().atMost(PATIENCE).until(() -> heartbeats.get() > 10);
+      cluster.filter(
+          (from, to, type) ->
+              !from.equals("twin")
+                  && (!type.equals(Messages.PING)
+                      || !to.equals("n2")
+                      || pings.incrementAndGet() > 1));
+      cluster.stop("twin");
+
+      await().atMost(PATIENCE).until(() -> pings.get() > 1);
+      assertThat(twin.timeline.catalog().created()).isFalse();
+    }
+  }
+}
