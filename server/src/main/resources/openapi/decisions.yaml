@@ -122,6 +122,6 @@ components:
       properties:
         value: {$ref: '#/components/schemas/Cell'}
         status: {$ref: '#/components/schemas/ValueStatus'}
-        degraded: {type: boolean, description: It does without the rows of an accepted gap.}
+        degraded: {type: boolean, description: Rows that it depends on may be missing.}
         event_time: {$ref: '#/components/schemas/TimeOrNull'}
         accepted_at: {$ref: '#/components/schemas/TimeOrNull'}

@@ -31,7 +31,7 @@ paths:
                     required: [feature_names]
                     properties:
                       feature_names: {type: array, items: {type: string}}
-                      degraded: {type: boolean, description: "Some row accepted more than 5 s of lag, or a gap."}
+                      degraded: {type: boolean, description: "Some row has more than 5 s of lag, or a value that may lack rows."}
                   results:
                     type: array
                     items:

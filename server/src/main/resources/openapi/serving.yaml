@@ -39,7 +39,7 @@ paths:
                   score: {$ref: '#/components/schemas/Score'}
                   as_of: {$ref: '#/components/schemas/Time'}
                   lag_ms: {type: integer}
-                  degraded: {type: boolean, description: 'The answer accepted more than 5 s of lag, or a gap.'}
+                  degraded: {type: boolean, description: 'The answer accepted more than 5 s of lag, or a value may lack rows.'}
                   unknown_entity: {type: boolean, description: No table had a row of the entity.}
                   decision_id: {type: string}
                   features: {$ref: '#/components/schemas/Cells'}
@@ -81,6 +81,8 @@ paths:
                 properties:
                   event_time: {$ref: '#/components/schemas/Time'}
                   as_of: {$ref: '#/components/schemas/Time'}
+                  lag_ms: {type: integer, description: How far the slowest feed is behind event_time. Absent if as_of was given.}
+                  degraded: {type: boolean, description: That lag is over 5 s.}
                   values:
                     type: array
                     items:
@@ -90,7 +92,7 @@ paths:
                         feature: {$ref: '#/components/schemas/FeatureRef'}
                         value: {$ref: '#/components/schemas/Cell'}
                         status: {$ref: '#/components/schemas/ValueStatus'}
-                        degraded: {type: boolean, description: It does without the rows of an accepted gap.}
+                        degraded: {type: boolean, description: Rows that it depends on may be missing.}
                         event_time: {$ref: '#/components/schemas/TimeOrNull'}
                         accepted_at: {$ref: '#/components/schemas/TimeOrNull'}
   /v1/history:

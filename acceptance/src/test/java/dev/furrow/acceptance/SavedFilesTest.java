@@ -205,7 +205,7 @@ class SavedFilesTest {
   }
 
   @Test
-  void aLoadMustHaveTheColumnsThatAggregatesRead() {
+  void aLoadMustHaveEveryColumnWhetherOrNotAViewReadsIt() {
     cli.write("untyped.csv", "borrower_id,event_id,event_time,amount\n1,a," + TO + ",7\n");
     cli.write("unpriced.csv", "borrower_id,event_id,event_time,type\n2,a," + AT + ",fee\n");
     String range = " --from " + FROM + " --to " + TO + " --available-after 1m";
@@ -215,10 +215,12 @@ class SavedFilesTest {
     String unpriced = "import " + source + " unpriced.csv" + range;
 
     assertThat(cli.refusal((Object[]) unpriced.split(" ")))
-        .contains("no column amount", source + "_totals@v1", "--null-column amount");
+        .contains("no column amount", "--null-column amount");
     assertThat(cli.text((Object[]) (unpriced + " --null-column amount").split(" ")))
         .contains("Published");
-    assertThat(cli.text((Object[]) untyped.split(" "))).contains("Published");
+    assertThat(cli.refusal((Object[]) untyped.split(" "))).contains("no column type");
+    assertThat(cli.text((Object[]) (untyped + " --null-column type").split(" ")))
+        .contains("Published");
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -133,6 +134,9 @@ final class CatalogDraft {
   Catalog finish() {
     changedLoads.keySet().forEach(id -> changedTables.computeIfAbsent(id, base::table));
     changedGaps.keySet().forEach(id -> changedTables.computeIfAbsent(id, base::table));
+    if (upgradedAt(cluster) != upgradedAt(base.cluster)) {
+      base.tables().forEach(table -> changedTables.putIfAbsent(table.id(), table));
+    }
     changedTables.values().forEach(table -> tables.put(table.name(), historyOf(table)));
     changedModels.forEach(
         (name, model) ->
@@ -169,7 +173,26 @@ final class CatalogDraft {
       before.loads().forEach(load -> allLoads.putIfAbsent(load.id(), load));
       before.gaps().forEach(gap -> allGaps.putIfAbsent(gap.id(), gap));
     }
-    return new TableHistory(table, List.copyOf(allLoads.values()), List.copyOf(allGaps.values()));
+    return new TableHistory(
+        table,
+        List.copyOf(allLoads.values()),
+        List.copyOf(allGaps.values()),
+        upgradedAt(cluster),
+        earlierVersion(table));
+  }
+
+  private static long upgradedAt(@Nullable ClusterRecord cluster) {
+    return cluster == null ? Times.NEVER : cluster.upgradedAt();
+  }
+
+  /** The stored view's previous version, if that was there when this one was created. */
+  private @Nullable TableHistory earlierVersion(Table table) {
+    if (table.kind() == Table.Kind.SOURCE) {
+      return null;
+    }
+    ViewId id = ViewId.parse(table.name());
+    TableHistory earlier = tables.get(new ViewId(id.name(), id.version() - 1).toString());
+    return earlier != null && earlier.table().createdAt() < table.createdAt() ? earlier : null;
   }
 
   private ModelDraft model(String name) {

@@ -10,6 +10,6 @@ final class RowOptions extends FileOptions {
       names = "--null-column",
       split = ",",
       paramLabel = "FIELD",
-      description = "A field that the files lack, and that may erase stored values.")
+      description = "A field that the files lack, and that is to be null in their rows.")
   Set<String> nullColumns = new HashSet<>();
 }

@@ -35,6 +35,11 @@ public record LoadState(
     return publishedAt <= acceptanceTime && acceptanceTime < revertedAt;
   }
 
+  /** Whether it is an import that a snapshot has, but that came after an acceptance time. */
+  public boolean isSimulated(long acceptanceTime, long snapshot) {
+    return publishedAt > acceptanceTime && kind == Kind.IMPORT && visibleAt(snapshot);
+  }
+
   public boolean ownsRange() {
     return kind != Kind.PATCH;
   }

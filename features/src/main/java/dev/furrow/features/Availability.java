@@ -2,8 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StoredView;
-import dev.furrow.catalog.tables.Coverage;
-import dev.furrow.catalog.tables.Losses;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,29 +37,32 @@ final class Availability {
       return ttl == Times.NEVER ? Times.BEGINNING : time - ttl;
     }
 
-    /** What the given kind of losses are in its table. */
-    Losses losses(Catalog catalog, Function<TableHistory, Losses> kind) {
-      return tableId == View.NO_TABLE ? Losses.NONE : kind.apply(catalog.history(tableId));
+    /** Whether a table that holds this much has a value to give, whole or not. */
+    boolean isCovered(Extent extent, long time) {
+      return extent.coverage(field).covers(window == null ? time : window.start(time), time);
     }
 
-    /** Whether no gap is within its reach, at {@code time} or later. */
-    boolean isPastGaps(Catalog catalog, long time, long asOf) {
-      return tableId == View.NO_TABLE
-          || !catalog.history(tableId).losses(asOf).all().touches(reach(time), Times.NEVER);
+    /** Whether it may have rows that were stored without the field, and that would count. */
+    boolean mayMeetRowsWithoutField(Extent extent, long time) {
+      return window == null
+          ? extent.mayHaveRowsWithout(field, reach(time))
+          : extent.mayCoverRowsWithout(field, reach(time));
     }
 
-    /** Whether serving could answer. */
+    /** Whether every entity's value is whole, whatever rows it has. */
+    boolean isWhole(Extent extent, long time) {
+      long first = reach(time);
+      return isCovered(extent, time)
+          && !extent.losses().all().touches(first, Times.NEVER)
+          && !mayMeetRowsWithoutField(extent, time)
+          && (window != null
+              || extent.coverage(TableHistory.NO_FIELD).covers(extent.neededFrom(first), time));
+    }
+
+    /** Whether serving has a whole value for every entity. */
     boolean isMet(Catalog catalog, long time, long asOf) {
       return publishedAt <= asOf
-          && (tableId == View.NO_TABLE
-              || covers(catalog.history(tableId).coverage(asOf, field), time));
-    }
-
-    /** Whether it could have, given the definitions and imports that the snapshot has. */
-    boolean isMetInSimulation(Catalog catalog, long time, long snapshot) {
-      return publishedAt <= snapshot
-          && (tableId == View.NO_TABLE
-              || covers(catalog.history(tableId).simulatedCoverage(time, snapshot, field), time));
+          && (tableId == View.NO_TABLE || isWhole(catalog.history(tableId).at(asOf), time));
     }
 
     /**
@@ -73,13 +74,9 @@ final class Availability {
         return true;
       }
       TableHistory history = catalog.history(tableId);
-      Coverage coverage = history.coverage(asOf, field);
-      return coverage == history.coverage(Times.NEVER - 1, field)
-          && coverage.firstUncovered(time) == Times.NEVER;
-    }
-
-    private boolean covers(Coverage coverage, long time) {
-      return coverage.covers(window == null ? time : window.start(time), time);
+      Extent extent = history.at(asOf);
+      return extent == history.at(Times.NEVER - 1)
+          && extent.coverage(field).firstUncovered(time) == Times.NEVER;
     }
   }
 
@@ -126,10 +123,12 @@ final class Availability {
     return onlyFor == null || onlyFor == other;
   }
 
-  /** As {@link #inDoubt}, for training, which also knows of gaps that were found later. */
+  /** As {@link #inDoubt}, for training, which also knows of later gaps and rules. */
   Group[] inDoubtWithHindsight(Catalog catalog, long time) {
     for (Need need : strictest) {
-      if (need.tableId() != View.NO_TABLE && !catalog.history(need.tableId()).gaps().isEmpty()) {
+      if (need.tableId() != View.NO_TABLE
+          && (!catalog.cluster().isUpgraded(time)
+              || !catalog.history(need.tableId()).gaps().isEmpty())) {
         return groups;
       }
     }
@@ -145,7 +144,7 @@ final class Availability {
     }
     boolean staysMet = true;
     for (Need need : strictest) {
-      if (!need.isMet(catalog, time, asOf) || !need.isPastGaps(catalog, time, asOf)) {
+      if (!need.isMet(catalog, time, asOf)) {
         return groups;
       }
       staysMet = staysMet && need.staysMet(catalog, time, asOf);
@@ -163,10 +162,8 @@ final class Availability {
       return new Need(publishedAt, View.NO_TABLE, TableHistory.NO_FIELD, null, Times.NEVER);
     }
     TableHistory history = catalog.history(feature.view().tableId());
-    int field = feature.state().lastField();
     // Fields that were added together have the same coverage, so the first can stand for all.
-    List<Long> addedAt = history.table().fieldsAddedAt();
-    int first = field < 0 ? field : addedAt.indexOf(addedAt.get(field));
+    int first = history.firstAddedWith(feature.state().lastField());
     long ttl =
         feature.view().definition() instanceof StoredView stored && stored.ttl() != null
             ? Times.of(stored.ttl())

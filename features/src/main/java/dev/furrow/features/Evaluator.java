@@ -1,7 +1,9 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.tables.Losses;
+import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Frame;
@@ -15,8 +17,14 @@ import dev.furrow.store.Slice;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /**
  * Computes features, for reads, scoring, training and the gate alike. Keep one per thread.
@@ -28,7 +36,11 @@ public final class Evaluator {
   private static final byte AS_SERVED = 0;
 
   private static final byte SIMULATED = 1;
-  private static final byte NOT_AT_ALL = 2;
+
+  /** Simulated, and being read in the present pass. */
+  private static final byte SIMULATING = 2;
+
+  private static final byte NOT_AT_ALL = 3;
 
   private static final LongAdder SUMMARISED_SCANS = new LongAdder();
 
@@ -41,6 +53,11 @@ public final class Evaluator {
   private final Scans scans = new Scans();
   private final Values values = new Values();
   private byte[] modes = {};
+
+  /** The tables from which the last training row took a value of each kind, if any was in doubt. */
+  private final BitSet servedTables = new BitSet();
+
+  private final BitSet simulatedTables = new BitSet();
 
   /** Whether every mode is {@link #AS_SERVED}, as it nearly always is. */
   private boolean allAsServed = true;
@@ -103,8 +120,8 @@ public final class Evaluator {
     Availability availability = begin(plan, catalog, inputs);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     for (Availability.Group group : availability.inDoubt(catalog, eventTime, asOf)) {
-      Harm.Read read = new Harm.Read(reader, store, entity, eventTime, sight);
-      assign(group, AS_SERVED, harmAsServed(group.need(), catalog, read, asOf));
+      Harm.Read read = new Harm.Read(catalog, reader, store, entity, eventTime);
+      assign(group, AS_SERVED, harm(group.need(), read, asOf, table -> table.at(asOf), sight));
     }
     prefetch(plan, store, entity, eventTime, sight);
     readTables(plan, store, entity, eventTime, sight, AS_SERVED);
@@ -161,27 +178,66 @@ public final class Evaluator {
       long snapshot,
       Inputs inputs) {
     Availability availability = begin(plan, catalog, inputs);
-    Sight simulation = Sight.simulated(time, snapshot, catalog::loadStates);
+    servedTables.clear();
+    simulatedTables.clear();
     Sight served = Sight.at(time, catalog::loadStates);
+    Harm.Read read = new Harm.Read(catalog, reader, store, entity, time);
+    Map<Integer, List<Availability.Group>> simulatedByField = new HashMap<>();
     for (Availability.Group group : availability.inDoubtWithHindsight(catalog, time)) {
       Availability.Need need = group.need();
-      Harm.Read read = new Harm.Read(reader, store, entity, time, served);
-      Harm harm = harmAsServed(need, catalog, read, time);
-      if (harm == Harm.NOT_AVAILABLE) {
-        read = new Harm.Read(reader, store, entity, time, simulation);
-        assign(group, SIMULATED, harmInSimulation(need, catalog, read, snapshot));
-      } else {
-        // Serving did answer, so a gap that was found later can only mark the value.
-        Losses later = need.losses(catalog, table -> table.lossesInHindsight(time, snapshot));
-        assign(group, AS_SERVED, read.harm(need, later) == Harm.NONE ? harm : Harm.DEGRADED);
+      Harm harm = harm(need, read, time, table -> table.at(time), served);
+      if (harm != Harm.NOT_AVAILABLE) {
+        // Serving did answer, so what was found out later can only mark the value.
+        Harm later = harm(need, read, time, table -> table.inHindsight(time, snapshot), served);
+        assign(group, AS_SERVED, later == Harm.NONE ? harm : Harm.DEGRADED);
+        servedTables.set(need.tableId());
+        continue;
+      }
+      Sight sight = simulation(catalog, time, snapshot, need.field());
+      harm = harm(need, read, snapshot, table -> table.simulated(time, snapshot), sight);
+      assign(group, SIMULATED, harm);
+      simulatedTables.set(need.tableId());
+      if (harm != Harm.NOT_AVAILABLE) {
+        simulatedByField.computeIfAbsent(need.field(), _ -> new ArrayList<>()).add(group);
       }
     }
-    prefetch(plan, store, entity, time, allAsServed ? served : simulation);
+    Sight widest =
+        allAsServed ? served : simulation(catalog, time, snapshot, TableHistory.NO_FIELD);
+    prefetch(plan, store, entity, time, widest);
     readTables(plan, store, entity, time, served, AS_SERVED);
-    if (!allAsServed) {
-      readTables(plan, store, entity, time, simulation, SIMULATED);
-    }
+    simulatedByField.forEach(
+        (field, groups) -> {
+          setModes(groups, SIMULATING);
+          readTables(
+              plan, store, entity, time, simulation(catalog, time, snapshot, field), SIMULATING);
+          setModes(groups, SIMULATED);
+        });
     return derive(plan);
+  }
+
+  /** Whether the last training row has a value from this table as serving saw it. */
+  public boolean tookAsServed(int tableId) {
+    return servedTables.get(tableId) || !simulatedTables.get(tableId);
+  }
+
+  /** Whether it has a simulated one. */
+  public boolean tookSimulated(int tableId) {
+    return simulatedTables.get(tableId);
+  }
+
+  /** A batch from before the field existed has no say in it, where an import has brought it. */
+  private static Sight simulation(Catalog catalog, long time, long snapshot, int field) {
+    return catalog.cluster().isUpgraded(snapshot)
+        ? Sight.simulated(time, snapshot, catalog::loadStates, id -> catalog.load(id).lacks(field))
+        : Sight.simulatedBeforeUpgrade(time, snapshot, catalog::loadStates);
+  }
+
+  private void setModes(List<Availability.Group> groups, byte mode) {
+    for (Availability.Group group : groups) {
+      for (int index : group.indexes()) {
+        modes[index] = mode;
+      }
+    }
   }
 
   private Availability begin(Plan plan, Catalog catalog, Inputs inputs) {
@@ -199,19 +255,21 @@ public final class Evaluator {
     return plan.availability(catalog);
   }
 
-  private static Harm harmAsServed(
-      Availability.Need need, Catalog catalog, Harm.Read read, long asOf) {
-    return need.isMet(catalog, read.time(), asOf)
-        ? read.harm(need, need.losses(catalog, table -> table.losses(asOf)))
-        : Harm.NOT_AVAILABLE;
-  }
-
-  private static Harm harmInSimulation(
-      Availability.Need need, Catalog catalog, Harm.Read read, long snapshot) {
-    return need.isMetInSimulation(catalog, read.time(), snapshot)
-        ? read.harm(
-            need, need.losses(catalog, table -> table.simulatedLosses(read.time(), snapshot)))
-        : Harm.NOT_AVAILABLE;
+  /**
+   * @param definedBy the feature counts if it was published by then
+   */
+  private static Harm harm(
+      Availability.Need need,
+      Harm.Read read,
+      long definedBy,
+      Function<TableHistory, Extent> extent,
+      Sight sight) {
+    if (need.publishedAt() > definedBy) {
+      return Harm.NOT_AVAILABLE;
+    }
+    return need.tableId() == View.NO_TABLE
+        ? Harm.NONE
+        : read.harm(need, extent.apply(read.catalog().history(need.tableId())), sight);
   }
 
   private void assign(Availability.Group group, byte wanted, Harm harm) {

@@ -1,34 +1,84 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Losses;
+import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.LoadState;
+import dev.furrow.store.Block;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.StoreReader;
 
-/** What a table's gaps do to one entity's value. */
+/** What the holes in a table's history do to one entity's value. */
 enum Harm {
   NONE,
   DEGRADED,
   NOT_AVAILABLE;
 
   /** The read that is to be judged. */
-  record Read(StoreReader reader, ShardStore store, EntityKey entity, long time, Sight sight) {
-    Harm harm(Availability.Need need, Losses losses) {
-      long first = need.reach(time);
-      if (!losses.all().touches(first, time)) {
+  record Read(Catalog catalog, StoreReader reader, ShardStore store, EntityKey entity, long time) {
+    /**
+     * @param extent what the need's table holds
+     * @param sight which chooses those rows
+     */
+    Harm harm(Availability.Need need, Extent extent, Sight sight) {
+      if (!need.isCovered(extent, time)) {
+        return NOT_AVAILABLE;
+      }
+      if (need.isWhole(extent, time)) {
         return NONE;
       }
+      long reach = need.reach(time);
+      long first = reach;
+      boolean inDoubt = need.mayMeetRowsWithoutField(extent, time);
       if (need.window() == null) {
-        // A stored value is its newest row, so whatever was lost before that row is no loss.
+        // A stored value is its newest row, so whatever is missing before that row is no loss.
         Slice found = reader.latest(store, need.tableId(), entity, time, sight);
-        first = found == null ? first : Math.max(first, found.block().time(found.from()));
+        first = found == null ? reach : Math.max(reach, found.block().time(found.from()));
+        long from = Math.max(first, extent.neededFrom(reach));
+        inDoubt =
+            (inDoubt && found != null && lacksField(need, found, reach))
+                || !extent.coverage(TableHistory.NO_FIELD).covers(from, time);
+      } else {
+        inDoubt = inDoubt && anyLacksField(need, reach, sight);
       }
+      Losses losses = extent.losses();
       if (losses.refused().touches(first, time)) {
         return NOT_AVAILABLE;
       }
-      return losses.all().touches(first, time) ? DEGRADED : NONE;
+      return inDoubt || losses.all().touches(first, time) ? DEGRADED : NONE;
+    }
+
+    private boolean anyLacksField(Availability.Need need, long first, Sight sight) {
+      int slices = reader.events(store, need.tableId(), entity, first, time + 1, sight);
+      for (int i = 0; i < slices; i++) {
+        if (lacksField(need, reader.slice(i), first)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Whether a row from {@code first} on is null only because it came before the field did. */
+    private boolean lacksField(Availability.Need need, Slice slice, long first) {
+      Block block = slice.block();
+      int field = need.field();
+      boolean streamed = block.loadId() == LoadState.STREAMED;
+      if (!streamed && !catalog.load(block.loadId()).lacks(field)) {
+        return false;
+      }
+      long addedAt = catalog.table(need.tableId()).fieldsAddedAt().get(field);
+      for (int row = Math.max(slice.from(), block.firstRowFrom(first)); row < slice.to(); row++) {
+        if ((!slice.isMasked() || (slice.liveMask()[row >>> 6] & (1L << row)) != 0)
+            && block.isNull(field, row)
+            && (!streamed || Math.max(block.time(row), slice.acceptedAt(row)) < addedAt)) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 }

@@ -113,6 +113,11 @@ public final class Plan {
     return refs;
   }
 
+  /** The tables that it reads. */
+  public IntStream tableIds() {
+    return IntStream.concat(Arrays.stream(sourceIds), Arrays.stream(storedTableIds));
+  }
+
   public int size() {
     return refs.size();
   }

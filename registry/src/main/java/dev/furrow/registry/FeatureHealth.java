@@ -5,7 +5,9 @@ import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.tables.Cadence;
 import dev.furrow.catalog.tables.Coverage;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
@@ -17,6 +19,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,13 +42,16 @@ final class FeatureHealth {
   List<String> objections(ModelSpec spec, Map<Integer, Long> watermarks) {
     Set<String> objections = new LinkedHashSet<>();
     for (Feature feature : catalog.pinned(spec.refs())) {
-      Stream.of(unavailable(feature), gapBetweenLoads(feature), stopped(feature.view()))
+      Stream.of(unavailable(feature), lackingHistory(feature), stopped(feature.view()))
           .filter(Objects::nonNull)
           .forEach(objections::add);
     }
     for (Table table : catalog.tablesBehind(spec.refs())) {
       long watermark = watermarks.getOrDefault(table.id(), Times.BEGINNING);
-      Stream.of(overdue(table.id()), lagging(table, watermark, spec.tolerateLag()))
+      Stream.of(
+              overdue(table.id()),
+              missedLoad(table.id(), /* surely= */ true),
+              lagging(table, watermark, spec.tolerateLag()))
           .filter(Objects::nonNull)
           .forEach(objections::add);
     }
@@ -89,12 +95,30 @@ final class FeatureHealth {
                 feature.ref(), catalog.table(feature.view().tableId()).name(), gaps.getLast());
   }
 
-  /** Accepted gaps stop nothing, since their tables' teams have chosen answers over refusals. */
+  /** Why answers would be degraded. Accepted gaps are their teams' choice of that over refusals. */
   List<String> degradations(List<FeatureRef> refs) {
-    return catalog.gapsBehind(refs, time, time).stream()
-        .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
-        .map(gap -> "its answers will be degraded: " + gap.describe())
+    return catalog.pinned(refs).stream()
+        .flatMap(feature -> degradations(feature).stream())
+        .distinct()
+        .map(reason -> "its answers will be degraded: " + reason)
         .toList();
+  }
+
+  /** The same for one feature, without those that it is derived from. */
+  List<String> degradations(Feature feature) {
+    int tableId = feature.view().tableId();
+    if (tableId == View.NO_TABLE) {
+      return List.of();
+    }
+    List<String> reasons = new ArrayList<>();
+    catalog.gapsBehind(List.of(feature.ref()), time, time).stream()
+        .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
+        .forEach(gap -> reasons.add(gap.describe()));
+    if (reasons.isEmpty() && unavailable(feature) == null) {
+      Stream.ofNullable(unknownHistory(feature)).forEach(reasons::add);
+    }
+    Stream.ofNullable(missedLoad(tableId, /* surely= */ false)).forEach(reasons::add);
+    return reasons;
   }
 
   @Nullable String stopped(View view) {
@@ -108,22 +132,72 @@ final class FeatureHealth {
     TableHistory history = catalog.history(tableId);
     long end = history.loadedThrough(time);
     Duration limit = history.table().maxLag();
-    if (limit == null || end == Times.BEGINNING || !history.overdue(time)) {
+    if (limit == null
+        || end == Times.BEGINNING
+        || !history.at(time).isOverdue(age(history), time)) {
       return null;
     }
     return "%s is not current: its newest load ends at %s, a lag over its max_lag of %s (load newer rows)"
         .formatted(history.table().name(), Times.format(end), Durations.format(limit));
   }
 
-  private @Nullable String gapBetweenLoads(Feature feature) {
-    if (!(feature.view().definition() instanceof StoredView stored) || stored.stream() != null) {
+  /**
+   * @param surely only if the view's loads have shown how often they come
+   */
+  private @Nullable String missedLoad(int tableId, boolean surely) {
+    TableHistory history = catalog.history(tableId);
+    Cadence cadence = history.at(time).cadence();
+    if (!history.at(time).isLate(age(history), time) || (surely && !cadence.established())) {
       return null;
     }
-    List<TimeRange> gaps = coverage(feature).gaps();
-    return gaps.isEmpty()
+    return "%s is not current: its newest load ends at %s, and one is expected every %s (load newer rows, or state its max_lag)"
+        .formatted(
+            history.table().name(),
+            Times.format(history.loadedThrough(time)),
+            Durations.formatMicros(cadence.interval()));
+  }
+
+  /** Of a batch view's newest load. */
+  private long age(TableHistory history) {
+    long age = history.lag(Times.BEGINNING, time);
+    return catalog.cluster().isUpgraded(time) ? catalog.cluster().clock().realLag(age, time) : age;
+  }
+
+  /** Without a ttl, no waiting gets past the time before a history begins, so that only warns. */
+  private @Nullable String lackingHistory(Feature feature) {
+    if (!(feature.view().definition() instanceof StoredView stored)) {
+      return null;
+    }
+    List<TimeRange> holes = coverage(feature).gaps();
+    if (stored.stream() == null && !holes.isEmpty()) {
+      return "%s is not complete: its loads leave a gap from %s (load that range)"
+          .formatted(stored.id(), holes.getLast());
+    }
+    Extent extent = catalog.history(feature.view().tableId()).at(time);
+    boolean hasHoles = !extent.coverage(TableHistory.NO_FIELD).gaps().isEmpty();
+    return unavailable(feature) == null && (stored.ttl() != null || hasHoles)
+        ? unknownHistory(feature)
+        : null;
+  }
+
+  /** Why some entity's newest row may be unknown, or may lack the feature. */
+  private @Nullable String unknownHistory(Feature feature) {
+    if (!(feature.view().definition() instanceof StoredView stored)) {
+      return null;
+    }
+    Extent extent = catalog.history(feature.view().tableId()).at(time);
+    TimeRange needed = new TimeRange(extent.neededFrom(feature.reach(time)), time + 1);
+    String wait = stored.ttl() == null ? "" : ", or wait until its ttl has passed it";
+    List<TimeRange> unknown = extent.coverage(TableHistory.NO_FIELD).gaps(needed);
+    if (!unknown.isEmpty()) {
+      return "%s is not complete: it has no history from %s, where an entity's newest row may be (load or import that range, with --allow-empty if it has no rows%s)"
+          .formatted(stored.id(), unknown.getLast(), wait);
+    }
+    List<TimeRange> lacking = coverage(feature).gaps(needed);
+    return lacking.isEmpty()
         ? null
-        : "%s is not complete: its loads leave a gap from %s (load that range)"
-            .formatted(stored.id(), gaps.getLast());
+        : "%s is not complete: the rows from %s were stored without it (load or import that range again%s)"
+            .formatted(feature.ref(), lacking.getLast(), wait);
   }
 
   private @Nullable String lagging(Table table, long watermark, Duration tolerated) {

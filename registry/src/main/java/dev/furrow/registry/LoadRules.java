@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -141,6 +142,8 @@ final class LoadRules {
     }
     if (load.state().ownsRange()) {
       Decision.failFor(ErrorCode.REFUSED, summary, objections(command));
+    } else if (decision.since(Edition.THIRD)) {
+      Decision.failFor(ErrorCode.REFUSED, summary, fieldsAddedSince(decision, load));
     }
     LoadReport report = command.report();
     String counts =
@@ -184,6 +187,17 @@ final class LoadRules {
               .formatted(report.hiddenPatches()));
     }
     return objections;
+  }
+
+  /** A patch owns no range that could be marked as lacking a field, so it would blank it unsaid. */
+  private static List<String> fieldsAddedSince(Decision decision, Load patch) {
+    List<Field> fields = decision.catalog.table(patch.tableId()).schema().fields();
+    List<String> added = fields.stream().skip(patch.fieldCount()).map(Field::name).toList();
+    return added.isEmpty()
+        ? List.of()
+        : List.of(
+            "its table has gained %s since it began, which its rows would blank (abandon it, and send the patch again)"
+                .formatted(ApplyPlan.list("field", added)));
   }
 
   private static long abandon(Decision decision, Load load) {

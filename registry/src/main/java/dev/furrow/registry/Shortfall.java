@@ -3,15 +3,17 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Coverage;
-import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Why a feature's value would not be whole at some time.
@@ -26,24 +28,38 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
     DEGRADED
   }
 
-  /** Whole features are left out. */
+  /** Refusals before marks, and the longest lasting first. */
+  private static final Comparator<Shortfall> WORST_FIRST =
+      Comparator.comparing(Shortfall::status).thenComparingLong(one -> -one.wholeFrom());
+
+  /** Whole features are left out. A derived one has the worst of those that it is derived from. */
   public static Map<FeatureRef, Shortfall> ofAll(Catalog catalog, long time) {
     FeatureHealth health = new FeatureHealth(catalog, time);
+    Map<FeatureRef, Optional<Shortfall>> own = new HashMap<>();
     Map<FeatureRef, Shortfall> found = new LinkedHashMap<>();
     for (View view : catalog.views()) {
       for (String name : view.definition().featureNames()) {
-        Feature feature = catalog.feature(new FeatureRef(view.id(), name));
-        List<GapStanding> gaps = catalog.gapsBehind(List.of(feature.ref()), time, time);
-        if (health.unavailable(feature) instanceof String reason) {
-          long wholeFrom = gaps.isEmpty() ? windowFilledAt(catalog, feature, time) : Times.NEVER;
-          found.put(feature.ref(), new Shortfall(Status.NOT_AVAILABLE, reason, wholeFrom));
-        } else if (!gaps.isEmpty()) {
-          String reason = gaps.getLast().describe();
-          found.put(feature.ref(), new Shortfall(Status.DEGRADED, reason, Times.NEVER));
-        }
+        FeatureRef ref = new FeatureRef(view.id(), name);
+        catalog.pinned(List.of(ref)).stream()
+            .map(used -> own.computeIfAbsent(used.ref(), _ -> of(catalog, health, used, time)))
+            .flatMap(Optional::stream)
+            .min(WORST_FIRST)
+            .ifPresent(worst -> found.put(ref, worst));
       }
     }
     return found;
+  }
+
+  private static Optional<Shortfall> of(
+      Catalog catalog, FeatureHealth health, Feature feature, long time) {
+    if (health.unavailable(feature) instanceof String reason) {
+      boolean hasGaps = !catalog.gapsBehind(List.of(feature.ref()), time, time).isEmpty();
+      long wholeFrom = hasGaps ? Times.NEVER : windowFilledAt(catalog, feature, time);
+      return Optional.of(new Shortfall(Status.NOT_AVAILABLE, reason, wholeFrom));
+    }
+    return health.degradations(feature).reversed().stream()
+        .findFirst()
+        .map(reason -> new Shortfall(Status.DEGRADED, reason, Times.NEVER));
   }
 
   private static long windowFilledAt(Catalog catalog, Feature feature, long time) {

@@ -210,7 +210,9 @@ final class TableChanges {
         Math.max(
             decision.time + (mayLag ? OLD_DEFINITION_LASTS : 0),
             newestEvents.getOrDefault(before.id(), 0L) + 1);
-    wholeFrom = addedAt.stream().reduce(wholeFrom, Math::max);
+    // Fields with one time are taken to have been added together.
+    long apart = decision.since(Edition.THIRD) ? 1 : 0;
+    wholeFrom = addedAt.stream().map(added -> added + apart).reduce(wholeFrom, Math::max);
     addedAt.addAll(Collections.nCopies(schema.fields().size() - addedAt.size(), wholeFrom));
     Duration maxLag = setting("max_lag", before.maxLag(), declared.maxLag(), edits);
     return new Table(

@@ -58,7 +58,7 @@ class GapsTest {
     harness.run(new Command.CloseGap(1, days(5, 3), "replayed"));
 
     assertThat(missing(harness.now())).isEmpty();
-    assertThat(history().simulatedCoverage(before, harness.now(), 0).gaps())
+    assertThat(history().simulated(before, harness.now()).coverage(0).gaps())
         .as("the rows had not come yet")
         .containsExactly(days(5, 3));
   }

@@ -216,7 +216,7 @@ class PromotionTest {
 
   @Test
   void aBatchViewNeedsRecentLoadsWithoutGaps() {
-    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(30), daysAgo(10));
+    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(50), daysAgo(10));
     assertThat(objectionsTo("bureau@v1:score")).singleElement().asString().contains("max_lag");
     cluster.load("bureau@v1", LoadState.Kind.LOAD, daysAgo(9), daysAgo(1));
     assertThat(cluster.refused(cluster.promoting(1)).reasons())

@@ -32,7 +32,7 @@ class RollbackTest {
 
   /** Version 1 pins the stored view, and version 2, the champion, does not. */
   private void moveOffTheStoredView() {
-    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(30), daysAgo(0));
+    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(50), daysAgo(0));
     cluster.promoteNew("bureau@v1:score");
     cluster.promoteNew(PURCHASES);
   }
@@ -80,7 +80,7 @@ class RollbackTest {
 
   @Test
   void neitherLagNorTheGateBlocksItAndStoppedViewsResumeInTheSameEntry() {
-    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(30), daysAgo(0));
+    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(50), daysAgo(0));
     cluster.promoteNew("ratios@v1:burden");
     cluster.promoteNew("bureau@v1:score");
     cluster.run(new Command.StopView(SPEND, false, null));
@@ -132,7 +132,7 @@ class RollbackTest {
 
   @Test
   void aFeedThatTheHolderLacksTooDoesNotNeedForce() {
-    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(30), daysAgo(0));
+    cluster.load("bureau@v1", LoadState.Kind.IMPORT, daysAgo(50), daysAgo(0));
     cluster.promoteNew("bureau@v1:score");
     cluster.promoteNew("bureau@v1:score");
     cluster.clock += 2 * Times.DAY;

@@ -1,5 +1,7 @@
 package dev.furrow.store;
 
+import java.util.function.LongPredicate;
+
 /**
  * Which rows a read sees.
  *
@@ -7,8 +9,19 @@ package dev.furrow.store;
  * @param importsBy imports published after {@code acceptedBy} but by this time are simulated
  * @param seesEchoes whether a row that was delivered again has the last delivery's acceptance time.
  *     If not, {@link StoreReader#events} gives it that of any, and is faster.
+ * @param givesWay the ids of the batches that serving had, but whose rows yield to a simulated
+ *     import's, as the stream's do
+ * @param replacesImports whether a simulated import hides those that serving had
  */
-public record Sight(long acceptedBy, long importsBy, Loads loads, boolean seesEchoes) {
+public record Sight(
+    long acceptedBy,
+    long importsBy,
+    Loads loads,
+    boolean seesEchoes,
+    LongPredicate givesWay,
+    boolean replacesImports) {
+  public static final LongPredicate NO_BATCH = _ -> false;
+
   public Sight {
     if (importsBy < acceptedBy) {
       throw new IllegalArgumentException("A snapshot cannot be earlier than the time read at");
@@ -17,19 +30,25 @@ public record Sight(long acceptedBy, long importsBy, Loads loads, boolean seesEc
 
   /** What serving saw at an acceptance time. */
   public static Sight at(long acceptedBy, Loads loads) {
-    return new Sight(acceptedBy, acceptedBy, loads, true);
+    return new Sight(acceptedBy, acceptedBy, loads, true, NO_BATCH, false);
   }
 
   /**
    * What serving would have seen at {@code acceptedBy}, had the rows of the imports published by
    * {@code snapshot} arrived when they first became available.
    */
-  public static Sight simulated(long acceptedBy, long snapshot, Loads loads) {
-    return new Sight(acceptedBy, snapshot, loads, true);
+  public static Sight simulated(
+      long acceptedBy, long snapshot, Loads loads, LongPredicate givesWay) {
+    return new Sight(acceptedBy, snapshot, loads, true, givesWay, false);
+  }
+
+  /** The same for a snapshot from before release 0.3.0, whose training sets never change. */
+  public static Sight simulatedBeforeUpgrade(long acceptedBy, long snapshot, Loads loads) {
+    return new Sight(acceptedBy, snapshot, loads, true, NO_BATCH, true);
   }
 
   /** For a read that wants the same values, but no acceptance times. */
   public Sight withoutEchoes() {
-    return new Sight(acceptedBy, importsBy, loads, false);
+    return new Sight(acceptedBy, importsBy, loads, false, givesWay, replacesImports);
   }
 }

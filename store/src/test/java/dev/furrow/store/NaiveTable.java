@@ -96,25 +96,34 @@ final class NaiveTable {
         state.keySet().removeIf(identity -> load.range().contains(identity.time));
       }
       for (Version version : log(entity)) {
-        boolean reimported = load.kind() == Kind.IMPORT && covered(simulated, version);
-        if (version.loadId == load.id() && !reimported) {
+        boolean reimported =
+            sight.replacesImports() && load.kind() == Kind.IMPORT && covered(simulated, version);
+        Version before = state.get(version.identity());
+        boolean yields =
+            before != null && givesWay(sight, load.id()) && !givesWay(sight, before.loadId);
+        if (version.loadId == load.id() && !reimported && !yields) {
           state.put(version.identity(), new Version(version.row, load.publishedAt(), load.id()));
         }
       }
     }
-    simulate(entity, at, real, simulated, state);
+    simulate(entity, sight, real, simulated, state);
     return state;
   }
 
   private void simulate(
       EntityKey entity,
-      long at,
+      Sight sight,
       List<LoadState> real,
       List<LoadState> imports,
       Map<Identity, Version> state) {
-    List<LoadState> realLoads = real.stream().filter(load -> load.kind() == Kind.LOAD).toList();
+    long at = sight.acceptedBy();
+    List<LoadState> realLoads =
+        real.stream()
+            .filter(load -> sight.replacesImports() ? load.kind() == Kind.LOAD : load.ownsRange())
+            .filter(load -> !givesWay(sight, load.id()))
+            .toList();
     Set<Identity> fromRealBatches = new HashSet<>(state.keySet());
-    fromRealBatches.removeIf(identity -> state.get(identity).loadId == 0);
+    fromRealBatches.removeIf(identity -> givesWay(sight, state.get(identity).loadId));
     for (int i = 0; i < imports.size(); i++) {
       LoadState load = imports.get(i);
       for (Version version : log(entity)) {
@@ -133,6 +142,10 @@ final class NaiveTable {
         }
       }
     }
+  }
+
+  private static boolean givesWay(Sight sight, long loadId) {
+    return loadId == 0 || sight.givesWay().test(loadId);
   }
 
   private static boolean covered(List<LoadState> owners, Version version) {

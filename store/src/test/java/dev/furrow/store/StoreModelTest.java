@@ -214,10 +214,17 @@ class StoreModelTest {
   private Sight anySight() {
     long at = random.nextBoolean() ? harness.now : anyInstant();
     return switch (random.nextInt(4)) {
-      case 0 -> Sight.simulated(at, Math.max(at, anyInstant()), harness.loads);
-      case 1 ->
-          Sight.simulated(Math.min(at, rows.time(RandomRows.TIMES)), harness.now, harness.loads);
+      case 0 -> anySimulation(at, Math.max(at, anyInstant()));
+      case 1 -> anySimulation(Math.min(at, rows.time(RandomRows.TIMES)), harness.now);
       default -> Sight.at(at, harness.loads);
+    };
+  }
+
+  private Sight anySimulation(long at, long snapshot) {
+    return switch (Math.floorMod(at + snapshot, 3)) {
+      case 0 -> Sight.simulatedBeforeUpgrade(at, snapshot, harness.loads);
+      case 1 -> Sight.simulated(at, snapshot, harness.loads, Sight.NO_BATCH);
+      default -> Sight.simulated(at, snapshot, harness.loads, id -> id % 2 == 0);
     };
   }
 

@@ -32,15 +32,14 @@ public record GapStanding(
     OPEN,
     /** Degraded. */
     ACCEPTED,
-    /** Whole, for as long as the loads that own its range are published. */
+    /** Whole, for as long as the loads that own its range are published, or none is around it. */
     FILLED,
     /** Whole, since its rows were streamed after all. */
     CLOSED
   }
 
-  static GapStanding of(Table table, Gap gap, Coverage loaded, long asOf) {
+  static GapStanding of(Table table, Gap gap, Losses losses, long asOf) {
     Gap.Version version = Objects.requireNonNull(gap.at(asOf));
-    Losses losses = Losses.of(List.of(gap), loaded, asOf, asOf);
     Status status;
     if (losses.isEmpty()) {
       status = gap.closedAt() <= asOf ? Status.CLOSED : Status.FILLED;

@@ -62,6 +62,11 @@ public record Load(
     return state.sealedAt() == Times.NEVER ? Status.STAGING : Status.SEALED;
   }
 
+  /** Whether the field was added to its table after it began. */
+  public boolean lacks(int field) {
+    return field >= fieldCount;
+  }
+
   /** Whether it can still be published or abandoned. */
   public boolean pending() {
     return !state.abandoned() && state.publishedAt() == Times.NEVER;

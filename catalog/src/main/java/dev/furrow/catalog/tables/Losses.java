@@ -1,5 +1,6 @@
 package dev.furrow.catalog.tables;
 
+import dev.furrow.core.TimeRange;
 import java.util.List;
 
 /**
@@ -12,16 +13,22 @@ public record Losses(Coverage refused, Coverage all) {
   public static final Losses NONE = new Losses(Coverage.NONE, Coverage.NONE);
 
   /**
+   * @param span of the loads, outside which there is no hole between them
    * @param asOf rows that were streamed by then count
    * @param knownAt what had been found or accepted by then counts
    */
-  static Losses of(List<Gap> gaps, Coverage loaded, long asOf, long knownAt) {
+  static Losses of(List<Gap> gaps, Coverage loaded, TimeRange span, long asOf, long knownAt) {
     Coverage refused = Coverage.NONE;
     Coverage all = Coverage.NONE;
     for (Gap gap : gaps) {
       Gap.Version version = gap.at(knownAt);
       if (version != null && version.lostAfter() < asOf && asOf < gap.closedAt()) {
-        Coverage missing = loaded.lacking(version.range());
+        TimeRange range = version.range();
+        if (gap.cause() == Gap.Cause.UNLOADED) {
+          range =
+              new TimeRange(Math.max(range.from(), span.from()), Math.min(range.to(), span.to()));
+        }
+        Coverage missing = loaded.lacking(range);
         all = all.plus(missing);
         refused = refused.plus(missing.minus(version.accepted()));
       }

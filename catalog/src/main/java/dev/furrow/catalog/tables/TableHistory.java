@@ -1,16 +1,18 @@
 package dev.furrow.catalog.tables;
 
+import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.SortedTimes;
-import dev.furrow.catalog.definitions.StreamSettings;
+import dev.furrow.catalog.tables.Extent.Batches;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import java.time.Duration;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +31,33 @@ public final class TableHistory {
   private final List<LoadState> states;
   private final List<Gap> gaps;
 
-  /** When the table, a load or a gap changed. Between two of these, an era, nothing does. */
+  /** How many fields the table had when one or another load began. */
+  private final BitSet fieldCounts = new BitSet();
+
+  /**
+   * When the rules, the table, a load or a gap changed. Between two of these, an era, nothing does.
+   */
   private final long[] eraStarts;
 
-  private final AtomicReferenceArray<@Nullable Era> eras;
-  private final Map<List<Integer>, Era> simulatedEras = new ConcurrentHashMap<>();
-  private final Map<List<Integer>, Losses> hindsight = new ConcurrentHashMap<>();
+  private final long upgradedAt;
+  private final long inheritedStart;
+  private final AtomicReferenceArray<@Nullable Extent> served;
+  private final Map<List<Integer>, Extent> simulated = new ConcurrentHashMap<>();
+  private final Map<List<Integer>, Extent> hindsight = new ConcurrentHashMap<>();
 
-  /** What a set of visible loads covers alone, and with the stream for each field from NO_FIELD. */
-  private record Era(Coverage loaded, Coverage[] byField, Losses losses) {}
-
-  public TableHistory(Table table, List<Load> loads, List<Gap> gaps) {
+  /**
+   * @param upgradedAt see {@link ClusterRecord#upgradedAt}
+   * @param earlierVersion of a stored view, whose history this one is expected to have too
+   */
+  public TableHistory(
+      Table table,
+      List<Load> loads,
+      List<Gap> gaps,
+      long upgradedAt,
+      @Nullable TableHistory earlierVersion) {
+    this.upgradedAt = upgradedAt;
+    inheritedStart =
+        earlierVersion == null ? Times.NEVER : earlierVersion.at(table.createdAt()).start();
     this.table = table;
     this.gaps = List.copyOf(gaps);
     this.loads = List.copyOf(loads);
@@ -48,10 +66,11 @@ public final class TableHistory {
             .filter(load -> load.state().publishedAt() != Times.NEVER)
             .sorted(Comparator.comparingLong(load -> load.state().publishedAt()))
             .toList();
+    loads.forEach(load -> fieldCounts.set(load.fieldCount()));
     states = loads.stream().map(Load::state).toList();
     eraStarts =
         Stream.of(
-                LongStream.of(table.createdAt()),
+                LongStream.of(table.createdAt(), upgradedAt),
                 states.stream().mapToLong(LoadState::publishedAt),
                 states.stream().mapToLong(LoadState::revertedAt),
                 gaps.stream().flatMap(gap -> gap.versions().stream()).mapToLong(Gap.Version::since),
@@ -64,7 +83,7 @@ public final class TableHistory {
             .sorted()
             .distinct()
             .toArray();
-    eras = new AtomicReferenceArray<>(eraStarts.length + 1);
+    served = new AtomicReferenceArray<>(eraStarts.length + 1);
   }
 
   public Table table() {
@@ -90,141 +109,131 @@ public final class TableHistory {
     return gaps.stream().filter(gap -> gap.key().equals(key)).findAny().orElse(null);
   }
 
-  /** What the gaps leave missing at {@code asOf}. */
-  public Losses losses(long asOf) {
-    return eraAt(asOf).losses();
+  /** What serving has at {@code asOf}: one object for as long as nothing changes. */
+  public Extent at(long asOf) {
+    int index = eraIndex(asOf);
+    Extent extent = served.get(index);
+    if (extent == null) {
+      long start = index == 0 ? Times.BEGINNING : eraStarts[index - 1];
+      extent = servedExtent(start, start);
+      served.set(index, extent);
+    }
+    return extent;
   }
 
-  /** What the loads and the stream cover at {@code asOf}, for the table's original fields. */
+  /** The same rows, with the rules and the gaps that {@code snapshot} knows of. */
+  public Extent inHindsight(long asOf, long snapshot) {
+    return hindsight.computeIfAbsent(
+        List.of(eraIndex(asOf), eraIndex(snapshot)), _ -> servedExtent(asOf, snapshot));
+  }
+
+  /** The same, had the imports that {@code snapshot} knows of arrived on time. */
+  public Extent simulated(long asOf, long snapshot) {
+    return simulated.computeIfAbsent(
+        List.of(eraIndex(asOf), eraIndex(snapshot)), _ -> simulatedExtent(asOf, snapshot));
+  }
+
+  /** See {@link Extent#losses}. */
+  public Losses losses(long asOf) {
+    return at(asOf).losses();
+  }
+
+  /** See {@link Extent#coverage}; for the table's original fields. */
   public Coverage coverage(long asOf) {
     return coverage(asOf, NO_FIELD);
   }
 
-  /**
-   * What the loads and the stream cover at {@code asOf}, for the given field and all before it. A
-   * source also covers all time before its origin, and a batch view all time after its last load. A
-   * gap counts as covered only where it is accepted.
-   */
   public Coverage coverage(long asOf, int field) {
-    return eraAt(asOf).byField()[field + 1];
+    return at(asOf).coverage(field);
   }
 
-  /** As {@link #coverage(long, int)}, with the imports and gaps that {@code snapshot} knows of. */
-  public Coverage simulatedCoverage(long asOf, long snapshot, int field) {
-    return simulatedEra(asOf, snapshot).byField()[field + 1];
+  /** See {@link Extent#watermark}. */
+  public long watermark(long streamWatermark, long asOf) {
+    return at(asOf).watermark(streamWatermark, asOf);
   }
 
-  /** As {@link #losses}, with the imports and gaps that {@code snapshot} knows of. */
-  public Losses simulatedLosses(long asOf, long snapshot) {
-    return simulatedEra(asOf, snapshot).losses();
-  }
-
-  /** What answers at {@code asOf} lacked, whether or not that was known before {@code snapshot}. */
-  public Losses lossesInHindsight(long asOf, long snapshot) {
-    return hindsight.computeIfAbsent(
-        List.of(eraIndex(asOf), eraIndex(snapshot)),
-        _ -> Losses.of(gaps, eraAt(asOf).loaded(), asOf, snapshot));
+  /** See {@link Extent#lag}. */
+  public long lag(long streamWatermark, long asOf) {
+    return at(asOf).lag(streamWatermark, asOf);
   }
 
   /** Where each gap that had been recorded by {@code asOf} stood then. */
   public List<GapStanding> standings(long asOf) {
+    Coverage loaded = at(asOf).loaded();
     return gaps.stream()
         .filter(gap -> gap.openedAt() <= asOf)
-        .map(gap -> GapStanding.of(table, gap, eraAt(asOf).loaded(), asOf))
+        .map(
+            gap ->
+                GapStanding.of(
+                    table,
+                    gap,
+                    Losses.of(List.of(gap), loaded, span(loaded, asOf), asOf, asOf),
+                    asOf))
         .toList();
   }
 
   /** The end of the newest load at {@code asOf}, or {@link Times#BEGINNING} if there is none. */
   public long loadedThrough(long asOf) {
-    return eraAt(asOf).loaded().end();
+    return at(asOf).loaded().end();
   }
 
-  /**
-   * The event time up to which the table is complete at {@code asOf}. A load that reaches past the
-   * stream's watermark, with no gap between them, advances it.
-   *
-   * @param streamWatermark the shard's, or {@link Times#BEGINNING} if it has none yet
-   */
-  public long watermark(long streamWatermark, long asOf) {
-    StreamSettings stream = table.stream();
-    if (stream == null) {
-      return loadedThrough(asOf);
+  /** The first field that was added with this one, or {@link #NO_FIELD} for an original one. */
+  public int firstAddedWith(int field) {
+    int first = field;
+    while (first != NO_FIELD && cameWithPrevious(first)) {
+      first--;
     }
-    if (table.alwaysCurrentAt(asOf)) {
-      return asOf;
-    }
-    return eraAt(asOf).loaded().firstUncovered(Math.max(streamWatermark, stream.completeFrom()));
+    return first;
   }
 
-  /** Microseconds by which {@link #watermark} trails {@code asOf}; MAX_VALUE if there is none. */
-  public long lag(long streamWatermark, long asOf) {
-    long watermark = watermark(streamWatermark, asOf);
-    return watermark == Times.BEGINNING ? Long.MAX_VALUE : Math.max(0, asOf - watermark);
+  /** Earlier releases could give one time to fields that were added before and after a load. */
+  boolean cameWithPrevious(int field) {
+    List<Long> addedAt = table.fieldsAddedAt();
+    long previous = field == 0 ? Times.BEGINNING : addedAt.get(field - 1);
+    return addedAt.get(field) == previous && !fieldCounts.get(field);
   }
 
-  /** Whether only loads feed the table, and the newest at {@code asOf} is past its max lag. */
-  public boolean overdue(long asOf) {
-    Duration limit = table.maxLagAt(asOf);
-    return table.stream() == null && limit != null && lag(Times.BEGINNING, asOf) > Times.of(limit);
+  long inheritedStart() {
+    return inheritedStart;
   }
 
   private int eraIndex(long asOf) {
     return SortedTimes.countUpTo(eraStarts, asOf);
   }
 
-  private Era eraAt(long asOf) {
-    int index = eraIndex(asOf);
-    Era era = eras.get(index);
-    if (era == null) {
-      long start = index == 0 ? Times.BEGINNING : eraStarts[index - 1];
-      era = era(start, start, true);
-      eras.set(index, era);
-    }
-    return era;
+  private List<Load> publishedAnd(Predicate<LoadState> test) {
+    return published.stream().filter(load -> test.test(load.state())).toList();
   }
 
-  /** A stream's rows count from their acceptance, so it had none before its table was created. */
-  private Era simulatedEra(long asOf, long snapshot) {
-    return simulatedEras.computeIfAbsent(
-        List.of(eraIndex(asOf), eraIndex(snapshot)),
-        _ -> era(asOf, snapshot, table.createdAt() <= asOf));
+  private Extent servedExtent(long asOf, long knownAt) {
+    Batches batches = new Batches(publishedAnd(load -> load.visibleAt(asOf)), List.of());
+    Coverage loaded = batches.ranges();
+    Coverage known = asOf == knownAt ? loaded : at(knownAt).loaded();
+    Losses losses = Losses.of(gaps, loaded, span(known, knownAt), asOf, knownAt);
+    return new Extent(this, batches, losses, knownAt >= upgradedAt, true, Times.NEVER);
   }
 
-  private Era era(long asOf, long knownAt, boolean existed) {
-    List<Load> owners =
-        published.stream()
-            .filter(load -> load.state().ownsRange())
-            .filter(
-                load ->
-                    load.state()
-                        .visibleAt(load.state().kind() == LoadState.Kind.IMPORT ? knownAt : asOf))
-            .toList();
-    Coverage loaded = Coverage.NONE;
-    for (Load load : owners) {
-      loaded = loaded.plus(load.state().range());
-    }
-    Losses losses = Losses.of(gaps, loaded, asOf, knownAt);
-    StreamSettings stream = table.stream();
-    Coverage streamed =
-        stream == null || !existed
-            ? Coverage.NONE
-            : Coverage.NONE
-                .plus(new TimeRange(stream.completeFrom(), Times.NEVER))
-                .minus(losses.refused());
-    TimeRange after =
-        new TimeRange(loaded.end(), existed ? Times.NEVER : nextLoaded(loaded.end(), knownAt));
-    List<Long> addedAt = table.fieldsAddedAt();
-    Coverage[] byField = new Coverage[addedAt.size() + 1];
-    long previous = Times.BEGINNING;
-    byField[0] = fieldCoverage(owners, after, streamed, NO_FIELD);
-    for (int field = 0; field < addedAt.size(); field++) {
-      long added = addedAt.get(field);
-      Coverage withField = streamed.minus(new TimeRange(Times.BEGINNING, added));
-      byField[field + 1] =
-          added == previous ? byField[field] : fieldCoverage(owners, after, withField, field);
-      previous = added;
-    }
-    return new Era(loaded, byField, losses);
+  private Extent simulatedExtent(long asOf, long snapshot) {
+    boolean upgraded = snapshot >= upgradedAt;
+    Batches batches =
+        upgraded
+            ? new Batches(
+                publishedAnd(load -> load.visibleAt(asOf)),
+                publishedAnd(load -> load.isSimulated(asOf, snapshot)))
+            : new Batches(
+                publishedAnd(
+                    load -> load.visibleAt(load.kind() == LoadState.Kind.IMPORT ? snapshot : asOf)),
+                List.of());
+    Coverage loaded = batches.ranges();
+    Losses losses = Losses.of(gaps, loaded, span(loaded, snapshot), asOf, snapshot);
+    boolean existed = table.createdAt() <= asOf;
+    long lastsUntil = existed ? Times.NEVER : nextLoaded(loaded.end(), snapshot);
+    return new Extent(this, batches, losses, upgraded, existed, lastsUntil);
+  }
+
+  /** Where a hole between loads can be. Before the upgrade, one outlived the loads around it. */
+  private TimeRange span(Coverage loaded, long knownAt) {
+    return knownAt >= upgradedAt ? new TimeRange(loaded.start(), loaded.end()) : TimeRange.ALL;
   }
 
   /** Where history starts that only a load brought. An imported value can't stand in for it. */
@@ -235,21 +244,5 @@ public final class TableHistory {
         .mapToLong(load -> Math.max(importsEnd, load.range().from()))
         .min()
         .orElse(Times.NEVER);
-  }
-
-  /**
-   * @param after what a batch view's newest rows stay good for, from the end of its last load
-   */
-  private Coverage fieldCoverage(List<Load> owners, TimeRange after, Coverage streamed, int field) {
-    Coverage covered = streamed;
-    for (Load load : owners) {
-      // A load from before the field existed hides whatever rows had it.
-      TimeRange range = load.state().range();
-      covered = field < load.fieldCount() ? covered.plus(range) : covered.minus(range);
-    }
-    if (table.stream() == null && !owners.isEmpty() && covered.end() == after.from()) {
-      covered = covered.plus(after);
-    }
-    return covered.plus(new TimeRange(Times.BEGINNING, table.origin()));
   }
 }

@@ -36,7 +36,9 @@ class TableHistoryTest {
             stream,
             null),
         List.of(loads),
-        List.of());
+        List.of(),
+        BEGINNING,
+        null);
   }
 
   private static Load load(LoadState.Kind kind, long from, long to, long publishedAt, int fields) {
@@ -101,9 +103,9 @@ class TableHistoryTest {
             BEGINNING,
             load(LoadState.Kind.IMPORT, 10, 20, 200, 2),
             load(LoadState.Kind.LOAD, 0, 10, 210, 2));
-    assertThat(history.simulatedCoverage(15, 199, 0).start()).isEqualTo(NEVER);
-    assertThat(history.simulatedCoverage(15, 300, 0).start()).isEqualTo(10);
-    assertThat(history.simulatedCoverage(210, 300, 0).start()).isEqualTo(0);
+    assertThat(history.simulated(15, 199).coverage(0).start()).isEqualTo(NEVER);
+    assertThat(history.simulated(15, 300).coverage(0).start()).isEqualTo(10);
+    assertThat(history.simulated(210, 300).coverage(0).start()).isEqualTo(0);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.furrow.server.ingest;
 
-import dev.furrow.catalog.definitions.AggregatedView;
-import dev.furrow.catalog.views.View;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
@@ -9,7 +7,6 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
-import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls.Pace;
@@ -22,10 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Refuses rows that lack a whole column, if a row that they replace has a value in it. A row is
- * replaced whole, so that value would be lost; a writer that means this sends a null.
+ * Refuses streamed rows that lack a whole column, if a row that they replace has a value in it. A
+ * row is replaced whole, so that value would be lost; a writer that means this sends a null.
  */
-public final class Erasures {
+final class Erasures {
   /** Keeps each call short, since scoring may be waiting for its thread. */
   private static final int ROWS_PER_ROUND = 2048;
 
@@ -35,23 +32,13 @@ public final class Erasures {
   private record Loss(String row, List<Integer> fields) {}
 
   private final NodeContext node;
-  private final boolean streamed;
   private final ShardCall<Query, Loss> amongFew;
   private final ShardCall<Query, Loss> amongMany;
 
-  private Erasures(NodeContext node, String name, Pace forFew, boolean streamed) {
+  Erasures(NodeContext node) {
     this.node = node;
-    this.streamed = streamed;
-    amongFew = register(name, forFew);
-    amongMany = register("many-" + name, Pace.BACKGROUND);
-  }
-
-  static Erasures ofStreams(NodeContext node) {
-    return new Erasures(node, "stream-erasures", Pace.INTERACTIVE, /* streamed= */ true);
-  }
-
-  public static Erasures ofLoads(NodeContext node) {
-    return new Erasures(node, "load-erasures", Pace.BACKGROUND, /* streamed= */ false);
+    amongFew = register("stream-erasures", Pace.INTERACTIVE);
+    amongMany = register("many-stream-erasures", Pace.BACKGROUND);
   }
 
   private ShardCall<Query, Loss> register(String name, Pace pace) {
@@ -60,7 +47,7 @@ public final class Erasures {
   }
 
   /** Costs nothing unless a column is absent. */
-  public void refuse(TableSchema table, RowBodies.Rows body) {
+  void refuse(TableSchema table, RowBodies.Rows body) {
     if (body.absent().isEmpty()) {
       return;
     }
@@ -74,33 +61,6 @@ public final class Erasures {
       if (round.size() == ROWS_PER_ROUND || row == rows.size() - 1) {
         ask(table, absent, round.build());
         round = new RowBatch.Builder(rows.types());
-      }
-    }
-  }
-
-  /**
-   * A load vouches for its whole range, so aggregates would take a lacking column for no events.
-   */
-  public void refuseBlankRange(TableSchema table, RowBodies.Rows body) {
-    boolean isBareEvents = body.absent().size() == table.fields().size();
-    if (body.absent().isEmpty() || isBareEvents) {
-      return;
-    }
-    for (View view : node.catalog().computingAggregatedViews()) {
-      if (view.tableId() == table.id() && view.definition() instanceof AggregatedView aggregated) {
-        List<String> names =
-            aggregated.features().stream()
-                .flatMapToInt(feature -> Aggregation.of(feature, table).fields())
-                .distinct()
-                .mapToObj(field -> table.fields().get(field).name())
-                .filter(body.absent()::contains)
-                .toList();
-        if (!names.isEmpty()) {
-          throw FurrowException.refused(
-              ("the rows have no column %s, which %s reads, so it would count nothing in this range."
-                      + " Send the column too, or send it as null if it has no values (for a file, --null-column %s)")
-                  .formatted(String.join(" or ", names), view.id(), String.join(",", names)));
-        }
       }
     }
   }
@@ -160,7 +120,7 @@ public final class Erasures {
   private boolean isReplaced(RowVersion stored) {
     return stored.standing() == RowVersion.Standing.CURRENT
         && !stored.retraction()
-        && (!streamed || stored.loadId() == LoadState.STREAMED);
+        && stored.loadId() == LoadState.STREAMED;
   }
 
   private static List<Integer> nullsOf(RowBatch rows, int row, List<Integer> fields) {

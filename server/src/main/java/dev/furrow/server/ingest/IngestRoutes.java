@@ -70,7 +70,7 @@ public final class IngestRoutes {
     this.node = node;
     this.visibility = visibility;
     this.topicHeartbeats = topicHeartbeats;
-    erasures = Erasures.ofStreams(node);
+    erasures = new Erasures(node);
     routes.get("/v1/time", Access.ANY_TOKEN, _ -> now());
     Access writer = Access.role(Role.WRITER);
     routes.post("/v1/sources/{name}/events", writer, this::write).bodyLimit(RowBodies.LIMIT);

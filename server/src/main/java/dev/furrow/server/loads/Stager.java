@@ -15,7 +15,6 @@ import dev.furrow.registry.Result;
 import dev.furrow.replication.Receipt;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.ingest.Deadline;
-import dev.furrow.server.ingest.Erasures;
 import dev.furrow.server.ingest.Present;
 import dev.furrow.server.ingest.RegistryContact;
 import dev.furrow.server.ingest.RowBodies;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Checks a chunk of a load's rows, and writes it to the shards, where it stays invisible. */
 final class Stager {
@@ -43,13 +43,11 @@ final class Stager {
 
   private final NodeContext node;
   private final Pace pace;
-  private final Erasures erasures;
   private final RowMemory memory = new RowMemory();
 
   Stager(NodeContext node, Pace pace) {
     this.node = node;
     this.pace = pace;
-    erasures = Erasures.ofLoads(node);
   }
 
   WriteReply stage(Request request, Load load) {
@@ -71,10 +69,7 @@ final class Stager {
         Futures.await(
             CompletableFuture.supplyAsync(
                 () -> read(request, load.state(), schema), node.workers().background()));
-    erasures.refuse(schema, chunk.rows());
-    if (load.state().ownsRange()) {
-      erasures.refuseBlankRange(schema, chunk.rows());
-    }
+    requireEveryColumn(load, schema, chunk.rows());
     Receipt receipt = ShardWrites.await(node, send(chunk.byShard(), load, deadline), deadline);
     if (!receipt.applied()) {
       throw FurrowException.refused(
@@ -122,6 +117,23 @@ final class Stager {
         });
     Present.requireNotFuture(node.timeline(), schema, batch);
     return new Chunk(rows, batch.splitByShard(node.shardCount()));
+  }
+
+  /**
+   * A batch's nulls replace stored values, and pass for the truth in views that are defined later
+   * too. So a column that is absent, as a misspelt one is, is not taken for nulls.
+   */
+  private static void requireEveryColumn(Load load, TableSchema schema, RowBodies.Rows rows) {
+    List<String> absent =
+        rows.absent().stream().filter(name -> !load.lacks(schema.indexOf(name))).toList();
+    RowBatch batch = rows.batch();
+    if (!absent.isEmpty() && !IntStream.range(0, batch.size()).allMatch(batch::isRetraction)) {
+      throw FurrowException.refused(
+          ("the rows have no column %s, so they would erase its values, and whatever reads it"
+                  + " would find none. Send the column too, or send it as null if it has no values"
+                  + " (for a file, --null-column %s)")
+              .formatted(String.join(" or ", absent), String.join(",", absent)));
+    }
   }
 
   private static void requireAvailability(LoadState load, boolean given) {

@@ -2,34 +2,33 @@ package dev.furrow.server.models;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Durations;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.features.Evaluator;
+import dev.furrow.features.Plan;
 import dev.furrow.server.ingest.Watermarks;
 import dev.furrow.store.ShardStore;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The tables behind some features, and how far they lag. Serving and training judge by this. */
+/** The tables behind some features, and how far they lag. Scores, reads and training ask here. */
 public final class Feeds {
   /**
    * The lag of the feed that is furthest behind. A batch feed counts only once past its max lag.
    *
    * @param table empty if the cluster's time is further from the clocks than any feed is behind
    * @param micros {@code Long.MAX_VALUE} if the feed has never delivered
+   * @param late the age of a batch view that has no max lag and has missed a load, or else 0. Its
+   *     team set no limit, so that marks an answer but refuses none.
    */
-  public record Lag(String table, long micros, boolean clocksLeapt) {
-    static final Lag NONE = new Lag("", 0);
-
-    Lag(String table, long micros) {
-      this(table, micros, false);
-    }
+  public record Lag(String table, long micros, boolean clocksLeapt, long late) {
+    static final Lag NONE = new Lag("", 0, false, 0);
 
     public String describe() {
       if (table.isEmpty()) {
@@ -38,6 +37,13 @@ public final class Feeds {
       return micros == Long.MAX_VALUE
           ? table + " has delivered nothing yet"
           : table + " is " + Durations.formatMicros(micros) + " behind";
+    }
+
+    private Lag with(Table feed, long lag, long lateBy) {
+      if (lag > micros) {
+        return new Lag(feed.name(), lag, false, Math.max(late, lateBy));
+      }
+      return lateBy > late ? new Lag(table, micros, clocksLeapt, lateBy) : this;
     }
   }
 
@@ -54,51 +60,83 @@ public final class Feeds {
             .toArray(ViewId[]::new);
   }
 
-  public static Feeds of(Catalog catalog, List<FeatureRef> refs) {
-    return new Feeds(List.copyOf(catalog.tablesBehind(refs)));
+  public static Feeds of(Catalog catalog, Plan plan) {
+    return new Feeds(plan.tableIds().mapToObj(catalog::table).toList());
   }
 
   /** As it stood at {@code asOf}, which may be long ago. */
   public Lag lag(Catalog catalog, ShardStore store, @Nullable EntityKey entity, long asOf) {
-    return simulatedLag(catalog, store, entity, asOf, asOf);
+    Lag worst = ofClocks(catalog, asOf);
+    for (int feed = 0; feed < tableIds.length; feed++) {
+      Extent extent = catalog.history(tableIds[feed]).at(asOf);
+      long age = extent.lag(watermark(catalog, feed, store, entity, asOf), asOf);
+      worst = judge(worst, catalog, feed, extent, age, asOf);
+    }
+    return worst;
   }
 
-  /** As it would have stood, had the imports published by {@code snapshot} arrived on time. */
-  public Lag simulatedLag(
-      Catalog catalog, ShardStore store, @Nullable EntityKey entity, long asOf, long snapshot) {
-    ClockHistory clock = catalog.cluster().clock();
-    long ahead = clock.farAhead(asOf);
-    Lag worst = ahead == 0 ? Lag.NONE : new Lag("", Math.abs(ahead), ahead < 0);
+  /**
+   * That of the training row which the evaluator has just made. An import makes a feed current only
+   * for the values that have its rows, which are the simulated ones.
+   */
+  public Lag ofTrainingRow(
+      Evaluator evaluator,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      long snapshot) {
+    Lag worst = ofClocks(catalog, time);
     for (int feed = 0; feed < tableIds.length; feed++) {
       TableHistory history = catalog.history(tableIds[feed]);
-      Table table = history.table();
-      Duration limit = table.maxLagAt(asOf);
-      if (table.stream() == null && limit == null) {
+      long watermark = watermark(catalog, feed, store, entity, time);
+      Extent served = history.inHindsight(time, snapshot);
+      long age = served.lag(watermark, time);
+      if (!catalog.cluster().isUpgraded(snapshot)) {
+        age = Math.min(age, sinceLaterImport(history, time, snapshot));
+        worst = judge(worst, catalog, feed, served, age, time);
         continue;
       }
-      long lag =
-          history.lag(
-              table.stream() == null
-                  ? Times.BEGINNING
-                  : Watermarks.of(catalog, table, store, entity, asOf),
-              asOf);
-      if (snapshot > asOf) {
-        lag = Math.min(lag, sinceLaterImport(history, asOf, snapshot));
+      if (evaluator.tookAsServed(tableIds[feed])) {
+        worst = judge(worst, catalog, feed, served, age, time);
       }
-      lag = clock.realLag(lag, asOf);
-      if (table.stream() == null && limit != null) {
-        lag = lag <= Times.of(limit) ? 0 : lag;
-      } else if (storedViews[feed] instanceof ViewId view) {
-        // A stopped view is not current, whatever its watermark claims.
-        lag = Math.max(lag, clock.realLag(catalog.view(view).stoppedFor(asOf), asOf));
-      }
-      if (lag > worst.micros()) {
-        worst = new Lag(table.name(), lag);
+      if (evaluator.tookSimulated(tableIds[feed])) {
+        Extent simulated = history.simulated(time, snapshot);
+        worst = judge(worst, catalog, feed, simulated, simulated.lag(watermark, time), time);
       }
     }
     return worst;
   }
 
+  private static Lag ofClocks(Catalog catalog, long asOf) {
+    long ahead = catalog.cluster().clock().farAhead(asOf);
+    return ahead == 0 ? Lag.NONE : new Lag("", Math.abs(ahead), ahead < 0, 0);
+  }
+
+  private long watermark(
+      Catalog catalog, int feed, ShardStore store, @Nullable EntityKey entity, long asOf) {
+    Table table = catalog.table(tableIds[feed]);
+    return table.stream() == null
+        ? Times.BEGINNING
+        : Watermarks.of(catalog, table, store, entity, asOf);
+  }
+
+  /** Adds a feed whose watermark is {@code age} behind. */
+  private Lag judge(Lag worst, Catalog catalog, int feed, Extent extent, long age, long asOf) {
+    ClockHistory clock = catalog.cluster().clock();
+    Table table = catalog.table(tableIds[feed]);
+    long real = clock.realLag(age, asOf);
+    boolean streams = table.stream() != null;
+    long lag = streams || extent.isOverdue(real, asOf) ? real : 0;
+    if (storedViews[feed] instanceof ViewId view
+        && (streams || catalog.cluster().isUpgraded(asOf))) {
+      // A stopped view is not current, whatever its watermark claims.
+      lag = Math.max(lag, clock.realLag(catalog.view(view).stoppedFor(asOf), asOf));
+    }
+    return worst.with(table, lag, extent.isLate(real, asOf) ? real : 0);
+  }
+
+  /** What a snapshot from before the upgrade took for the lag. */
   private static long sinceLaterImport(TableHistory history, long asOf, long snapshot) {
     long least = Long.MAX_VALUE;
     for (LoadState load : history.loadStates()) {

@@ -40,7 +40,7 @@ public record LoadedModel(
         plan,
         scorer,
         scorer != null && scorer.waits() ? Workers.apart("model-" + spec.name(), 2) : null,
-        Feeds.of(catalog, spec.refs()),
+        Feeds.of(catalog, plan),
         FeatureNames.of(names),
         names.stream().<SerializableString>map(SerializedString::new).toList());
   }

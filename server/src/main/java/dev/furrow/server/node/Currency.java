@@ -1,6 +1,7 @@
 package dev.furrow.server.node;
 
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
@@ -9,6 +10,12 @@ import java.time.Duration;
 public final class Currency {
   /** A node whose proof is older than this is taken to lag. */
   public static final Duration CURRENT = Duration.ofSeconds(1);
+
+  /** The most lag of a plain answer, in microseconds. */
+  public static final long STRICT_LAG = Times.of(ModelSpec.STRICT_LAG);
+
+  /** The lag of feeds that look current, but that this node has no recent proof of. */
+  public static final long UNPROVEN_LAG = STRICT_LAG + Times.MILLISECOND;
 
   private static final long CURRENT_NANOS = CURRENT.toNanos();
   private static final long FRESH_NANOS = ModelSpec.STRICT_LAG.toNanos();
@@ -32,6 +39,16 @@ public final class Currency {
   /** Whether {@code asOf} may be passed off as the newest instant. */
   public static boolean isFresh(Timeline timeline, long asOf) {
     return timeline.proofAgeNanos(asOf) <= FRESH_NANOS;
+  }
+
+  /**
+   * The lag of an answer at {@code asOf} whose feeds are this far behind it, in microseconds. Wrong
+   * clocks can hide an outage from the cluster's time, but not from this node's steady one.
+   */
+  public static long lag(Timeline timeline, long asOf, long feeds) {
+    long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
+    long lag = proofAge + Math.min(feeds, Long.MAX_VALUE - proofAge);
+    return lag <= STRICT_LAG && !isFresh(timeline, asOf - feeds) ? UNPROVEN_LAG : lag;
   }
 
   public static boolean isInTouch(Timeline timeline) {

@@ -30,8 +30,6 @@ record Assessment(
     ModelVersion version,
     LoadedModel model,
     Feeds.Lag feeds) {
-  private static final long STRICT_LAG = Times.of(ModelSpec.STRICT_LAG);
-
   record Answer(Decision decision, byte[] body) {}
 
   Assessment(
@@ -75,8 +73,8 @@ record Assessment(
     }
     Double score = model.scorer() == null ? null : finite(model.scorer().score(values));
     // Again, so that a pause during the evaluation counts as lag.
-    long lag = requireWithinLag();
-    boolean degraded = lag > STRICT_LAG || values.isDegraded();
+    long lag = Math.max(requireWithinLag(), feeds.late());
+    boolean degraded = lag > Currency.STRICT_LAG || values.isDegraded();
     Decision.Outcome outcome =
         request.isReplay()
             ? Decision.Outcome.REPLAYED
@@ -106,18 +104,13 @@ record Assessment(
     Instants.requireFresh(timeline, asOf);
     long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
     long tolerated = toleratedLag();
-    long lag = proofAge + Math.min(feeds.micros(), Long.MAX_VALUE - proofAge);
-    // Wrong clocks can hide an outage from the cluster's time, but not from this node's steady one.
-    boolean unproven = lag <= STRICT_LAG && !Currency.isFresh(timeline, asOf - feeds.micros());
-    if (unproven) {
-      lag = STRICT_LAG + Times.MILLISECOND;
-    }
+    long lag = Currency.lag(timeline, asOf, feeds.micros());
     if (lag > tolerated) {
       if (staleOnEveryNode(feeds) instanceof FurrowException stale) {
         throw stale;
       }
       String cause =
-          unproven
+          lag == Currency.UNPROVEN_LAG
               ? feeds.table() + " is not known to have been complete in the last 5s"
               : feeds.micros() > proofAge
                   ? feeds.describe()

@@ -3,6 +3,7 @@ package dev.furrow.server.serving;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.EntityKey;
@@ -21,6 +22,8 @@ import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.models.Feeds;
+import dev.furrow.server.node.Currency;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -62,7 +65,13 @@ public final class Reading {
       @Micros long acceptedAt,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded) {}
 
-  private record Answer(@Micros long eventTime, @Micros long asOf, List<Value> values) {}
+  /** Only a read of the newest instant has a lag, so one that names its instant never changes. */
+  private record Answer(
+      @Micros long eventTime,
+      @Micros long asOf,
+      @Nullable Long lagMs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded,
+      List<Value> values) {}
 
   private static final int CACHED_FEATURES = 100_000;
 
@@ -102,13 +111,21 @@ public final class Reading {
         time -> onAnyCopy.on(query.entity().shard(node.shardCount()), time, Json.bytes(query)));
   }
 
-  /** A read reports no lag, so it must not pass a time far ahead off as now. */
+  /** A time that is far from the clocks must not pass for now. */
   private void requireThePresent(long asOf) {
     long ahead = node.catalog().cluster().clock().farAhead(asOf);
     if (ahead != 0) {
       throw new FurrowException(
           ErrorCode.STALE, ClockHistory.describe(ahead) + ", so a read must name its event_time");
     }
+  }
+
+  /** How far the slowest feed is behind the event time, as a score would have it of the present. */
+  private long lag(Plan plan, ShardStore store, Query query, long eventTime, long asOf) {
+    Catalog catalog = node.catalog();
+    Feeds.Lag feeds = Feeds.of(catalog, plan).lag(catalog, store, query.entity(), asOf);
+    long lag = Math.max(Currency.lag(node.timeline(), asOf, feeds.micros()), feeds.late());
+    return Math.max(0, lag - Math.max(0, asOf - eventTime));
   }
 
   private Answer answer(Evaluator evaluator, ShardStore store, Query query) {
@@ -126,9 +143,12 @@ public final class Reading {
     Inputs inputs = Inputs.parse(plan, query.inputs());
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);
+    Long lag = query.asOf() == Times.NEVER ? lag(plan, store, query, eventTime, asOf) : null;
     return new Answer(
         eventTime,
         asOf,
+        lag == null ? null : lag / Times.MILLISECOND,
+        lag != null && lag > Currency.STRICT_LAG,
         IntStream.range(0, plan.size())
             .mapToObj(
                 i ->

@@ -167,9 +167,12 @@ public final class Training {
       boolean unknown =
           findUnknown
               && !evaluator.knows(features.plan(), catalog, store, entity, recipe.snapshot());
-      long lag =
-          features.feeds().simulatedLag(catalog, store, entity, time, recipe.snapshot()).micros();
-      rows.set(row, values, lag > 0 && lag > recipe.toleratedLag(catalog, time), unknown);
+      Feeds.Lag lag =
+          features
+              .feeds()
+              .ofTrainingRow(evaluator, catalog, store, entity, time, recipe.snapshot());
+      boolean stale = lag.micros() > 0 && lag.micros() > recipe.toleratedLag(catalog, time);
+      rows.set(row, values, stale, values.isDegraded() || lag.late() > 0, unknown);
     }
     return rows.finish();
   }
@@ -187,7 +190,10 @@ public final class Training {
   private Compiled compile(Recipe recipe) {
     return compiled.get(
         recipe.refs(),
-        refs -> new Compiled(Plan.compile(node.catalog(), refs), Feeds.of(node.catalog(), refs)));
+        refs -> {
+          Plan plan = Plan.compile(node.catalog(), refs);
+          return new Compiled(plan, Feeds.of(node.catalog(), plan));
+        });
   }
 
   private static String describe(RowBatch labels, int row) {

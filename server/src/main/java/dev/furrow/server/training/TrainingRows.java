@@ -77,7 +77,9 @@ public final class TrainingRows {
     return (flags(row, types.length) & STALE) != 0;
   }
 
-  /** Whether one of the row's values does without rows that a gap has lost. */
+  /**
+   * Whether one of the row's values may lack rows, or is from a batch view that had missed a load.
+   */
   public boolean isDegraded(int row) {
     return (flags(row, types.length) & DEGRADED) != 0;
   }
@@ -188,7 +190,7 @@ public final class TrainingRows {
       answer = new Answer(new byte[rowCount * (types.length + 1) * CELL_BYTES], new int[rowCount]);
     }
 
-    void set(int row, Values values, boolean stale, boolean unknown) {
+    void set(int row, Values values, boolean stale, boolean degraded, boolean unknown) {
       byte[] bytes = answer.bytes();
       for (int column = 0; column < types.length; column++) {
         if (values.isPresent(column)) {
@@ -199,10 +201,7 @@ public final class TrainingRows {
       }
       LONGS.set(bytes, answer.bitsAt(row, types.length), (long) values.simulatedCount());
       bytes[answer.flagAt(row, types.length)] =
-          (byte)
-              ((stale ? STALE : 0)
-                  | (values.isDegraded() ? DEGRADED : 0)
-                  | (unknown ? UNKNOWN : 0));
+          (byte) ((stale ? STALE : 0) | (degraded ? DEGRADED : 0) | (unknown ? UNKNOWN : 0));
     }
 
     private long bits(Values values, int column) {

@@ -108,7 +108,7 @@ public final class SummaryRun implements Summary {
 
   /** What it saw. */
   public Sight sight(Loads loads) {
-    return new Sight(asOf, asOf, loads, /* seesEchoes= */ false);
+    return Sight.at(asOf, loads).withoutEchoes();
   }
 
   /** Finds the times in {@code [from, to)} that a load has taken over or given up since. */

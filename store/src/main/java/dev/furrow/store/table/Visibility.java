@@ -11,6 +11,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.memory.MemTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,16 @@ public final class Visibility {
   public static final long UNSEEN = -1;
 
   private static final long STREAMED = 0;
-  private static final long SIMULATED = 1;
+
+  /** Above every time of publication. */
+  private static final long SIMULATED = 1L << 61;
 
   private final LongArrayList hidden = new LongArrayList();
   private LoadIndex loads = LoadIndex.EMPTY;
   private long acceptedBy;
   private long importsBy;
+  private LongPredicate givesWay = Sight.NO_BATCH;
+  private boolean replacesImports;
 
   /** Blocks that are read together mostly come from one load. */
   private long recentId;
@@ -38,12 +43,17 @@ public final class Visibility {
     loads = tableLoads;
     acceptedBy = newAcceptedBy;
     importsBy = newImportsBy;
+    givesWay = Sight.NO_BATCH;
+    replacesImports = false;
     recentId = LoadState.STREAMED;
     return this;
   }
 
   public Visibility reset(Table table, Sight sight) {
-    return reset(table.loads(sight.loads()), sight.acceptedBy(), sight.importsBy());
+    reset(table.loads(sight.loads()), sight.acceptedBy(), sight.importsBy());
+    givesWay = sight.givesWay();
+    replacesImports = sight.replacesImports();
+    return this;
   }
 
   LoadIndex loads() {
@@ -93,7 +103,8 @@ public final class Visibility {
   /**
    * Among the versions of an identity that no load hides, the greatest precedence wins, and then
    * the newest. A batch beats the stream, and a later publication an earlier one. A simulated
-   * import yields to any batch that serving really had.
+   * import yields to any batch that serving really had, unless that {@linkplain Sight#givesWay
+   * gives way}.
    */
   public long precedence(long loadId) {
     if (loadId == LoadState.STREAMED) {
@@ -104,7 +115,7 @@ public final class Visibility {
       return UNSEEN;
     }
     if (load.visibleAt(acceptedBy)) {
-      return SIMULATED + 1 + load.publishedAt();
+      return (givesWay.test(loadId) ? STREAMED : SIMULATED) + 1 + load.publishedAt();
     }
     return isSimulated(load) ? SIMULATED : UNSEEN;
   }
@@ -122,10 +133,7 @@ public final class Visibility {
   }
 
   public boolean isSimulated(@Nullable LoadState load) {
-    return load != null
-        && load.publishedAt() > acceptedBy
-        && load.kind() == Kind.IMPORT
-        && load.visibleAt(importsBy);
+    return load != null && load.isSimulated(acceptedBy, importsBy);
   }
 
   /** When a row of a load or of the stream becomes visible, if nothing hides it. */
@@ -212,15 +220,16 @@ public final class Visibility {
     return hidden;
   }
 
-  /** A simulated import hides older imports, but nothing else that serving really had. */
+  /** A simulated import fills in where serving had no load or import, and hides only its like. */
   private boolean hides(LoadState owner, @Nullable LoadState load) {
     if (owner.visibleAt(acceptedBy)) {
-      return load == null
-          || owner.publishedAt() > load.publishedAt()
-          || (owner.kind() == Kind.LOAD && isSimulated(load));
+      if (!isSimulated(load)) {
+        return load == null || owner.publishedAt() > load.publishedAt();
+      }
+      return replacesImports ? owner.kind() == Kind.LOAD : !givesWay.test(owner.id());
     }
     return load != null
-        && load.kind() == Kind.IMPORT
+        && (replacesImports ? load.kind() == Kind.IMPORT : isSimulated(load))
         && owner.publishedAt() > load.publishedAt()
         && isSimulated(owner);
   }

@@ -1,0 +1,210 @@
+package dev.furrow.catalog.tables;
+
+import dev.furrow.catalog.definitions.StreamSettings;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a table holds for one way of looking at it: as served at some instant, or as a training set
+ * simulates that instant. Reads, scores, training, promotion and status all judge by this.
+ */
+public final class Extent {
+  /**
+   * The batches whose rows count, each list in the order of publication.
+   *
+   * @param served those that serving had
+   * @param simulated the later imports that a training set adds
+   */
+  record Batches(List<Load> served, List<Load> simulated) {
+    static Coverage rangesOf(List<Load> loads) {
+      Coverage ranges = Coverage.NONE;
+      for (Load load : loads) {
+        ranges = load.state().ownsRange() ? ranges.plus(load.state().range()) : ranges;
+      }
+      return ranges;
+    }
+
+    Coverage ranges() {
+      return rangesOf(served).plus(rangesOf(simulated));
+    }
+  }
+
+  private final Table table;
+  private final Batches batches;
+  private final boolean upgraded;
+  private final boolean existed;
+  private final Coverage loaded;
+  private final Losses losses;
+  private final Coverage[] byField;
+  private final long start;
+  private final Cadence cadence;
+  private final int fieldsOfEveryRow;
+
+  /**
+   * @param upgraded whether today's rules apply, and not those from before the cluster's upgrade
+   * @param existed whether the table did; a stream had no rows before that
+   * @param lastsUntil for a batch view, until when its newest rows are known to be the newest
+   */
+  Extent(
+      TableHistory history,
+      Batches batches,
+      Losses losses,
+      boolean upgraded,
+      boolean existed,
+      long lastsUntil) {
+    this.table = history.table();
+    this.batches = batches;
+    this.losses = losses;
+    this.upgraded = upgraded;
+    this.existed = existed;
+    loaded = batches.ranges();
+    StreamSettings stream = table.stream();
+    long streamedFrom = stream != null && existed ? stream.completeFrom() : Times.NEVER;
+    start = Math.min(history.inheritedStart(), Math.min(loaded.start(), streamedFrom));
+    cadence = stream == null && upgraded ? Cadence.of(batches) : Cadence.NONE;
+    fieldsOfEveryRow = fieldsOfEveryRow(batches);
+
+    Coverage streamed =
+        Coverage.NONE.plus(new TimeRange(streamedFrom, Times.NEVER)).minus(losses.refused());
+    List<Long> addedAt = table.fieldsAddedAt();
+    byField = new Coverage[addedAt.size() + 1];
+    byField[0] = fieldCoverage(streamed, lastsUntil, TableHistory.NO_FIELD);
+    for (int field = 0; field < addedAt.size(); field++) {
+      long previous = field == 0 ? Times.BEGINNING : addedAt.get(field - 1);
+      boolean same = upgraded ? history.cameWithPrevious(field) : addedAt.get(field) == previous;
+      byField[field + 1] =
+          same
+              ? byField[field]
+              : fieldCoverage(
+                  streamed.minus(new TimeRange(Times.BEGINNING, addedAt.get(field))),
+                  lastsUntil,
+                  field);
+    }
+  }
+
+  /**
+   * What the loads and the stream cover, for the given field and all before it. A source also
+   * covers all time before its origin, and a batch view all time after its last load. A gap counts
+   * as covered only where it is accepted.
+   */
+  public Coverage coverage(int field) {
+    return byField[field + 1];
+  }
+
+  /** What the gaps leave missing. */
+  public Losses losses() {
+    return losses;
+  }
+
+  /** The event times that loads and imports own. */
+  Coverage loaded() {
+    return loaded;
+  }
+
+  /** Where the table's history begins, or that of an earlier version of its view. */
+  long start() {
+    return start;
+  }
+
+  /**
+   * From when a stored view's history must be there for a value to be whole, unless the entity has
+   * a newer row. {@link Times#NEVER} before the upgrade, when none had to be.
+   *
+   * @param reach the time read less the ttl, or {@link Times#BEGINNING} without one
+   */
+  public long neededFrom(long reach) {
+    return !upgraded ? Times.NEVER : reach == Times.BEGINNING ? start : reach;
+  }
+
+  /** Whether a row from {@code first} on may have been stored without the field. */
+  public boolean mayHaveRowsWithout(int field, long first) {
+    return upgraded
+        && field != TableHistory.NO_FIELD
+        && (first < table.fieldsAddedAt().get(field) || field >= fieldsOfEveryRow);
+  }
+
+  /** Whether such a row may count even where the field is covered. */
+  public boolean mayCoverRowsWithout(int field, long first) {
+    return mayHaveRowsWithout(field, first)
+        && (!batches.simulated().isEmpty() || field >= fieldsOfEveryRow);
+  }
+
+  /** How often a batch view is loaded. */
+  public Cadence cadence() {
+    return cadence;
+  }
+
+  /**
+   * The event time up to which the table is complete at {@code asOf}. A load that reaches past the
+   * stream's watermark, with no gap between them, advances it.
+   *
+   * @param streamWatermark the shard's, or {@link Times#BEGINNING} if it has none yet
+   */
+  public long watermark(long streamWatermark, long asOf) {
+    StreamSettings stream = table.stream();
+    if (stream == null) {
+      return loaded.end();
+    }
+    if (table.alwaysCurrentAt(asOf) || !existed) {
+      return asOf;
+    }
+    return loaded.firstUncovered(Math.max(streamWatermark, stream.completeFrom()));
+  }
+
+  /** Microseconds by which {@link #watermark} trails {@code asOf}; MAX_VALUE if there is none. */
+  public long lag(long streamWatermark, long asOf) {
+    long watermark = watermark(streamWatermark, asOf);
+    return watermark == Times.BEGINNING ? Long.MAX_VALUE : Math.max(0, asOf - watermark);
+  }
+
+  /** Whether it is a batch view that, at this age, is past the max lag that its team has set. */
+  public boolean isOverdue(long age, long asOf) {
+    Duration limit = table.maxLagAt(asOf);
+    return table.stream() == null && limit != null && age > Times.of(limit);
+  }
+
+  /** Whether it is a batch view without a max lag that, at this age, has missed a load. */
+  public boolean isLate(long age, long asOf) {
+    return cadence.isLate(age) && table.maxLagAt(asOf) == null;
+  }
+
+  /** As the store chooses rows: a simulated import yields to what serving had with the field. */
+  private Coverage fieldCoverage(Coverage streamed, long lastsUntil, int field) {
+    Coverage covered =
+        overlay(overlay(streamed, batches.simulated(), field), batches.served(), field)
+            .plus(overlay(Coverage.NONE, batches.simulated(), field));
+    if (table.stream() == null && !loaded.isEmpty() && covered.end() == loaded.end()) {
+      covered = covered.plus(new TimeRange(loaded.end(), lastsUntil));
+    }
+    return covered.plus(new TimeRange(Times.BEGINNING, table.origin()));
+  }
+
+  private static Coverage overlay(Coverage below, List<Load> loads, int field) {
+    Coverage covered = below;
+    for (Load load : loads) {
+      if (load.state().ownsRange()) {
+        // A load from before the field existed hides whatever rows had it.
+        TimeRange range = load.state().range();
+        covered = load.lacks(field) ? covered.minus(range) : covered.plus(range);
+      }
+    }
+    return covered;
+  }
+
+  /** Earlier releases published a patch even if a load had since brought fields that it lacks. */
+  private static int fieldsOfEveryRow(Batches batches) {
+    int least = Integer.MAX_VALUE;
+    int mostLoaded = 0;
+    for (Load load : batches.served()) {
+      if (load.state().kind() != LoadState.Kind.PATCH) {
+        mostLoaded = Math.max(mostLoaded, load.fieldCount());
+      } else if (load.fieldCount() < mostLoaded) {
+        least = Math.min(least, load.fieldCount());
+      }
+    }
+    return least;
+  }
+}
