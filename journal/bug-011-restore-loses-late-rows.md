@@ -12,3 +12,7 @@ entry that restores, so the job that widened it a second later is gone. Entries 
 
 **Cost.** Filling the gap takes a load of all the streamed history that no load owns yet. Sending the rows again and closing the gap,
 or accepting it, is no more work than before.
+
+**Still open.** A load or patch that was published after the backup is lost unmarked, if its rows are in a batch view, in a range that a load
+owns, or in a table that only Kafka feeds. The backup has no trace of it, so the only cure is to mark every value of every table after each restore.
+That was not built. `RestoreGapTest.aPatchAfterTheBackupIsNotLostUnsaid` shows it, and is expected to fail.

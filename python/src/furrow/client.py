@@ -170,7 +170,9 @@ class Client:
             "as_of": as_of,
             "inputs": inputs and without_nan(inputs),
         }
-        return {value["feature"]: parse(Value, value) for value in self.post(path("read"), body)["values"]}
+        answer = self.post(path("read"), body)
+        of_all = {key: answer[key] for key in ("lag_ms", "degraded") if key in answer}
+        return {value["feature"]: parse(Value, value | of_all) for value in answer["values"]}
 
     def training_set(
         self,

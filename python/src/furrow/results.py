@@ -33,12 +33,15 @@ class Score:
 
 @dataclass(frozen=True)
 class Value:
+    """It is `degraded` if it may lack rows, or if the read's `lag_ms` is over 5 s."""
+
     feature: str
     status: Literal["present", "missing", "expired", "not_available"]
     value: Any = None
     event_time: datetime | None = None
     accepted_at: datetime | None = None
     degraded: bool = False
+    lag_ms: int | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,7 @@
 package dev.furrow.features;
 
+import dev.furrow.registry.Proposal;
+import dev.furrow.registry.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
@@ -46,6 +48,7 @@ final class Shard implements AutoCloseable {
   private final Path folder;
   private final Storage storage;
   private long position;
+  private Edition edition;
 
   final Checkpoints checkpoints = new Checkpoints(this::catalog);
   final Summaries summaries = new Summaries(this::catalog);
@@ -58,6 +61,11 @@ final class Shard implements AutoCloseable {
   }
 
   Shard(Path folder, long start, long fileBytes) {
+    this(folder, start, fileBytes, Edition.CURRENT);
+  }
+
+  Shard(Path folder, long start, long fileBytes, Edition edition) {
+    this.edition = edition;
     assertThat(Rehearsal.await()).as("folds use vectors").isEqualTo(Vectors.ENABLED);
     this.folder = folder;
     storage = new Storage(1 << 30, 2, checkpoints, fileBytes);
@@ -77,6 +85,12 @@ final class Shard implements AutoCloseable {
   long advanceTo(long time) {
     submit(time, new Command.Tick(List.of()));
     return now();
+  }
+
+  /** Goes on under today's rules, and returns the first instant that has them. */
+  long upgrade() {
+    edition = Edition.CURRENT;
+    return advanceTo(now() + 1);
   }
 
   Result submit(Command command) {
@@ -212,13 +226,13 @@ final class Shard implements AutoCloseable {
   }
 
   private Result submit(long time, Command command) {
-    Result result = registry.apply(time, Actor.CLUSTER, null, command).result(Result.class);
+    Result result = registry.apply(new Proposal(time, Actor.CLUSTER, null, command, edition)).result(Result.class);
     catalog = registry.catalog();
     store.advance(now());
     return result;
   }
 
-  private RowBatch rows(String target, String json) {
+  RowBatch rows(String target, String json) {
     return new JsonRows(new RowReader(catalog.table(target).schema()))
         .readAll(json.getBytes(StandardCharsets.UTF_8));
   }

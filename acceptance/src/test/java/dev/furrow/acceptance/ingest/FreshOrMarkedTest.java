@@ -1,0 +1,190 @@
+package dev.furrow.acceptance.ingest;
+
+import static dev.furrow.acceptance.ingest.Payments.BORROWER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.acceptance.Cli;
+import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.Body;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
+import dev.furrow.client.Promotion;
+import dev.furrow.client.ReadRequest;
+import dev.furrow.client.Reading;
+import dev.furrow.client.Score;
+import dev.furrow.client.ScoreRequest;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** Feeds that are behind, or that lack a column, as scores, reads and training rows show them. */
+class FreshOrMarkedTest {
+  @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
+
+  private static final long NOW = Times.wallClock();
+
+  private static FurrowClient client;
+  private static Cli cli;
+
+  @BeforeAll
+  static void connect() {
+    client = FurrowClient.connect(CLUSTER.nodes().urls().getFirst(), CLUSTER.nodes().token());
+    cli = CLUSTER.cli();
+  }
+
+  @AfterAll
+  static void disconnect() {
+    client.close();
+  }
+
+  @Test
+  void aBatchViewThatWasLastLoadedWeeksAgoIsDegradedUntilItsNextLoad() {
+    long end = NOW - 21 * Times.DAY;
+    String amount = servedBatchView("idle", end);
+
+    Score score = client.score(ScoreRequest.of("idle", BORROWER));
+    assertThat(score.degraded()).isTrue();
+    assertThat(score.lagMs()).isGreaterThan(21 * Times.DAY / Times.MILLISECOND);
+    assertThat(read(amount).degraded()).isTrue();
+    assertThat(train(amount, score.asOf()).path("degraded_rows").asInt()).isOne();
+
+    publish(LoadRequest.load("idle@v1", new TimeRange(end, NOW)), Payments.events(0, 1, end));
+    assertThat(train(amount, read(amount).asOf()).path("degraded_rows").asInt()).isZero();
+    await().until(() -> !client.score(ScoreRequest.of("idle", BORROWER)).degraded());
+    assertThat(client.score(ScoreRequest.of("idle", BORROWER).replaying(score.asOf())).degraded())
+        .isTrue();
+  }
+
+  @Test
+  void aStoppedBatchViewLagsFromItsStop() {
+    String amount = servedBatchView("stopped", NOW);
+    client.post("/v1/views/stopped@v1/stop", Map.of("force", true));
+    long stopped = read(amount).asOf();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> read(amount).asOf() > stopped + 5 * Times.SECOND);
+    assertThatThrownBy(() -> client.score(ScoreRequest.of("stopped", BORROWER)))
+        .hasMessageContainingAll("stopped@v1 is", "behind");
+    assertThat(train(amount, read(amount).asOf()).path("stale_rows").asInt()).isOne();
+  }
+
+  @Test
+  void aReadOfTheNewestInstantSaysHowFarItsStreamIsBehind() {
+    long watermark = NOW - 20 * Times.MINUTE;
+    String count = stalledSource("behind", watermark).count();
+    ReadRequest request = ReadRequest.of(BORROWER, List.of(count));
+
+    Reading present = client.read(request);
+    assertThat(present.degraded()).isTrue();
+    assertThat(present.lagMs()).isGreaterThan(20 * 60_000);
+    assertThat(client.read(request.withEventTime(NOW)).degraded()).isTrue();
+    assertThat(client.read(request.withEventTime(watermark - Times.MINUTE)).lagMs()).isZero();
+    assertThat(client.read(request.withAsOf(present.asOf())).lagMs()).isNull();
+    Object feast = Map.of("features", List.of(count), "entities", Map.of("borrower", List.of(1)));
+    assertThat(client.post("/get-online-features", feast).at("/metadata/degraded").asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void anImportOfAnOutageClearsStaleOnlyWhereTheValuesHaveItsRows() {
+    long watermark = NOW - Times.HOUR;
+    String served = stalledSource("outage", watermark).count();
+    long label = read(served).asOf();
+    apply(
+        """
+        views: [{name: later, version: 1, team: cards, source: outage,
+                 features: {count: {agg: count, window: 30d}}}]
+        """);
+    long half = watermark + 30 * Times.MINUTE;
+
+    importOutage(half, label + 1);
+    assertThat(train("later@v1:count", label).path("stale_rows").asInt()).isOne();
+    importOutage(watermark, half);
+    assertThat(train("later@v1:count", label).path("stale_rows").asInt()).isZero();
+    assertThat(train(served, label).path("stale_rows").asInt()).isOne();
+  }
+
+  @Test
+  void noBatchMayLackAColumnThoughNothingReadsItYet() {
+    apply(batchView("renamed"));
+    TimeRange day = new TimeRange(NOW - Times.DAY, NOW);
+    Map<String, Object> row = Map.of("borrower", 1, "at", Times.format(day.from()), "amt", 5);
+
+    for (LoadRequest request :
+        List.of(LoadRequest.load("renamed@v1", day), LoadRequest.patch("renamed@v1"))) {
+      Load load = client.begin(request);
+      assertThatThrownBy(() -> load.stage(Body.json(List.of(row))))
+          .hasMessageContaining("no column amount");
+    }
+  }
+
+  private static void importOutage(long from, long to) {
+    publish(
+        LoadRequest.history("outage", new TimeRange(from, to), Duration.ZERO),
+        Payments.events(0, 1, from));
+  }
+
+  private static Payments stalledSource(String name, long watermark) {
+    Payments payments = new Payments(name);
+    apply(payments.definition("event_time"));
+    client.write(name, Payments.events(0, 1, watermark));
+    client.post("/v1/sources/" + name + "/heartbeat", Map.of("time", Times.format(watermark)));
+    return payments;
+  }
+
+  private static String batchView(String name) {
+    return """
+        views: [{name: %s, version: 1, team: cards, entity: borrower, time: at, features: {amount: long}}]
+        gates: [{model: %s, team: cards, checks: {recorded: [review]}}]
+        """
+        .formatted(name, name);
+  }
+
+  /** Loads one day of it, and promotes a model of the same name. Returns its feature. */
+  private static String servedBatchView(String name, long end) {
+    apply(batchView(name));
+    publish(
+        LoadRequest.load(name + "@v1", new TimeRange(end - Times.DAY, end)),
+        Payments.events(0, 1, end - Times.HOUR));
+    String amount = name + "@v1:amount";
+    client.register(
+        "{name: %s, team: cards, features: ['%s'], model: {kind: linear, weights: [1]}}"
+            .formatted(name, amount));
+    client.post(
+        "/v1/models/%s/versions/1/gate-results".formatted(name),
+        Map.of("check", "review", "passed", true, "evidence", "none needed"));
+    client.promote(name, Promotion.of(1));
+    return amount;
+  }
+
+  private static void apply(String yaml) {
+    cli.write("definitions.yaml", yaml);
+    cli.json("apply", "definitions.yaml");
+  }
+
+  private static void publish(LoadRequest request, Body rows) {
+    Load load = client.begin(request);
+    load.stage(rows);
+    load.publish();
+  }
+
+  private static Reading read(String feature) {
+    return client.read(ReadRequest.of(BORROWER, List.of(feature)));
+  }
+
+  private static JsonNode train(String feature, long label) {
+    cli.write("labels.csv", "borrower,event_time\n1," + Times.format(label) + "\n");
+    return cli.json("training-set", "labels.csv", "--features", feature, "--out", "set.jsonl");
+  }
+}

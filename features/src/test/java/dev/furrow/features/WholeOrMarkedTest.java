@@ -1,0 +1,267 @@
+package dev.furrow.features;
+
+import static dev.furrow.core.LoadState.Kind.IMPORT;
+import static dev.furrow.core.LoadState.Kind.LOAD;
+import static dev.furrow.core.LoadState.Kind.PATCH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.definitions.Definitions;
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.SourceFile;
+import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
+import dev.furrow.registry.Edition;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Histories in which a value lacks rows. Each is built under the rules of the release before, so
+ * that it also shows that an answer from before the upgrade stays as it was given.
+ */
+class WholeOrMarkedTest {
+  private static final String STREAM = "feed: stream, watermark: caught_up,";
+
+  private Shard shard;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    shard = new Shard(folder, Shard.START, 2L << 30, Edition.SECOND);
+  }
+
+  @AfterEach
+  void close() {
+    shard.close();
+  }
+
+  @Test
+  void aViewWithLessHistoryThanItsTtlIsWholeOnlyForEntitiesThatHaveARowInIt() {
+    view(1, "ttl: 30d,", "a");
+    batch("v@v1", LOAD, -1, 0, row(2, -1, "a", 7));
+
+    assertUpgrade(read("v@v1:a", 1), "missing", "missing degraded");
+    assertThat(read("v@v1:a", 2).apply(shard.now())).isEqualTo("7");
+    assertThat(read("v@v1:a", 1).apply(shard.advanceTo(day(29)))).isEqualTo("missing");
+  }
+
+  @Test
+  void withoutATtlANewVersionNeedsTheHistoryThatTheOneBeforeHad() {
+    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    shard.stream("v@v1", row(1, -5, "a", 7));
+    view(2, STREAM, "a");
+
+    assertUpgrade(read("v@v2:a", 1), "missing", "missing degraded");
+    assertThat(read("v@v1:a", 2).apply(shard.now())).isEqualTo("missing");
+    TimeRange lacking = new TimeRange(Times.parse("2027-01-01T00:00:00Z"), shard.now());
+    long loaded = shard.load("v@v2", LOAD, lacking, null, row(1, -5, "a", 7));
+    assertThat(read("v@v2:a", 2).apply(loaded)).isEqualTo("missing");
+  }
+
+  @Test
+  void aRowFromBeforeItsFeatureIsMarkedButALaterNullIsNot() {
+    view(1, "", "a");
+    batch("v@v1", LOAD, -9, -1, row(1, -5, "a", 7));
+    view(1, "", "b");
+    batch("v@v1", LOAD, -1, 0, row(2, -1, "a", 7));
+
+    assertUpgrade(read("v@v1:b", 1), "missing", "missing degraded");
+    assertThat(read("v@v1:b", 2).apply(shard.now())).isEqualTo("missing");
+    assertThat(read("v@v1:a", 1).apply(shard.now())).isEqualTo("7");
+  }
+
+  @Test
+  void aStreamedViewsValueFromBeforeAHoleIsMarked() {
+    view(1, STREAM, "a");
+    batch("v@v1", IMPORT, -10, -3, row(1, -5, "a", 7));
+
+    assertUpgrade(read("v@v1:a", 1), "7", "7 degraded");
+    long streamed = shard.stream("v@v1", rowAt(1, shard.now(), "a", 8));
+    assertThat(read("v@v1:a", 1).apply(streamed)).isEqualTo("8");
+  }
+
+  @Test
+  void aTrainingRowAcrossAHoleThatOnlyALoadFillsIsMarked() {
+    view(1, "", "a");
+    batch("v@v1", IMPORT, -30, -20, row(1, -25, "a", 6));
+    batch("v@v1", LOAD, -20, -10, row(1, -15, "a", 7));
+    batch("v@v1", IMPORT, -10, -2, row(2, -9, "a", 1));
+
+    assertUpgrade(train("v@v1:a", day(-5)), "6", "6 degraded");
+    assertThat(train("v@v1:a", day(-22)).apply(shard.now())).isEqualTo("6");
+  }
+
+  @Test
+  void aHoleEndsWithTheRevertOfTheLoadThatMadeIt() {
+    view(1, "", "a");
+    batch("v@v1", LOAD, -10, 0, row(1, -1, "a", 7));
+    batch("v@v1", LOAD, -366, -365, row(1, -366, "a", 7));
+    shard.submit(new Command.RevertLoad(2, null));
+
+    assertUpgrade(read("v@v1:a", 2), "missing degraded", "missing");
+  }
+
+  @Test
+  void anImportGivesTrainingTheFieldThatAnEarlierLoadLacks() {
+    source("a");
+    long label = batch("s", LOAD, -40, 0, row(1, -5, "a", 10));
+    source("b");
+    shard.load("s", IMPORT, since(-40), Duration.ZERO, row(1, -5, "b", 3));
+    sum("a");
+    sum("b");
+
+    assertUpgrade(train("b@v1:sum", label), "0", "3");
+    Values both = shard.train(shard.plan("a@v1:sum", "b@v1:sum"), 1, label, shard.now());
+    assertThat(Shard.shown(both)).containsExactly("10", "3");
+  }
+
+  @Test
+  void aSecondImportOfALoadedRangeLeavesWhatServingHad() {
+    source("a");
+    batch("s", LOAD, -40, 0, row(1, -5, "a", 10));
+    long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
+    batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
+    sum("a");
+
+    assertUpgrade(train("a@v1:sum", label), "0", "50");
+  }
+
+  @Test
+  void aPatchFromBeforeAFieldYieldsToItsImport() {
+    source("a");
+    long label = shard.load("s", PATCH, TimeRange.ALL, null, row(1, -5, "a", 10));
+    source("b");
+    shard.load("s", IMPORT, since(-40), Duration.ZERO, row(1, -5, "b", 3));
+    sum("b");
+
+    assertUpgrade(train("b@v1:sum", label), "0", "3");
+  }
+
+  @Test
+  void aStreamedRowFromBeforeAFieldIsMarkedUntilItsImportWouldHaveCome() {
+    source("a");
+    long label = shard.stream("s", row(1, -1, "a", 10));
+    source("b");
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), row(1, -1, "b", 3));
+    sum("b");
+
+    assertUpgrade(train("b@v1:sum", label), "0", "0 degraded");
+  }
+
+  @Test
+  void aPatchThatWasPublishedOverAFieldThatItLacksIsMarked() {
+    source("a");
+    shard.submit(new Command.BeginLoad("s", PATCH, TimeRange.ALL, null, List.of(), null));
+    shard.write("s", 1, shard.rows("s", row(1, -5, "a", 11)));
+    source("b");
+    shard.advanceTo(shard.now() + Times.MINUTE);
+    shard.load("s", LOAD, since(-40), null, row(1, -5, "b", 3) + row(2, -5, "b", 3));
+    sum("b");
+    shard.submit(new Command.SealLoad(1));
+    LoadReport report = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+    shard.submit(new Command.PublishLoad(1, shard.now(), report, 1, true));
+
+    assertUpgrade(read("b@v1:sum", 1), "0", "0 degraded");
+    assertThat(read("b@v1:sum", 2).apply(shard.now())).isEqualTo("3");
+  }
+
+  @Test
+  void aFieldDoesNotBorrowTheLoadsOfOneThatIsWholeFromTheSameTime() {
+    source("a");
+    long ahead = shard.now() + Times.MINUTE;
+    addField("b", ahead);
+    batch("s", LOAD, -40, 0, row(1, -5, "b", 3));
+    addField("c", ahead);
+    sum("c");
+
+    assertUpgrade(
+        asOf -> shown(shard.read(shard.plan("c@v1:sum"), 1, day(0) - 1, asOf)),
+        "0",
+        "not_available");
+  }
+
+  private void assertUpgrade(LongFunction<String> answerAt, String before, String after) {
+    long earlier = shard.now();
+    assertThat(answerAt.apply(earlier)).isEqualTo(before);
+    assertThat(answerAt.apply(shard.upgrade())).isEqualTo(after);
+    assertThat(answerAt.apply(earlier)).as("asked again after the upgrade").isEqualTo(before);
+  }
+
+  private LongFunction<String> read(String feature, long entity) {
+    Plan plan = shard.plan(feature);
+    return asOf -> shown(shard.read(plan, entity, asOf, asOf));
+  }
+
+  private LongFunction<String> train(String feature, long label) {
+    Plan plan = shard.plan(feature);
+    return snapshot -> shown(shard.train(plan, 1, label, snapshot));
+  }
+
+  private static String shown(Values values) {
+    return Shard.shown(values).getFirst() + (values.isDegraded(0) ? " degraded" : "");
+  }
+
+  private void view(int version, String settings, String feature) {
+    shard.define(
+        "views: [{name: v, version: %d, team: t, entity: k, time: at, %s features: {%s: long}}]"
+            .formatted(version, settings, feature));
+  }
+
+  private void source(String field) {
+    shard.define(sourceWith(field));
+  }
+
+  private void addField(String field, long newestEvent) {
+    Definitions definitions =
+        DefinitionParser.parse(List.of(new SourceFile("s.yaml", sourceWith(field))));
+    shard.submit(
+        new Command.Apply(definitions, null, Map.of(shard.catalog().table("s").id(), newestEvent)));
+  }
+
+  private static String sourceWith(String field) {
+    return """
+        sources: [{name: s, team: t, entity: k, id: n, time: at, watermark: caught_up,
+                   complete_from: 2027-01-01T00:00:00Z, fields: {%s: long}}]
+        """
+        .formatted(field);
+  }
+
+  private void sum(String field) {
+    shard.define(
+        """
+        views: [{name: %s, version: 1, team: t, source: s,
+                 features: {sum: {agg: sum, of: %s, window: 30d}}}]
+        """
+            .formatted(field, field));
+  }
+
+  private long batch(String target, LoadState.Kind kind, int from, int to, String rows) {
+    Duration delay = kind == IMPORT ? Duration.ZERO : null;
+    return shard.load(target, kind, new TimeRange(day(from), day(to)), delay, rows);
+  }
+
+  private TimeRange since(int day) {
+    return new TimeRange(day(day), shard.now());
+  }
+
+  private static String row(int entity, int day, String field, int value) {
+    return rowAt(entity, day(day), field, value);
+  }
+
+  private static String rowAt(int entity, long time, String field, int value) {
+    return "{\"k\":%d,\"n\":1,\"at\":\"%s\",\"%s\":%d}\n"
+        .formatted(entity, Times.format(time), field, value);
+  }
+
+  private static long day(int day) {
+    return Shard.START + day * Times.DAY;
+  }
+}

@@ -1,0 +1,12 @@
+# A load that lacked a column stored nulls unsaid
+
+**How it showed.** Rows had `amt` for `amount`. A sum that was defined later, or was stopped, gave 0 and `present`, and a stored view's values turned null.
+
+**Cause.** An absent column was refused only if an aggregated view was computing from it, or if it erased a value of the same identity.
+
+**Fix.** A load, import or patch is refused if its rows lack a column, unless they only retract. A column without values is sent as null, or named with
+`--null-column`. That covers the look-up for erased values too, so batches no longer make it.
+
+**Test.** `FreshOrMarkedTest.noBatchMayLackAColumnThoughNothingReadsItYet`, and `SavedFilesTest.aLoadMustHaveEveryColumnWhetherOrNotAViewReadsIt`.
+
+**Cost.** A loader that leaves out a column, or a sparse JSON field for a whole call, must now name it. Loads that were published earlier are not found out.

@@ -1,0 +1,11 @@
+# Training rows across a batch view's hole were not marked
+
+**How it showed.** A label after a hole between imports got the superseded value, without `_degraded`, if the view was loaded first or a load filled the hole.
+
+**Cause.** Training trusted the gaps that were recorded for serving, which has other holes than a simulation does.
+
+**Fix.** A simulated value is judged by the simulation's own coverage, by [the same rule as a served one](bug-017-stored-history-unknown.md).
+
+**Test.** `WholeOrMarkedTest.aTrainingRowAcrossAHoleThatOnlyALoadFillsIsMarked`. It also checks that an answer from before the upgrade stays as it was.
+
+**Cost.** None beyond that rule's.

@@ -1,0 +1,12 @@
+# An import cleared `_stale` and left the stale values
+
+**How it showed.** After an outage's events were imported, a training row kept the values that serving had refused, but was no longer `_stale`.
+
+**Cause.** Any later import that reached the label's time was credited, whether or not the row had its events.
+
+**Fix.** An import counts for a table's simulated values only, and only if it continues from the stream's watermark, as a load must. Snapshots from before the
+upgrade keep the old rule.
+
+**Test.** `FreshOrMarkedTest.anImportOfAnOutageClearsStaleOnlyWhereTheValuesHaveItsRows`.
+
+**Cost.** None.

@@ -1,0 +1,12 @@
+# A read of now hid its stream's lag
+
+**How it showed.** `read` and Feast's `features` gave plain answers from a stream that was 20 minutes behind.
+
+**Cause.** Reads never asked `Feeds`.
+
+**Fix.** A read that names no `as_of` gives `lag_ms`, measured as a score's is but from its event time, and says `degraded` past 5 s. Feast's metadata and both
+clients pass that on. A read that names its instant is unchanged, since it must never change.
+
+**Test.** `FreshOrMarkedTest.aReadOfTheNewestInstantSaysHowFarItsStreamIsBehind`.
+
+**Cost.** One look-up of a watermark for each table of a read, not measured. The Java client's `Reading` has two more components.
