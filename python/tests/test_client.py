@@ -163,13 +163,14 @@ def test_a_promotion_that_would_refuse_callers_must_be_accepted(client: furrow.C
 
 @pytest.mark.usefixtures("rows")
 def test_a_patch_changes_now_and_not_then(client: furrow.Client) -> None:
-    row = {"borrower": [9_000], "at": [NOW - 3 * DAY]}
+    row = {"borrower": [9_000], "at": [NOW - 3 * DAY], "ratio": [None], "debt": [None], "owns": [None]}
     loaded = client.load("bureau@v1", pa.table(row | {"grade": [1]}), NOW - 4 * DAY, NOW - 2 * DAY)
     tried = client.patch("bureau@v1", pd.DataFrame(row | {"grade": [3]}), dry_run=True)
     client.patch("bureau@v1", pd.DataFrame(row | {"grade": [2]}))
 
     assert (loaded.added, tried.changed, tried.accepted_at) == (1, 1, None)
-    assert client.read(9_000, ["bureau@v1:grade"])["bureau@v1:grade"].value == 2
+    present = client.read(9_000, ["bureau@v1:grade"])["bureau@v1:grade"]
+    assert (present.value, present.lag_ms is not None) == (2, True)
     assert client.read(9_000, ["bureau@v1:grade"], as_of=loaded.accepted_at)["bureau@v1:grade"].value == 1
 
 
@@ -208,7 +209,10 @@ def test_boolean_labels_do_for_lightgbm(client: furrow.Client, rows: pd.DataFram
 
 @pytest.mark.usefixtures("rows")
 def test_the_reason_for_a_patch_is_audited(client: furrow.Client) -> None:
-    client.patch("bureau@v1", pd.DataFrame({"borrower": [9_002], "at": NOW - DAY}), reason="dispute 17")
+    correction = pd.DataFrame(
+        {"borrower": [9_002], "at": NOW - DAY} | dict.fromkeys(["ratio", "grade", "debt", "owns"])
+    )
+    client.patch("bureau@v1", correction, reason="dispute 17")
 
     assert "dispute 17" in [entry.get("reason") for entry in client.get("/v1/audit")["entries"]]
 

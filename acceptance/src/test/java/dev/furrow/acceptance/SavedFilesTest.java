@@ -75,6 +75,7 @@ class SavedFilesTest {
         "import",
         source,
         spark,
+        "--null-column=type,amount",
         "--from",
         "2026-06-01T00:00:00Z",
         "--to",

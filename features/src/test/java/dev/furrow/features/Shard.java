@@ -1,7 +1,5 @@
 package dev.furrow.features;
 
-import dev.furrow.registry.Proposal;
-import dev.furrow.registry.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
@@ -23,6 +21,8 @@ import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.features.fold.Rehearsal;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.Edition;
+import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.store.NotResidentException;
@@ -226,7 +226,10 @@ final class Shard implements AutoCloseable {
   }
 
   private Result submit(long time, Command command) {
-    Result result = registry.apply(new Proposal(time, Actor.CLUSTER, null, command, edition)).result(Result.class);
+    Result result =
+        registry
+            .apply(new Proposal(time, Actor.CLUSTER, null, command, edition))
+            .result(Result.class);
     catalog = registry.catalog();
     store.advance(now());
     return result;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.Cli;
 import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
@@ -18,6 +19,7 @@ import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -85,6 +87,10 @@ class RestoreGapTest {
       List.of("fresh", "blanked").forEach(model -> original.promote(model, Promotion.of(2)));
       backedUpAt = time(before.json("backup", backup), "as_of");
       lostAt = Times.wallClock();
+      Load correction = original.begin(LoadRequest.patch("bureau@v1"));
+      correction.stage(
+          Body.json(List.of(Map.of("borrower", 1, "at", Times.format(YESTERDAY), "amount", 2))));
+      correction.publish();
       List.of(LAGGING, UNSETTLED)
           .forEach(late -> original.write(late.name(), Payments.events(5, 6, YESTERDAY - 1)));
       ALL.forEach(payments -> original.write(payments.name(), Payments.events(3, 5, lostAt)));
@@ -213,6 +219,20 @@ class RestoreGapTest {
     client.write("profile@v1", Payments.events(0, 1, before.asOf()));
 
     assertThat(client.read(read).values().getFirst().status()).isEqualTo(Reading.Status.PRESENT);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the value from before the patch")
+  void aPatchAfterTheBackupIsNotLostUnsaid() {
+    Reading.Value value =
+        client.read(ReadRequest.of(BORROWER, List.of("bureau@v1:amount"))).values().getFirst();
+
+    assertThat(
+            value.status() == Reading.Status.PRESENT
+                && !value.degraded()
+                && value.value().asInt() == 1)
+        .as("the value from before the patch passes as whole")
+        .isFalse();
   }
 
   /** Registers a version for each feature, and has it pass its gate. */

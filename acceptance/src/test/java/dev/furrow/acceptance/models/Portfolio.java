@@ -106,7 +106,10 @@ final class Portfolio {
                                     b.id(),
                                     now - 15 * Times.DAY,
                                     Map.of("id", i, "days_late", 5)))));
-    importRows(owner, "logins", Stream.of(row(0, now - 15 * Times.DAY, Map.of("id", 0))));
+    importRows(
+        owner,
+        "logins",
+        Stream.of(row(0, now - 15 * Times.DAY, Map.of("id", 0, "device", "phone"))));
     // Written with hindsight, and dated just before the decision.
     importRows(
         owner,
