@@ -93,11 +93,23 @@ const shown = ({ value, status, degraded }) => [
   degraded && h("span", { class: "after" }, badge("warn", "degraded")),
 ];
 
-/** @param {ExplainedFeature} feature */
+/**
+ * A gap that was found or settled since changes a value's mark, or withholds it, and corrects nothing.
+ * @param {ExplainedFeature} feature
+ */
 const wasCorrected = ({ then, corrected }) =>
-  then.value !== corrected.value ||
-  then.status !== corrected.status ||
-  then.degraded !== corrected.degraded;
+  corrected.status !== "not_available" &&
+  (then.value !== corrected.value || then.status !== corrected.status);
+
+/** @param {ExplainedFeature} feature */
+function correction(feature) {
+  const { then, corrected } = feature;
+  if (wasCorrected(feature)) {
+    return h("mark", {}, shown(corrected));
+  }
+  const same = then.status === corrected.status && then.degraded === corrected.degraded;
+  return same ? muted("same") : shown(corrected);
+}
 
 /** @param {Explanation} explanation */
 function featuresCard({ features, bias, provenance }) {
@@ -117,12 +129,7 @@ function featuresCard({ features, bias, provenance }) {
     table(features, [
       ["Feature", ({ feature, name }) => featureLink(feature, name), "wide"],
       ["The model saw", ({ then }) => shown(then), "number"],
-      [
-        "Corrected",
-        (feature) =>
-          wasCorrected(feature) ? h("mark", {}, shown(feature.corrected)) : muted("same"),
-        "number",
-      ],
+      ["Corrected", correction, "number"],
       ["Today", ({ now }) => shown(now), "number"],
       ...contribution,
     ]),

@@ -1,7 +1,15 @@
 // One feature: its definition, its lineage and its feeds.
 
 import { url } from "./api.js";
-import { feedsBehind, howFed, lagOf, liveCoverage, liveLag, shortfallsOf } from "./feeds.js";
+import {
+  acceptedGaps,
+  feedsBehind,
+  howFed,
+  lagOf,
+  liveCoverage,
+  liveLag,
+  shortfallsOf,
+} from "./feeds.js";
 import { capitalized, plural } from "./format.js";
 import { gapsCard, ranges } from "./gaps.js";
 import { featuresOf, loadInventory, manifestsOver, stateBadge, tablesBehind } from "./inventory.js";
@@ -103,8 +111,14 @@ function feedTable(feeds) {
         ["Owner", (feed) => feed.table.team],
         ["Fed by", (feed) => howFed(feed.table)],
         ["Covers", (feed) => ranges(feed.coverage)],
-        ["Gaps", (feed) => ranges(feed.gaps)],
-        ["Complete up to", (feed) => (feed.watermark ? time(feed.watermark) : muted("Unknown"))],
+        ["Gaps", (feed) => ranges([...feed.gaps, ...acceptedGaps(feed)])],
+        [
+          "Complete up to",
+          ({ watermark, stoppedAt }) =>
+            watermark
+              ? time(stoppedAt && stoppedAt < watermark ? stoppedAt : watermark)
+              : muted("Unknown"),
+        ],
         ["Lag", (feed) => lagOf([feed])],
       ],
       "It is computed from the request alone.",

@@ -2,14 +2,14 @@
 
 import { url } from "./api.js";
 import { h } from "./dom.js";
-import { milliseconds, plural, span } from "./format.js";
+import { milliseconds, plural, span, toSecond } from "./format.js";
 import { related, tablesBehind } from "./inventory.js";
 import { badge, muted } from "./parts.js";
 
 /** @import { Feature } from "./inventory.js" */
 /** @import { Watch } from "./live.js" */
 /** @import { Shortfall, Table, TableStanding } from "./types.js" */
-/** @typedef {{table: Table} & TableStanding} Feed */
+/** @typedef {{table: Table, stoppedAt?: string} & TableStanding} Feed */
 
 /** Beyond this, a model that tolerates no more refuses to score. */
 const STRICT_LAG_MS = 5000;
@@ -22,8 +22,18 @@ const STRICT_LAG_MS = 5000;
 export function feedsBehind(live, feature) {
   /** @type {(table: Table) => Promise<TableStanding>} */
   const standingOf = (table) => live.get(url`/v1/tables/${table.schema.name}`);
+  // A stored view that is stopped takes no rows, whatever its watermark claims.
+  /** @type {(table: Table) => string | undefined} */
+  const stoppedAt = (table) =>
+    related(feature, "uses")
+      .find((used) => used.table === table && table.kind === "stored_view")
+      ?.view.pauses.find((pause) => !pause.resumed_at)?.stopped_at;
   return Promise.all(
-    tablesBehind(feature).map(async (table) => ({ table, ...(await standingOf(table)) })),
+    tablesBehind(feature).map(async (table) => ({
+      table,
+      stoppedAt: stoppedAt(table),
+      ...(await standingOf(table)),
+    })),
   );
 }
 
@@ -66,20 +76,35 @@ function shareOfAllowance({ table, lag_ms }) {
 }
 
 /**
- * The lag of the feed that is furthest into what it is allowed.
+ * The lag of the slowest feed. A faster one may be allowed far less, and is named if it is behind.
  * @param {Feed[]} feeds
  */
 export function lagOf(feeds) {
-  const [worst] = feeds.toSorted((a, b) => shareOfAllowance(b) - shareOfAllowance(a));
-  if (!worst) {
+  /** @param {Feed} feed */
+  const slowness = ({ stoppedAt, lag_ms }) => (stoppedAt ? Infinity : (lag_ms ?? Number.MAX_VALUE));
+  const [slowest, ...others] = feeds.toSorted((a, b) => slowness(b) - slowness(a));
+  if (!slowest) {
     return muted("No feed");
   }
-  if (worst.lag_ms === undefined) {
+  return [
+    ownLag(slowest),
+    others
+      .filter((feed) => feed.stoppedAt || shareOfAllowance(feed) > 1)
+      .map((feed) => h("div", {}, muted(`${feed.table.schema.name}: `), ownLag(feed))),
+  ];
+}
+
+/** @param {Feed} feed */
+function ownLag(feed) {
+  if (feed.stoppedAt) {
+    return badge("bad", `stopped since ${toSecond(feed.stoppedAt)}`);
+  }
+  if (feed.lag_ms === undefined) {
     return badge("warn", "unknown");
   }
-  return shareOfAllowance(worst) > 1
-    ? badge("bad", `${span(worst.lag_ms)} behind`)
-    : span(worst.lag_ms);
+  return shareOfAllowance(feed) > 1
+    ? badge("bad", `${span(feed.lag_ms)} behind`)
+    : span(feed.lag_ms);
 }
 
 /**
@@ -89,6 +114,7 @@ export function lagOf(feeds) {
 function coverageOf(feeds, shortfalls) {
   const starts = feeds.map((feed) => feed.coverage[0]?.from);
   const gaps = feeds.flatMap((feed) => feed.gaps).length;
+  const accepted = feeds.flatMap(acceptedGaps).length;
   if (starts.includes(undefined)) {
     return badge("warn", "no data");
   }
@@ -104,12 +130,19 @@ function coverageOf(feeds, shortfalls) {
   if (shortfalls.length > 0) {
     return badge("warn", "degraded");
   }
-  if (gaps > 0) {
-    return badge("warn", plural(gaps, "gap"));
+  if (gaps + accepted > 0) {
+    return badge("warn", plural(gaps + accepted, "gap"));
   }
   const start = starts.sort().at(-1);
   return start === undefined || start === "-infinity" ? "All time" : `Since ${start.slice(0, 10)}`;
 }
+
+/**
+ * The times whose rows are done without. They count as covered, so `gaps` lacks them.
+ * @param {Feed} feed
+ */
+export const acceptedGaps = (feed) =>
+  feed.stream_gaps.filter(({ status }) => status === "accepted").flatMap(({ missing }) => missing);
 
 /** @param {Table} table */
 export function howFed({ stream }) {

@@ -55,7 +55,14 @@ export function gateReport(model, version, verdict) {
           ],
         ],
         ["Result", (line) => standing(line, verdict)],
-        ["Evidence", ({ result }) => result && evidence(result), "wide"],
+        [
+          "Evidence",
+          ({ check, result }) =>
+            check.kind === "forbidden"
+              ? forbiddenIn(verdict).map((why) => h("div", {}, why))
+              : result && evidence(result),
+          "wide",
+        ],
       ]),
       charts.length > 0 && h("div", { class: "charts" }, charts.map(chartFigure)),
     ),
@@ -145,8 +152,11 @@ function limits(check) {
  * @param {Verdict} verdict
  */
 function standing({ check, name, result }, verdict) {
+  if (check.kind === "forbidden") {
+    return forbiddenIn(verdict).length > 0 ? badge("bad", "failed") : badge("good", "passed");
+  }
   if (!result) {
-    return check.kind === "forbidden" ? muted("Needs none") : badge("plain", "no result");
+    return badge("plain", "no result");
   }
   if (!result.passed) {
     return badge("bad", "failed");
@@ -154,6 +164,13 @@ function standing({ check, name, result }, verdict) {
   const counts = verdict.passed.some((passed) => passed.check === name);
   return counts ? badge("good", "passed") : badge("warn", "no longer counts");
 }
+
+/**
+ * `forbidden` has no results: it is judged each time, and shows only in its objections.
+ * @param {Verdict} verdict
+ */
+const forbiddenIn = ({ objections }) =>
+  objections.filter((why) => /^(feature .* forbidden to this model|the gate forbids )/.test(why));
 
 /** @param {GateResult} result */
 function evidence(result) {

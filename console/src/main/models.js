@@ -111,7 +111,7 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
         ({ team, versions }) => `Owned by ${team} · ${plural(versions.length, "version")}`,
       ),
       live.region(loadModel, (model) =>
-        model.rollbacks.map((readiness) => rollbackButton(model, readiness, actor)),
+        model.rollbacks.map((readiness) => rollbackButton(model, readiness, actor, live)),
       ),
     ),
     live.region(loadAliases, ({ model, moves, override }) => [

@@ -3,9 +3,10 @@
 import { post, Refusal, url } from "./api.js";
 import { fill, h } from "./dom.js";
 import { address, go } from "./navigation.js";
-import { badge, failure, field, form, input, notice, select, slot } from "./parts.js";
+import { badge, failure, field, form, input, notice, select } from "./parts.js";
 import { randomId } from "./session.js";
 
+/** @import { Watch } from "./live.js" */
 /** @import { Actor, Model, Move, Readiness, Rehearsal } from "./types.js" */
 
 /** @param {Readiness} readiness */
@@ -73,15 +74,16 @@ export function rolledBackNotice({ movedAt, warnings = "[]" }, moves) {
  * @param {Model} model
  * @param {Readiness} readiness
  * @param {Actor} actor
+ * @param {Watch} live
  */
-export function rollbackButton(model, readiness, actor) {
+export function rollbackButton(model, readiness, actor, live) {
   const allowed =
     actor.roles.includes("administrator") ||
     (actor.roles.includes("model_owner") && actor.team === model.team);
   const obstacle = allowed
     ? readiness.targets.length === 0 && readinessDetail(readiness)
     : `Only a model owner of ${model.team} may`;
-  const click = () => openDialog(readiness);
+  const click = () => openDialog(readiness, live);
   return h(
     "button",
     { type: "button", disabled: Boolean(obstacle), title: obstacle, click },
@@ -89,8 +91,11 @@ export function rollbackButton(model, readiness, actor) {
   );
 }
 
-/** @param {Readiness} readiness */
-function openDialog({ model, alias, version: expect, target, targets }) {
+/**
+ * @param {Readiness} readiness
+ * @param {Watch} live
+ */
+function openDialog({ model, alias, version: expect, target, targets }, live) {
   const path = url`/v1/models/${model}/rollback`;
   const to = select(
     targets.map((held) => [String(held), `v${held}`]),
@@ -106,54 +111,65 @@ function openDialog({ model, alias, version: expect, target, targets }) {
   );
   const reason = input({ required: true, pattern: ".*\\S.*", maxlength: 500, autofocus: true });
   const confirm = h("button", { type: "submit", class: "danger" }, "Roll back");
-  const plan = slot();
+  const plan = h("div");
   const problem = h("div");
   const order = () => ({ alias, expect, to: Number(to.value), force: force.checked });
-  const keyFor = idempotencyKeys();
+  /**
+   * The key of each request that may have moved the alias, so that trying again moves nothing twice.
+   * @type {Map<string, string>}
+   */
+  const unsettled = new Map();
+  let allowed = false;
+  let sending = false;
 
-  function rehearse() {
-    confirm.disabled = true;
-    plan.show(dryRun(order()));
+  // A move whose answer was lost makes its own dry run fail, and must still be confirmable.
+  function offer() {
+    confirm.disabled = sending || !(allowed || unsettled.size > 0);
   }
 
-  /** @param {ReturnType<typeof order>} asked */
-  async function dryRun(asked) {
-    try {
-      /** @type {Rehearsal} */
-      const { version, resumed, warnings } = await post(path, { ...asked, dry_run: true });
-      if (JSON.stringify(asked) === JSON.stringify(order())) {
-        confirm.disabled = false;
-        fill(confirm, `Roll back to v${version}`);
-      }
-      return notice(
-        warnings.length > 0 ? "warn" : "good",
-        `Dry run: ${alias} would move from v${expect} to v${version}.`,
-        [...resumed.map((view) => `${view} would be resumed.`), ...warnings],
-      );
-    } catch (error) {
-      if (error instanceof Refusal && forceField.hidden) {
-        const forced = post(path, { ...asked, force: true, dry_run: true });
-        forceField.hidden = await forced.then(
-          () => false,
-          () => true,
-        );
-      }
-      throw error;
-    }
+  function rehearse() {
+    const asked = order();
+    allowed = false;
+    offer();
+    const region = live.region(
+      () => dryRun(path, asked),
+      ({ move, refusal, forceHelps }) => {
+        if (region.isConnected) {
+          allowed = move !== undefined;
+          forceField.hidden &&= !forceHelps;
+          fill(confirm, move ? `Roll back to v${move.version}` : "Roll back");
+          offer();
+        }
+        return move
+          ? notice(
+              move.warnings.length > 0 ? "warn" : "good",
+              `Dry run: ${alias} would move from v${expect} to v${move.version}.`,
+              [...move.resumed.map((view) => `${view} would be resumed.`), ...move.warnings],
+            )
+          : refusal && failure(new Refusal(refusal));
+      },
+    );
+    fill(plan, region);
   }
 
   async function rollBack() {
     const body = { ...order(), reason: reason.value.trim() };
-    confirm.disabled = true;
+    const request = JSON.stringify(body);
+    const idempotencyKey = unsettled.get(request) ?? randomId();
+    unsettled.set(request, idempotencyKey);
+    sending = true;
+    offer();
     try {
       /** @type {Rehearsal} */
-      const { accepted_at = "", warnings } = await post(path, body, {
-        idempotencyKey: keyFor(body),
-      });
+      const { accepted_at = "", warnings } = await post(path, body, { idempotencyKey });
       go(address("models", model), { movedAt: accepted_at, warnings: JSON.stringify(warnings) });
     } catch (error) {
+      if (isVerdict(error)) {
+        unsettled.delete(request); // The cluster would repeat the refusal for this key.
+      }
       fill(problem, failure(error));
-      confirm.disabled = false;
+      sending = false;
+      offer();
     }
   }
 
@@ -171,7 +187,7 @@ function openDialog({ model, alias, version: expect, target, targets }) {
         `Live requests switch at once. Returning to v${expect} takes a new promotion.`,
       ),
       field("Return to", to),
-      plan.element,
+      plan,
       forceField,
       field("Reason, for the audit log", reason),
       problem,
@@ -188,14 +204,33 @@ function openDialog({ model, alias, version: expect, target, targets }) {
   rehearse();
 }
 
-/** Gives the same request the same key, so that trying again after a lost answer moves nothing twice. */
-function idempotencyKeys() {
-  /** @type {Map<string, string>} */
-  const keys = new Map();
-  return (/** @type {object} */ body) => {
-    const request = JSON.stringify(body);
-    const key = keys.get(request) ?? randomId();
-    keys.set(request, key);
-    return key;
-  };
+/**
+ * Throws if the cluster gives no verdict.
+ * @param {string} path
+ * @param {{force: boolean}} asked
+ * @returns {Promise<{move?: Rehearsal, refusal?: ConstructorParameters<typeof Refusal>[0], forceHelps?: boolean}>}
+ */
+async function dryRun(path, asked) {
+  try {
+    return { move: await post(path, { ...asked, dry_run: true }) };
+  } catch (error) {
+    if (!isVerdict(error)) {
+      throw error;
+    }
+    const forceHelps = await post(path, { ...asked, force: true, dry_run: true }).then(
+      () => true,
+      () => false,
+    );
+    const { code, message, reasons } = error;
+    return { refusal: { code, message, reasons }, forceHelps };
+  }
 }
+
+/**
+ * Whether the cluster has decided against a request, and not just failed to answer it.
+ * @param {unknown} error
+ * @returns {error is Refusal}
+ */
+const isVerdict = (error) =>
+  error instanceof Refusal &&
+  ["refused", "bad_input", "forbidden", "not_found"].includes(error.code);

@@ -31,6 +31,7 @@ export interface Table {
 export interface TableStanding {
   coverage: Range[];
   gaps: Range[];
+  stream_gaps: Gap[];
   watermark?: string;
   lag_ms?: number;
   kafka?: { problems: string[] };
@@ -76,7 +77,7 @@ export interface View {
   table_id: number;
   entity: string;
   states: { defined_at: string; published_at: string | null; uses: string[] }[];
-  pauses: { resumed_at: string | null }[];
+  pauses: { stopped_at: string; resumed_at: string | null }[];
 }
 
 export interface Catalog {

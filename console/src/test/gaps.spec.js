@@ -24,6 +24,7 @@ test("a restore's gap is shown, open and then accepted", async ({ page }) => {
     await api(`/v1/gaps/${gaps[0].id}/accept`, { reason: "nothing was sent meanwhile" });
     await expect(row(page, "nothing was sent meanwhile")).toContainText("Accepted");
     await expect(page.getByRole("status")).toContainText("It is degraded now");
+    await expect(card(page, "Feeds").getByRole("cell").nth(4)).toContainText(" to ");
 
     const asked = { entity: 1, durable: true };
     const { decision_id } = await api("/v1/models/credit_risk/score", asked);

@@ -44,16 +44,26 @@ test("a rollback needs a dry run, a reason and a confirmation", async ({ page })
 
 test("a rollback is refused if someone moved the alias after its dry run", async ({ page }) => {
   await promoteEach("raced", [TOTAL, TOTAL, TOTAL]);
+  let moving = false;
+  await page.route("**/rollback", async (route) => {
+    const response = await route.fetch();
+    // The dialog must not learn of the move before the click.
+    await (moving && route.request().postDataJSON().dry_run
+      ? route.abort()
+      : route.fulfill({ response }));
+  });
   await open(page, "models/raced");
   await page.getByRole("button", { name: "Roll back champion" }).click();
   await page.getByLabel("Return to").selectOption("v1");
   await expect(page.getByRole("dialog")).toContainText("from v3 to v1");
 
+  moving = true;
   await api("/v1/models/raced/rollback", {});
   await page.getByLabel("Reason").fill("too late");
   await page.getByRole("button", { name: "Roll back to v1" }).click();
-  await expect(page.getByRole("alert")).toContainText("was expected");
+  await expect(page.getByRole("dialog").getByRole("alert")).toContainText("was expected");
   expect(await champion("raced")).toBe(2);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a rollback to a version whose feed has stopped must be forced", async ({ page }) => {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Report {
   private static final int MAX_FAILURES_SHOWN = 10;
   private static final int MAX_EVIDENCE = 4_000;
-  private static final MathContext SHOWN = new MathContext(4);
+  private static final int SHOWN_DIGITS = 4;
+  private static final int DOUBLE_DIGITS = 17;
 
   private final String check;
   private final List<String> failures = new ArrayList<>();
@@ -28,8 +29,15 @@ final class Report {
   }
 
   static String show(double value) {
+    return show(value, SHOWN_DIGITS);
+  }
+
+  private static String show(double value, int digits) {
     return Double.isFinite(value)
-        ? new BigDecimal(value, SHOWN).stripTrailingZeros().toPlainString()
+        ? BigDecimal.valueOf(value)
+            .round(new MathContext(digits))
+            .stripTrailingZeros()
+            .toPlainString()
         : Double.toString(value);
   }
 
@@ -44,14 +52,23 @@ final class Report {
   /** Fails if the value is over the limit, or is not a number. No limit means no check. */
   void atMost(String what, double value, String limitName, @Nullable Double limit) {
     if (limit != null && !(value <= limit)) {
-      fail("%s is %s, over the %s of %s".formatted(what, show(value), limitName, show(limit)));
+      failBeyond(what, value, "over the " + limitName, limit);
     }
   }
 
   void atLeast(String what, double value, String limitName, @Nullable Double limit) {
     if (limit != null && !(value >= limit)) {
-      fail("%s is %s, under the %s of %s".formatted(what, show(value), limitName, show(limit)));
+      failBeyond(what, value, "under the " + limitName, limit);
     }
+  }
+
+  /** With as many digits as it takes to tell the two apart. */
+  private void failBeyond(String what, double value, String side, double limit) {
+    int digits = SHOWN_DIGITS;
+    while (digits < DOUBLE_DIGITS && show(value, digits).equals(show(limit, digits))) {
+      digits++;
+    }
+    fail("%s is %s, %s of %s".formatted(what, show(value, digits), side, show(limit, digits)));
   }
 
   void metric(String name, double value) {

@@ -1,0 +1,90 @@
+import { expect } from "@playwright/test";
+import { card, open, test } from "./browser.js";
+import { api, apply, promoteEach, streamedView } from "./lending.js";
+
+/** @import { Page, Route } from "@playwright/test" */
+
+const TOTAL = "spend@v1:total_30d";
+
+/**
+ * @param {Page} page
+ * @param {string} model
+ */
+async function openDialog(page, model) {
+  await open(page, `models/${model}`);
+  await page.getByRole("button", { name: "Roll back champion" }).click();
+  const dialog = page.getByRole("dialog");
+  await expect(dialog).toContainText("Dry run");
+  await page.getByLabel("Reason").fill("approvals fell");
+  return { dialog, confirm: dialog.getByRole("button", { name: "Roll back" }) };
+}
+
+/**
+ * Handles the first request that is no dry run.
+ * @param {Page} page
+ * @param {(route: Route) => Promise<void>} handle
+ */
+async function onFirstMove(page, handle) {
+  let first = true;
+  await page.route("**/rollback", (route) => {
+    if (!first || route.request().postDataJSON().dry_run) {
+      return route.continue();
+    }
+    first = false;
+    return handle(route);
+  });
+}
+
+test("a refusal is not repeated once its cause is gone", async ({ page }) => {
+  await apply({ views: [streamedView("fickle")] });
+  await promoteEach("second_try", ["fickle@v1:score", TOTAL]);
+  const { dialog, confirm } = await openDialog(page, "second_try");
+  await onFirstMove(page, async (route) => {
+    await api("/v1/views/fickle@v1/stop", { force: true });
+    await route.continue();
+  });
+  const refused = page.waitForResponse(
+    (response) => response.status() === 409 && !response.request().postDataJSON().dry_run,
+  );
+  await confirm.click();
+  await refused;
+
+  await api("/v1/views/fickle@v1/resume", {});
+  await api("/v1/views/fickle@v1/rows", [{ borrower_id: 1, event_time: new Date(), score: 1 }]);
+  await expect(async () => {
+    if (await dialog.isVisible()) {
+      await confirm.click({ timeout: 1000 });
+    }
+    await expect(dialog).toBeHidden({ timeout: 5000 });
+  }).toPass({ timeout: 40_000 });
+  await expect(card(page, "Alias history")).toContainText("v2 → v1");
+});
+
+test("the dry run turns grey without an answer, and red once the alias has moved", async ({
+  page,
+}) => {
+  await promoteEach("watched", [TOTAL, TOTAL]);
+  const { dialog, confirm } = await openDialog(page, "watched");
+
+  await page.route("**/rollback", (route) => route.abort());
+  await expect(dialog.locator(".stale")).toContainText("Dry run");
+
+  await api("/v1/models/watched/rollback", {});
+  await page.unrouteAll();
+  await expect(dialog.getByRole("alert")).toContainText("was expected");
+  await expect(confirm).toBeDisabled();
+});
+
+test("a move whose answer was lost can be confirmed again, and happens once", async ({ page }) => {
+  await promoteEach("unheard", [TOTAL, TOTAL, TOTAL]);
+  const { dialog, confirm } = await openDialog(page, "unheard");
+  await onFirstMove(page, async (route) => {
+    await route.fetch();
+    await route.abort();
+  });
+  await confirm.click();
+  await expect(dialog).toContainText("was expected");
+
+  await confirm.click();
+  await expect(page.getByRole("main")).toContainText("Rolled champion back from v3 to v2");
+});
