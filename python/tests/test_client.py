@@ -195,9 +195,12 @@ def test_a_first_promotion_says_that_nothing_came_before(client: furrow.Client, 
 def test_a_misspelt_column_is_reported(client: furrow.Client) -> None:
     misspelt = pd.DataFrame({"borrower": [9_001], "at": NOW - DAY, "grad": [1]})
 
-    for write in (client.ingest, client.patch):
-        with pytest.warns(UserWarning, match="grad"):
-            write("bureau@v1", misspelt)
+    with pytest.warns(UserWarning, match="grad"):
+        client.ingest("bureau@v1", misspelt)
+    with pytest.raises(furrow.FurrowError, match="no column grade"):
+        client.patch("bureau@v1", misspelt.assign(ratio=None, debt=None, owns=None))
+    with pytest.warns(UserWarning, match="grad"):
+        client.patch("bureau@v1", misspelt.assign(ratio=None, grade=1, debt=None, owns=None))
 
 
 def test_boolean_labels_do_for_lightgbm(client: furrow.Client, rows: pd.DataFrame) -> None:
