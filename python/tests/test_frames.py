@@ -13,7 +13,7 @@ import furrow
 
 AT = datetime(2026, 7, 1, 10, tzinfo=UTC)
 RANGE = (AT - timedelta(hours=1), AT + timedelta(hours=1))
-FEE = pd.DataFrame({"borrower": [1], "at": AT, "type": "fee", "amount": 5.0})
+FEE = pd.DataFrame({"borrower": [1], "at": AT, "type": "fee", "amount": 5.0, "rate": 0.5})
 WRITES: dict[str, Callable[[furrow.Client, str, pd.DataFrame], object]] = {
     "ingest": lambda client, view, rows: client.ingest(view, rows),
     "patch": lambda client, view, rows: client.patch(view, rows),
