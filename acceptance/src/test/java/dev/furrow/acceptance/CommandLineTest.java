@@ -11,8 +11,11 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.files.InputFile;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
@@ -108,6 +111,40 @@ class CommandLineTest {
     cli.text("loads", "stage", id, "part.csv");
     assertThat(cli.refusal("loads", "resume", id, "part.csv")).contains("not the files");
     assertThat(cli.json("loads", "resume", id, "whole.csv").path("added").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  void aLoadOfManyFilesKeepsADigestOfThemAndCanStillBeResumed() {
+    define("parts");
+    List<Path> paths =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj(
+                n ->
+                    cli.write(
+                        "part" + n + ".csv", HEADER + n + "," + n + ",2026-01-02T00:00:00Z,1.50\n"))
+            .toList();
+    long id;
+    try (FurrowClient client =
+        FurrowClient.connect(CLUSTER.nodes().urls().getFirst(), CLUSTER.nodes().token())) {
+      List<LoadRequest.File> files =
+          InputFile.list(paths).stream()
+              .map(file -> new LoadRequest.File("part", file.sha256()))
+              .toList();
+      id =
+          client
+              .begin(
+                  LoadRequest.load("parts", new TimeRange(Times.parse(FROM), Times.parse(TO)))
+                      .withFiles(files))
+              .id();
+    }
+    IntFunction<Object[]> resuming =
+        count ->
+            Stream.concat(Stream.<Object>of("loads", "resume", id), paths.stream().limit(count))
+                .toArray();
+
+    assertThat(cli.json("loads", "show", id).get("files")).hasSize(21);
+    assertThat(cli.refusal(resuming.apply(29))).contains("not the files");
+    assertThat(cli.json(resuming.apply(30)).path("added").asInt()).isEqualTo(30);
   }
 
   @Test

@@ -76,7 +76,11 @@ final class CatalogDraft {
     size = new CatalogSize.Draft(base.size());
   }
 
-  void apply(Change change) {
+  void apply(Change given) {
+    Change change =
+        given instanceof Change.PutLoad(var load) && loads.get(load.id()) == null
+            ? new Change.PutLoad(size.admit(load))
+            : given;
     weigh(change);
     switch (change) {
       case Change.PutCluster(var created) -> cluster = created;

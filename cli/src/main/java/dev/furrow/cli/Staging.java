@@ -5,6 +5,7 @@ import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Request;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FileDigests;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.LoadState;
@@ -19,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -72,14 +72,22 @@ final class Staging {
 
   /** Refuses files other than those that the load began with, if it named any. */
   void requireSameFiles(List<InputFile> files) {
-    Function<List<LoadRequest.File>, List<String>> sorted =
-        list -> list.stream().map(LoadRequest.File::sha256).sorted().toList();
-    if (!request.files().isEmpty()
-        && !sorted.apply(request.files()).equals(sorted.apply(digests(files)))) {
+    List<LoadRequest.File> named = request.files();
+    if (named.isEmpty()) {
+      return;
+    }
+    // A long list ends with one entry that stands for all.
+    String given = combined(digests(files));
+    if (!given.equals(combined(named)) && !given.equals(named.getLast().sha256())) {
+
       throw FurrowException.badInput(
           "these are not the files that load %d began with; see: furrow loads show %d"
               .formatted(id, id));
     }
+  }
+
+  private static String combined(List<LoadRequest.File> files) {
+    return FileDigests.combined(files.stream().map(LoadRequest.File::sha256));
   }
 
   void check(List<InputFile> files, RowOptions options) {

@@ -149,9 +149,7 @@ final class LoadRules {
     String counts =
         ": %d added, %d changed, %d removed, %d unchanged"
             .formatted(report.added(), report.changed(), report.removed(), report.unchanged());
-    Load published =
-        (decision.since(Edition.THIRD) ? load.withFilesAbridged() : load)
-            .published(decision.time, report);
+    Load published = load.published(decision.time, report);
     save(decision, published, "publish_load", counts, null);
     GapRules.openBetweenLoads(decision, published);
     return decision.time;

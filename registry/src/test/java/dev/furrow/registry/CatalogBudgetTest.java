@@ -23,18 +23,15 @@ class CatalogBudgetTest {
   private final Actor loader = cluster.token("loader", "platform", Role.WRITER);
 
   @Test
-  void aTeamThatFillsItsPartLeavesRoomForOthersAndGetsItBackByAbandoning() {
+  void aTeamThatFillsItsPartLeavesRoomForOthers() {
     Actor other = cluster.token("other", "risk", Role.WRITER);
-    Command load = patching("events", Collections.nCopies(50, FILE));
+    Command load = patching("events", Collections.nCopies(10, FILE));
     fill(loader, load);
 
     assertThat(cluster.catalog().size().total()).isBetween(150_000L, 220_000L);
-    cluster
-        .catalog()
-        .pendingLoads()
-        .forEach(pending -> run(loader, new Command.AbandonLoad(pending.id())));
     run(other, patching("bureau@v1", List.of(FILE)));
-    run(loader, load);
+    run(loader, new Command.AbandonLoad(1));
+
     assertThat(Catalog.decode(cluster.catalog().encode()).size())
         .isEqualTo(cluster.catalog().size());
   }

@@ -1,13 +1,11 @@
 package dev.furrow.registry;
 
 import static dev.furrow.registry.Harness.ADMIN;
-import static dev.furrow.registry.Harness.NO_DIFFERENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
-import dev.furrow.core.Times;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What a command leaves in the registry does not grow with what its sender put in. */
 class RegistrySizeTest {
   private static final List<Load.File> FILES =
-      IntStream.range(0, 1_000).mapToObj(n -> new Load.File("part-" + n, "digest-" + n)).toList();
+      IntStream.range(0, 10_000).mapToObj(n -> new Load.File("part-" + n, "digest-" + n)).toList();
 
   private final Harness cluster = Harness.lending();
 
@@ -57,41 +55,18 @@ class RegistrySizeTest {
   }
 
   @Test
-  void aLoadNamesAllItsFilesOnlyWhileItCanBeResumed() {
-    long published = begin();
-    long abandoned = begin();
-    long expired = begin();
-    cluster.run(new Command.SealLoad(published));
-    assertThat(cluster.catalog().load(published).files()).isEqualTo(FILES);
+  void anEarlierReleasesListsOfFilesStayWholeUntilTheyAreTooMany() {
+    for (int load = 0; load < 11; load++) {
+      cluster.registry.apply(
+          new Proposal(cluster.clock, ADMIN, null, patching("events", FILES), Edition.SECOND));
+    }
 
-    cluster.run(cluster.publishing(published, NO_DIFFERENCE));
-    cluster.run(new Command.AbandonLoad(abandoned));
-    cluster.clock += 3 * Times.DAY;
-    cluster.internal(new Command.Tick(List.of()));
-
-    List<Load.File> kept = cluster.catalog().load(published).files();
-    assertThat(kept).hasSize(21).startsWith(FILES.getFirst());
-    assertThat(kept.getLast().name()).isEqualTo("and 980 more");
-    assertThat(cluster.catalog().load(abandoned).files()).isEqualTo(kept);
-    assertThat(cluster.catalog().load(expired).files()).isEqualTo(kept);
-  }
-
-  @Test
-  void aLoadThatAnEarlierEditionPublishedKeepsItsList() {
-    long id = begin();
-    cluster.run(new Command.SealLoad(id));
-    Command publish = cluster.publishing(id, NO_DIFFERENCE);
-    cluster
-        .registry
-        .apply(new Proposal(cluster.clock, ADMIN, null, publish, Edition.SECOND))
-        .result(Result.LoadChanged.class);
-
-    assertThat(Registry.restore(cluster.registry.snapshot()).catalog().load(id).files())
-        .isEqualTo(FILES);
-  }
-
-  private long begin() {
-    return cluster.run(patching("events", FILES)).as(Result.LoadChanged.class).id();
+    for (Registry registry :
+        List.of(cluster.registry, Registry.restore(cluster.registry.snapshot()))) {
+      assertThat(registry.catalog().load(10).files()).isEqualTo(FILES);
+      assertThat(registry.catalog().load(11).files()).hasSize(21).startsWith(FILES.getFirst());
+      assertThat(registry.catalog().load(11).files().getLast().name()).isEqualTo("and 9980 more");
+    }
   }
 
   static Command patching(String target, List<Load.File> files) {

@@ -1,6 +1,6 @@
 package dev.furrow.catalog.tables;
 
-import dev.furrow.catalog.Sha256;
+import dev.furrow.core.FileDigests;
 import dev.furrow.core.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -8,17 +8,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.AbstractSequentialList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ListIterator;
-import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/** A long list of a load's files, packed, since every node holds it and it is seldom read. */
-final class FileList extends AbstractSequentialList<Load.File> {
+/** A long list of a load's files, as earlier releases kept, packed since every node holds it. */
+public final class FileList extends AbstractSequentialList<Load.File> {
   private static final int NAMED = 20;
 
   private final byte[] packed;
@@ -43,18 +41,17 @@ final class FileList extends AbstractSequentialList<Load.File> {
   }
 
   /** The first files, and one entry with a digest of all. Abridging that again changes nothing. */
-  static List<Load.File> abridged(List<Load.File> files) {
+  public static List<Load.File> abridged(List<Load.File> files) {
     List<Load.File> all = List.copyOf(files);
     if (all.size() <= NAMED + 1) {
       return all;
     }
-    String digests =
-        all.stream().map(file -> file.sha256() + "\n").sorted().collect(Collectors.joining());
+
     List<Load.File> kept = new ArrayList<>(all.subList(0, NAMED));
     kept.add(
         new Load.File(
             "and %d more".formatted(all.size() - NAMED),
-            Sha256.hex(digests.getBytes(StandardCharsets.UTF_8))));
+            FileDigests.combined(all.stream().map(Load.File::sha256))));
     return List.copyOf(kept);
   }
 

@@ -45,7 +45,7 @@ public record Load(
   }
 
   public Load {
-    files = state.abandoned() ? FileList.abridged(files) : FileList.whole(files);
+    files = FileList.whole(files);
   }
 
   public long id() {
@@ -80,7 +80,6 @@ public record Load(
     return new Load(state, tableId, author, begunAt, expiresAt, fieldCount, files, count, report);
   }
 
-  /** Only resuming needs every file's name. */
   public Load withFilesAbridged() {
     return new Load(
         state,

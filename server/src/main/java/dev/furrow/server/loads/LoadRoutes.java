@@ -3,6 +3,7 @@ package dev.furrow.server.loads;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.tables.FileList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.Table;
@@ -110,7 +111,7 @@ public final class LoadRoutes {
             kind,
             range,
             body.availableAfter(),
-            files,
+            FileList.abridged(files),
             body.reason());
     long id = node.submit(request, begin, Result.LoadChanged.class).id();
     return describe(node.catalog().load(id), null, null);
