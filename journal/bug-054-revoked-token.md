@@ -7,6 +7,6 @@
 
 **Fix.** Every request is authenticated again as it starts.
 
-**Test.** `UnrulyConnectionsTest.aRequestThatIsHeldOpenWhileItsTokenIsRevokedIsRefused`.
+**Test.** `UnrulyConnectionsTest.aRequestThatIsHeldOpenWhileItsTokenIsRevokedIsRefused`. That part of the reproduction script passes.
 
 **Cost.** A second look-up of the token's hash for each request; not measured.

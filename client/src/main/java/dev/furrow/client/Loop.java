@@ -29,11 +29,17 @@ final class Loop {
   private static final int BUSY_CALLS = 128;
   private static final long TASK_MILLIS = 1;
 
+  /**
+   * Each kind of call has connections of its own, so that a rollback waits behind no score or row.
+   */
+  private record Lane(Endpoint node, boolean forLookups, boolean forRows) {}
+
   final EventLoop thread;
   private final Function<Endpoint, Pool> newPool;
-  private final Map<Endpoint, Pool> pools = new HashMap<>();
+  private final Map<Lane, Pool> pools = new HashMap<>();
   private final Set<Call> calls = new HashSet<>();
-  private final Semaphore room = new Semaphore(MAX_CALLS);
+  private final Semaphore roomForLookups = new Semaphore(MAX_CALLS);
+  private final Semaphore roomForOthers = new Semaphore(MAX_CALLS);
   private boolean closed;
 
   /** Netty lets queued tasks run for a second before it looks at its sockets; these look sooner. */
@@ -55,7 +61,7 @@ final class Loop {
 
   /** From any thread. Refusing here, before the loop hears of it, keeps overload cheap. */
   void submit(Call call) {
-    if (!room.tryAcquire()) {
+    if (!roomFor(call).tryAcquire()) {
       call.result.completeExceptionally(
           new FurrowException(ErrorCode.OVERLOADED, "this client has too many calls under way"));
       return;
@@ -63,14 +69,18 @@ final class Loop {
     try {
       thread.execute(() -> begin(call));
     } catch (RejectedExecutionException e) {
-      room.release();
+      roomFor(call).release();
       call.result.completeExceptionally(FurrowException.unavailable(Call.CLOSED));
     }
   }
 
+  private Semaphore roomFor(Call call) {
+    return call.isLookup() ? roomForLookups : roomForOthers;
+  }
+
   /** From any thread. */
   boolean isBusy() {
-    return MAX_CALLS - room.availablePermits() > BUSY_CALLS;
+    return MAX_CALLS - roomForLookups.availablePermits() > BUSY_CALLS;
   }
 
   private void begin(Call call) {
@@ -84,11 +94,12 @@ final class Loop {
 
   void ended(Call call) {
     calls.remove(call);
-    room.release();
+    roomFor(call).release();
   }
 
-  Pool pool(Endpoint node) {
-    return pools.computeIfAbsent(node, newPool);
+  Pool pool(Endpoint node, Request request) {
+    Lane lane = new Lane(node, request.isLookup(), request.needsDeadline());
+    return pools.computeIfAbsent(lane, key -> newPool.apply(key.node()));
   }
 
   Future<?> after(long nanos, Runnable task) {

@@ -16,28 +16,31 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's connections to one node. Only that loop uses it, so it needs no locks.
+ * One event loop's connections to one node, for one kind of call. Only that loop uses it, so it
+ * needs no locks.
  *
  * <p>Exchanges travel in runs, and a waiting run takes whichever connection comes first, a new one
  * or one that has just been answered. Most runs are of one. But scores that come thick and fast
  * linger to make a longer one, since a write and a wake-up cost a node half as much as a score.
  *
  * <p>A TLS handshake costs as much as dozens of scores, so a slow node must not be met with a flood
- * of them. They are paced, and scores that have to wait share a few connections in longer runs.
+ * of them. They are paced, and scores that have to wait share a few connections in longer runs. One
+ * that a slow score holds up does not count among those few.
  */
 final class Pool {
   private static final int MAX_CONNECTIONS = 128;
   private static final int MAX_CONNECTING = 8;
   private static final int MAX_SCORING_CONNECTIONS = 8;
   private static final long HANDSHAKE_PAUSE_MILLIS_PER_CONNECTION = 2;
+  private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LONGEST_RUN = 16;
   private static final int MAX_ANSWER_BYTES = 1 << 30;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -45,12 +48,16 @@ final class Pool {
   private final EventLoop loop;
   private final long lingerNanos;
   private final int maxConnecting;
-  private final Set<Connection> scoring = new HashSet<>();
+
+  /** The connections that await scores, with the {@code nanoTime} of their runs. */
+  private final Map<Connection, Long> scoring = new HashMap<>();
+
   private final Bootstrap bootstrap;
   private final Deque<Connection> idle = new ArrayDeque<>();
   private final WaitingRuns waiting = new WaitingRuns();
   private final List<Exchange> lingering = new ArrayList<>();
   private @Nullable Future<?> lingerEnd;
+  private boolean growsLater;
   private long lastScoreAt;
   private boolean lingeringPaid;
   private int connections;
@@ -151,7 +158,7 @@ final class Pool {
 
   private void sendOn(Connection connection, List<Exchange> run) {
     if (scoresShare(run)) {
-      scoring.add(connection);
+      scoring.put(connection, System.nanoTime());
     }
     connection.send(run);
   }
@@ -168,7 +175,7 @@ final class Pool {
 
   void forget(Connection connection) {
     idle.remove(connection);
-    if (scoring.remove(connection)) {
+    if (scoring.remove(connection) != null) {
       grow();
     }
   }
@@ -181,6 +188,17 @@ final class Pool {
       ChannelFuture attempt = bootstrap.connect();
       attempt.addListener(done -> connected(attempt));
     }
+    if (!growsLater && waiting.size() > 0 && scoring.size() >= MAX_SCORING_CONNECTIONS) {
+      growsLater = true;
+      loop.schedule(this::growAgain, HELD_UP_NANOS / 4, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void growAgain() {
+    growsLater = false;
+    long now = System.nanoTime();
+    scoring.values().removeIf(sentAt -> now - sentAt > HELD_UP_NANOS);
+    grow();
   }
 
   private boolean needsConnection() {

@@ -98,6 +98,9 @@ public sealed interface Command {
   /** Says how much of a core, in percent, a node spends on reading a table's topic. */
   record ReportReaderLoad(int tableId, String node, int load) implements Internal {}
 
+  /** Says whether a reader reaches the brokers of a table's topic. */
+  record ReportReach(int tableId, String node, boolean reaches) implements Internal {}
+
   /** Replaces the readers of a table's partitions. */
   record AssignPartitions(
       int tableId,

@@ -5,6 +5,7 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -131,7 +132,10 @@ final class PlacementRules {
     Partitions before = decision.catalog.findPartitions(table.id());
     if (before == null || before.count() < command.count()) {
       if (before != null && decision.since(Edition.SECOND)) {
-        decision.change(new Change.PutTable(table.withFormer(table.rules(before, decision.time))));
+        LagRules ended = table.rules(before, decision.time);
+        boolean grew = decision.since(Edition.THIRD) && before.count() < command.count();
+        decision.change(
+            new Change.PutTable(table.withFormer(grew ? ended.endedByGrowth() : ended)));
       }
       decision.change(
           new Change.PutPartitions(
@@ -169,6 +173,13 @@ final class PlacementRules {
   static Result report(Decision decision, Command.ReportReaderLoad command) {
     return changeReaders(
         decision, command.tableId(), topic -> topic.withLoad(command.node(), command.load()));
+  }
+
+  static Result report(Decision decision, Command.ReportReach command) {
+    return changeReaders(
+        decision,
+        command.tableId(),
+        topic -> topic.withReach(command.node(), command.reaches(), decision.time));
   }
 
   static Result assign(Decision decision, Command.AssignPartitions command) {

@@ -60,6 +60,7 @@ final class Rules {
       case Command.ReportUsualFields report -> PlacementRules.report(decision, report);
       case Command.ReportTrialPassed report -> PlacementRules.report(decision, report);
       case Command.ReportReaderLoad report -> PlacementRules.report(decision, report);
+      case Command.ReportReach report -> PlacementRules.report(decision, report);
       case Command.AssignPartitions assign -> PlacementRules.assign(decision, assign);
       case Command.Apply apply -> ApplyRules.apply(decision, apply);
       case Command.PublishBackfill publish -> ViewRules.publishBackfill(decision, publish);

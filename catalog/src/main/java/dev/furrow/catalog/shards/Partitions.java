@@ -2,6 +2,7 @@ package dev.furrow.catalog.shards;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.function.Predicate;
  * @param proven the process of each owner, and of each node that has passed its trial
  * @param misKeyedAt when a record was found outside its entity's partition, which voids {@code
  *     keyed_by_entity} until the table's Kafka settings change
+ * @param cutOffAt when each reader that can't reach the brokers last said so
  */
 public record Partitions(
     int tableId,
@@ -29,7 +31,8 @@ public record Partitions(
     Map<String, Long> proven,
     Demand demand,
     @Micros long misKeyedAt,
-    UsualFields usual) {
+    UsualFields usual,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> cutOffAt) {
   public Partitions {
     owners = Collections.unmodifiableMap(new TreeMap<>(owners));
     // Older records have none of these.
@@ -37,6 +40,7 @@ public record Partitions(
     proven = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(proven, Map.of())));
     demand = requireNonNullElse(demand, Demand.UNLIMITED);
     usual = requireNonNullElse(usual, UsualFields.UNKNOWN);
+    cutOffAt = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(cutOffAt, Map.of())));
   }
 
   public static Partitions unowned(int tableId, int count) {
@@ -48,31 +52,43 @@ public record Partitions(
         Map.of(),
         Demand.UNLIMITED,
         Times.NEVER,
-        UsualFields.UNKNOWN);
+        UsualFields.UNKNOWN,
+        Map.of());
   }
 
   public Partitions withCount(int count) {
-    return new Partitions(tableId, count, owners, trials, proven, demand, misKeyedAt, usual);
+    return new Partitions(
+        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt);
   }
 
   public Partitions withReaders(
       Map<Integer, String> owners, Map<Integer, String> trials, Map<String, Long> proven) {
     Demand next = owners.equals(this.owners) ? demand : demand.withoutLoads();
-    return new Partitions(tableId, count, owners, trials, proven, next, misKeyedAt, usual);
+    return new Partitions(
+        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt);
   }
 
   /** Takes in how much of a core, in percent, an owner spends on reading. */
   public Partitions withLoad(String node, int load) {
     Demand next = demand.with(node, load, Set.copyOf(owners.values()));
-    return new Partitions(tableId, count, owners, trials, proven, next, misKeyedAt, usual);
+    return new Partitions(
+        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt);
   }
 
   public Partitions withMisKeyedAt(long time) {
-    return new Partitions(tableId, count, owners, trials, proven, demand, time, usual);
+    return new Partitions(tableId, count, owners, trials, proven, demand, time, usual, cutOffAt);
   }
 
   public Partitions withUsual(UsualFields usual) {
-    return new Partitions(tableId, count, owners, trials, proven, demand, misKeyedAt, usual);
+    return new Partitions(
+        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt);
+  }
+
+  /** Takes in whether a reader reaches the brokers. */
+  public Partitions withReach(String node, boolean reaches, long time) {
+    Map<String, Long> next = new TreeMap<>(cutOffAt);
+    next.compute(node, (_, _) -> reaches ? null : time);
+    return new Partitions(tableId, count, owners, trials, proven, demand, misKeyedAt, usual, next);
   }
 
   /** Forgets the nodes that fail the test, and any partition that the topic does not have. */

@@ -9,7 +9,8 @@ package dev.furrow.catalog.shards;
  * @param timesSyncedThrough the position through which acceptance times are on this node's disk
  * @param heldThrough the position through which both entries and their times are on its disk
  * @param lagMillis how long the oldest accepted entry that it has not applied has been waiting
- * @param healthy false while the node's log is failing or the copy is being rebuilt
+ * @param healthy false while the node's log is failing, the copy is being rebuilt, or other nodes'
+ *     writes don't reach it
  */
 public record ShardReport(
     int shard,
@@ -18,4 +19,9 @@ public record ShardReport(
     long timesSyncedThrough,
     long heldThrough,
     long lagMillis,
-    boolean healthy) {}
+    boolean healthy) {
+  public ShardReport unhealthy() {
+    return new ShardReport(
+        shard, epoch, durablePosition, timesSyncedThrough, heldThrough, lagMillis, false);
+  }
+}

@@ -1,6 +1,8 @@
 package dev.furrow.catalog.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +13,33 @@ import org.jspecify.annotations.Nullable;
  * @param until the acceptance time of the change
  * @param keyedUntil from when an entity's own partition no longer spoke for it
  * @param partitions how many its topic had, which decides an entity's own
+ * @param grew whether the change was that the topic gained partitions
  */
 public record LagRules(
     @Micros long until,
     boolean alwaysCurrent,
     @Micros long keyedUntil,
     int partitions,
-    @Nullable Duration maxLag) {}
+    @Nullable Duration maxLag,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean grew) {
+  /** By default, Kafka's producers learn of new partitions within five minutes. */
+  private static final long PRODUCERS_LEARN_IN = 6 * Times.MINUTE;
+
+  public LagRules(
+      long until,
+      boolean alwaysCurrent,
+      long keyedUntil,
+      int partitions,
+      @Nullable Duration maxLag) {
+    this(until, alwaysCurrent, keyedUntil, partitions, maxLag, false);
+  }
+
+  public LagRules endedByGrowth() {
+    return new LagRules(until, alwaysCurrent, keyedUntil, partitions, maxLag, true);
+  }
+
+  /** Whether a partition with this watermark may still hold records placed by the old count. */
+  public boolean mayHoldBack(long watermark) {
+    return watermark < until + PRODUCERS_LEARN_IN;
+  }
+}

@@ -91,6 +91,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final WriteAheadLog wal;
   private final Replicas replicas;
   private final WriteRouter router;
+  private final Detours detours;
   private final ReadWaiters readers;
   private final Map<Integer, StoreFolder> folders = new ConcurrentHashMap<>();
   private final ShardBudget queuedStreamed;
@@ -130,6 +131,7 @@ public final class ShardHost implements Shards, AutoCloseable {
             storage, peers, lender, new Borrower(peers, lender), options.restorePoint());
     auditor = new Auditor(peers, folders, lender, options.auditInterval());
     router = new WriteRouter(peers, this::attempt, turns);
+    detours = new Detours(peers);
     readers = new ReadWaiters(peers, this::local);
     jobs = new Jobs(turns, readers::check);
     Path walFolder = dataFolder.resolve("wal");
@@ -162,6 +164,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     for (WriteKind kind : WriteKind.values()) {
       peers.answer(kind.messageType(), request -> onForwardedWrite(kind, request));
     }
+    detours.listen();
     lender.listen();
     auditor.listen();
   }
@@ -233,8 +236,8 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
     Bytes.Writer request =
         Peers.body(payload.length).varint(shard).varint(epoch.epoch()).sized(payload);
-    return peers
-        .call(epoch.primary(), kind.messageType(), request, kind.patience())
+    return detours
+        .write(epoch.primary(), kind, request)
         .thenApply(reply -> new Receipt(reply.int64(), reply.int8() == 1, reply.count()));
   }
 
@@ -299,10 +302,11 @@ public final class ShardHost implements Shards, AutoCloseable {
   private void tick() {
     replicas.step();
     router.tick();
+    detours.tick();
     readers.check();
     lender.releaseLapsed();
     auditor.tick();
-    reports = replicas.reports();
+    reports = ownReports();
     status = replicas.status();
   }
 
@@ -311,9 +315,14 @@ public final class ShardHost implements Shards, AutoCloseable {
     outbox.flush();
     if (reportIsDue) {
       reportIsDue = false;
-      reports = replicas.reports();
+      reports = ownReports();
       reportSoon.run();
     }
+  }
+
+  private List<ShardReport> ownReports() {
+    List<ShardReport> all = replicas.reports();
+    return detours.isDeaf() ? all.stream().map(ShardReport::unhealthy).toList() : all;
   }
 
   /** Leaves the stores unflushed. The next start replays the log, as it would after a crash. */

@@ -71,7 +71,7 @@ public final class IngestRoutes {
     this.visibility = visibility;
     this.topicHeartbeats = topicHeartbeats;
     erasures = new Erasures(node);
-    routes.get("/v1/time", Access.ANY_TOKEN, _ -> now());
+    routes.get("/v1/time", Access.ANY_TOKEN, _ -> now()).vital();
     Access writer = Access.role(Role.WRITER);
     routes.post("/v1/sources/{name}/events", writer, this::write).bodyLimit(RowBodies.LIMIT);
     routes.post("/v1/views/{name}/rows", writer, this::write).bodyLimit(RowBodies.LIMIT);

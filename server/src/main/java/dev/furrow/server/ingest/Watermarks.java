@@ -1,6 +1,7 @@
 package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
@@ -31,8 +32,21 @@ public final class Watermarks {
     long own =
         entity == null || partitions == 0
             ? ShardStore.NO_WATERMARK
-            : store.watermark(table.id(), partitionOf(entity, partitions), asOf);
+            : ofOwnPartitions(table, store, entity, partitions, asOf);
     return own == ShardStore.NO_WATERMARK ? of(table, store, asOf) : own;
+  }
+
+  /** An entity's partitions from before the topic grew count while they may hold its records. */
+  private static long ofOwnPartitions(
+      Table table, ShardStore store, EntityKey entity, int partitions, long asOf) {
+    long least = store.watermark(table.id(), partitionOf(entity, partitions), asOf);
+    for (LagRules former : table.formerRules()) {
+      if (former.grew() && former.until() <= asOf && former.partitions() < partitions) {
+        long old = store.watermark(table.id(), partitionOf(entity, former.partitions()), asOf);
+        least = former.mayHoldBack(old) ? Math.min(least, old) : least;
+      }
+    }
+    return least;
   }
 
   /** Where Kafka's Java producer puts a record whose key is the entity's text. */

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.definitions.Watermark;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Times;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Assignment(
     Table table, KafkaSettings kafka, Watermark rule, List<Integer> partitions, boolean onTrial) {
+  private static final long SCOUTS_TURN = 10 * Times.SECOND;
+
   /** Null if the node has no business with the table's topic. */
   static @Nullable Assignment of(NodeContext node, int tableId) {
     Catalog catalog = node.catalog();
@@ -36,11 +39,21 @@ record Assignment(
       // Under this rule a watermark says how far behind the reader is, whatever the producers do.
       return new Assignment(table, stream.kafka(), Watermark.CAUGHT_UP, tried, true);
     }
-    // Until the registry knows the partitions, its leader looks for them.
-    boolean scout = (all == null || all.owners().isEmpty()) && node.timeline().isLeader();
+    boolean scout = (all == null || all.owners().isEmpty()) && scouts(node, table);
     return own.isEmpty() && !scout
         ? null
         : new Assignment(table, stream.kafka(), stream.watermark(), own, false);
+  }
+
+  /**
+   * Until the registry knows a topic's partitions, its leader looks for them. That may have no
+   * route to the brokers, so the others soon take turns too.
+   */
+  private static boolean scouts(NodeContext node, Table table) {
+    long turn = (node.timeline().time() - table.createdAt()) / SCOUTS_TURN;
+    List<NodeRecord> nodes = node.catalog().nodes();
+    return node.timeline().isLeader()
+        || (turn > 0 && nodes.get((int) (turn % nodes.size())).name().equals(node.self().name()));
   }
 
   /** The earliest event time that a record may have, if it was written after this watermark. */

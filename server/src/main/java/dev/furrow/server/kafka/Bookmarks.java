@@ -102,7 +102,7 @@ final class Bookmarks implements AutoCloseable {
           record.partition(),
           offsets[record.partition()],
           record.offset(),
-          LogSampler.timeOf(record),
+          LogSampler.appendedAt(record),
           now);
     }
   }
@@ -118,7 +118,7 @@ final class Bookmarks implements AutoCloseable {
     LogSampler sampler = context.sampler();
     long from = sampler.startOfHoleBefore(partition, start);
     if (from < start) {
-      crossHole(partition, from, start, sampler.timeFrom(partition, start), now);
+      crossHole(partition, from, start, sampler.appendedFrom(partition, start), now);
     }
   }
 
@@ -226,7 +226,7 @@ final class Bookmarks implements AutoCloseable {
           break;
         }
         if (epochOf(record) > epoch) {
-          recordTruncation(partition, record.offset(), LogSampler.timeOf(record));
+          recordTruncation(partition, record.offset(), LogSampler.appendedAt(record));
           feed.rewind(partition, new Position(record.offset(), epochOf(record)));
         }
       }
@@ -242,14 +242,12 @@ final class Bookmarks implements AutoCloseable {
       long oldest = sampler.oldestOffset(partition);
       OffsetAndMetadata fork = forks.get(at);
       if (fork != null) {
-        long time = sampler.timeFrom(partition, Math.max(oldest, fork.offset()));
+        long time = sampler.appendedFrom(partition, Math.max(oldest, fork.offset()));
         rewind(partition, Position.of(fork), time, epochs[partition]);
       } else if (offsets[partition] < oldest) {
         context.watch().requireSameTopic();
-        long time = sampler.timeFrom(partition, oldest);
-        context
-            .destination()
-            .lose(new Loss(Gap.Cause.RETENTION, partition, oldest, watermark(partition), time));
+        long time = sampler.appendedFrom(partition, oldest);
+        context.destination().lose(removal(Gap.Cause.RETENTION, partition, oldest, time));
         moveTo(partition, new Position(oldest, Position.NO_EPOCH));
       } else {
         // Nobody can say where the logs part, so the gap runs up to now.
@@ -287,11 +285,16 @@ final class Bookmarks implements AutoCloseable {
         && !mayLackTombstone(watermark, now)) {
       return;
     }
-    Loss loss = new Loss(Gap.Cause.COMPACTION, partition, to, watermark, nextWrittenAt);
+    Loss loss = removal(Gap.Cause.COMPACTION, partition, to, nextWrittenAt);
     if (context.destination().minds(loss) && context.holes().isCompaction(partition, from, to)) {
-      long time = context.sampler().timeFrom(partition, to);
-      context.destination().lose(new Loss(Gap.Cause.COMPACTION, partition, to, watermark, time));
+      long time = context.sampler().appendedFrom(partition, to);
+      context.destination().lose(removal(Gap.Cause.COMPACTION, partition, to, time));
     }
+  }
+
+  private Loss removal(Gap.Cause cause, int partition, long resumesAt, long nextWrittenAt) {
+    long writtenBefore = Math.min(nextWrittenAt, context.watch().reachedBy(partition, resumesAt));
+    return new Loss(cause, partition, resumesAt, watermark(partition), writtenBefore);
   }
 
   /**

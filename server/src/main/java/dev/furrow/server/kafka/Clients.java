@@ -2,24 +2,39 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.definitions.KafkaProperties;
 import dev.furrow.catalog.definitions.KafkaSettings;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Makes the Kafka clients of one table. */
 final class Clients {
   /** The client's only bound on what a compressed fetch unpacks to in one poll. */
   static final int POLL_RECORDS = 1_000;
 
-  private static final int CALL_TIMEOUT_MS = 3_000;
+  static final int CALL_TIMEOUT_MS = 3_000;
 
   private final Map<String, Object> settings = new HashMap<>();
-  private boolean checked;
+  private List<String> bootstrap = List.of();
 
   /** {@code properties} are the table's, with their secrets resolved. */
   Clients(KafkaSettings kafka, Map<String, String> properties) {
@@ -55,14 +70,61 @@ final class Clients {
     }
   }
 
-  /** Call this before {@link #consumer}: it also checks what answers at the brokers' addresses. */
+  /** Throws if none of the definition's addresses is valid. */
+  List<InetSocketAddress> namedBrokers() {
+    AdminClientConfig config = new AdminClientConfig(settings);
+    return ClientUtils.parseAndValidateAddresses(
+            config.getList("bootstrap.servers"), config.getString("client.dns.lookup"))
+        .stream()
+        .map(at -> InetSocketAddress.createUnresolved(at.getHostString(), at.getPort()))
+        .distinct()
+        .toList();
+  }
+
+  /** Has the clients that are made from now on learn of the cluster from these brokers. */
+  void startFrom(List<InetSocketAddress> brokers) {
+    bootstrap =
+        brokers.stream().map(at -> Utils.formatAddress(at.getHostString(), at.getPort())).toList();
+  }
+
+  private Map<String, Object> fromBootstrap() {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.put("bootstrap.servers", bootstrap);
+    return all;
+  }
+
+  /** Its first connection may come before the bound, but is to a broker that has just answered. */
   Admin admin() {
-    String protocol = String.valueOf(settings.get("security.protocol"));
-    if (!checked && !protocol.toUpperCase(Locale.ROOT).endsWith("SSL")) {
-      Preflight.requireKafka(String.valueOf(settings.get("bootstrap.servers")));
-    }
-    checked = true;
-    return Admin.create(settings);
+    Admin admin = Admin.create(fromBootstrap());
+    BoundedChannels.install(admin, "client", "selector");
+    return admin;
+  }
+
+  /** A bare client, which asks only whom it is told to. */
+  NetworkClient line(Metrics metrics, Runnable onStranger) {
+    AdminClientConfig config = new AdminClientConfig(settings);
+    LogContext log = new LogContext();
+    ChannelBuilder channels =
+        new BoundedChannels(ClientUtils.createChannelBuilder(config, Time.SYSTEM, log), onStranger);
+    return new NetworkClient(
+        new Selector(Selector.NO_IDLE_TIMEOUT_MS, metrics, Time.SYSTEM, "line", channels, log),
+        new ManualMetadataUpdater(),
+        config.getString("client.id"),
+        /* maxInFlightRequestsPerConnection= */ 1,
+        /* reconnectBackoffMs= */ 0,
+        /* reconnectBackoffMax= */ 0,
+        Selectable.USE_DEFAULT_BUFFER_SIZE,
+        Selectable.USE_DEFAULT_BUFFER_SIZE,
+        CALL_TIMEOUT_MS,
+        config.getLong("socket.connection.setup.timeout.ms"),
+        config.getLong("socket.connection.setup.timeout.max.ms"),
+        Time.SYSTEM,
+        /* discoverBrokerVersions= */ true,
+        new ApiVersions(),
+        log,
+        MetadataRecoveryStrategy.NONE,
+        BootstrapConfiguration.DISABLED,
+        /* metadataClusterCheckEnable= */ false);
   }
 
   /** In no consumer group: the registry assigns partitions, and the shards keep the offsets. */
@@ -94,13 +156,12 @@ final class Clients {
   }
 
   private Consumer<ByteBuffer, ByteBuffer> consumer(Topic topic, Map<String, Object> particular) {
-    Map<String, Object> all = new HashMap<>(settings);
+    Map<String, Object> all = fromBootstrap();
     all.putAll(particular);
     all.put("auto.offset.reset", "none");
     all.put("enable.auto.commit", false);
     all.put("allow.auto.create.topics", false);
-    // A broker that is cut off from its peers answers as ever, with nothing new, and by default the
-    // consumer would stay with it for five minutes.
+    // A recreated topic shows only in new metadata.
     all.put("metadata.max.age.ms", CALL_TIMEOUT_MS);
     return new PinnedConsumer(all, topic);
   }

@@ -11,6 +11,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +53,13 @@ final class LogSampler implements AutoCloseable {
     return Objects.requireNonNull(consumer().endOffsets(List.of(at)).get(at));
   }
 
-  /** The timestamp of the first record at or after an offset, or {@link Times#NEVER}. */
-  long timeFrom(int partition, long offset) {
+  /** {@link #appendedAt} for the first record at or after an offset. */
+  long appendedFrom(int partition, long offset) {
     long end = endOffset(partition);
     for (long next = offset; next < end; ) {
       Batch batch = batchAt(partition, next);
       if (batch.firstRecord() != null) {
-        return timeOf(batch.firstRecord());
+        return appendedAt(batch.firstRecord());
       }
       next = batch.nextOffset();
     }
@@ -99,6 +100,13 @@ final class LogSampler implements AutoCloseable {
       next = batch.nextOffset();
     }
     return true;
+  }
+
+  /**
+   * When the broker got a record, or {@link Times#NEVER}: a producer's timestamp may be any time.
+   */
+  static long appendedAt(ConsumerRecord<?, ?> record) {
+    return record.timestampType() == TimestampType.LOG_APPEND_TIME ? timeOf(record) : Times.NEVER;
   }
 
   static long timeOf(ConsumerRecord<?, ?> record) {

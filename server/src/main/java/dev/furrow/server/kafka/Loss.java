@@ -8,6 +8,6 @@ import dev.furrow.core.Times;
  *
  * @param resumesAt the offset at which reading goes on
  * @param watermark the partition's, before the first of them
- * @param writtenBefore the timestamp of the first record after them, or {@link Times#NEVER}
+ * @param writtenBefore a time by which the broker had them all, or {@link Times#NEVER}
  */
 record Loss(Gap.Cause cause, int partition, long resumesAt, long watermark, long writtenBefore) {}

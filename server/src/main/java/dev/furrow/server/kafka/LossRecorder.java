@@ -17,9 +17,9 @@ import java.util.Map;
  */
 final class LossRecorder {
   /** What is found this soon after an event is taken to have been so at that event. */
-  private static final long MOMENT = 10 * Times.SECOND;
+  static final long MOMENT = 10 * Times.SECOND;
 
-  /** Records' timestamps are their producers', so they are only roughly in order. */
+  /** A broker's clock is not the cluster's. */
   private static final long LEAST_SLACK = Times.MINUTE;
 
   private record Subject(Gap.Cause cause, int partition) {}
@@ -92,7 +92,7 @@ final class LossRecorder {
     return Math.min(written + slack, beforeTheTable ? table.createdAt() : now);
   }
 
-  /** A timestamp from before the watermark is evidently not when its record was written. */
+  /** A time from before the watermark is evidently from a wrong clock. */
   private static long writtenBefore(Loss loss) {
     return loss.writtenBefore() < loss.watermark() ? Times.NEVER : loss.writtenBefore();
   }

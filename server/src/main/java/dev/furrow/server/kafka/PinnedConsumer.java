@@ -1,7 +1,6 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.core.FurrowException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -23,7 +22,8 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
 
   PinnedConsumer(Map<String, Object> settings, Topic topic) {
     super(settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
-    Metadata metadata = metadata();
+    BoundedChannels.install(this, "delegate", "client", "client", "selector");
+    Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
     metadata.addClusterUpdateListener(
         _ -> {
           for (Uuid id : metadata.topicIds().values()) {
@@ -52,19 +52,5 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
     if (isRecreated) {
       throw recreated();
     }
-  }
-
-  private Metadata metadata() {
-    try {
-      Object delegate = read(KafkaConsumer.class.getDeclaredField("delegate"), this);
-      return (Metadata) read(delegate.getClass().getDeclaredField("metadata"), delegate);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Kafka's client keeps its metadata elsewhere", e);
-    }
-  }
-
-  private static Object read(Field field, Object owner) throws IllegalAccessException {
-    field.setAccessible(true);
-    return field.get(owner);
   }
 }

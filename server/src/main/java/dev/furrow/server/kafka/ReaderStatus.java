@@ -71,7 +71,7 @@ final class ReaderStatus {
       cause = cause.getCause();
     }
     return switch (cause) {
-      case TimeoutException _ -> "the brokers do not answer";
+      case TimeoutException _ -> Brokers.SILENT;
       case UnknownTopicOrPartitionException _ -> "the topic does not exist";
       case FurrowException known -> known.getMessage();
       default -> "cannot read the topic: " + cause;

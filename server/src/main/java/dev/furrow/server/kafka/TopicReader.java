@@ -26,6 +26,7 @@ final class TopicReader {
   private final FeedOpener opener;
   private final Quarantine quarantine;
   private final ReaderStatus status;
+  private final Reach reach;
   private final Map<Integer, Long> relayedBySlot = new ConcurrentHashMap<>();
   private final Thread thread;
   private volatile boolean stopped;
@@ -37,6 +38,7 @@ final class TopicReader {
     this.opener = opener;
     this.quarantine = quarantine;
     status = new ReaderStatus(table.name());
+    reach = new Reach(node, tableId);
     thread = Thread.ofPlatform().name("kafka-" + table.name()).daemon().unstarted(this::run);
   }
 
@@ -71,24 +73,27 @@ final class TopicReader {
         readWhileDefinedAs(assignment);
       } catch (RuntimeException e) {
         status.failed(e);
+        reach.note(false);
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
       }
     }
   }
 
-  /** When only the partitions change, the brokers need no new check, which could take a second. */
+  /** What is known of the brokers outlasts a change of the partitions or their leaders. */
   private void readWhileDefinedAs(Assignment first) {
     Map<String, String> properties =
         Secrets.ofNode(node.dataFolder()).resolve(first.table().team(), first.kafka().properties());
     status.conceal(first.kafka().properties(), properties);
     Clients clients = new Clients(first.kafka(), properties);
-    for (Assignment next = first;
-        !stopped && next != null && next.table().equals(first.table());
-        next = Assignment.of(node, tableId)) {
-      try (TopicWatch watch = new TopicWatch(next, clients, node.timeline()::time, status);
-          RecordDecoder decoder = new RecordDecoder(next, properties);
-          LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
-        read(next, clients, watch, decoder, sampler);
+    try (Brokers brokers = new Brokers(clients, first.kafka().topic())) {
+      for (Assignment next = first;
+          !stopped && next != null && next.table().equals(first.table());
+          next = Assignment.of(node, tableId)) {
+        try (TopicWatch watch = new TopicWatch(next, clients, brokers, node.timeline(), status);
+            RecordDecoder decoder = new RecordDecoder(next, properties);
+            LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
+          read(next, clients, watch, decoder, sampler);
+        }
       }
     }
   }
@@ -114,6 +119,7 @@ final class TopicReader {
           && assignment.equals(Assignment.of(node, tableId))
           && watch.advance()
           && session.round()) {
+        reach.note(watch.reachesLeaders());
         relayedBySlot.forEach((slot, time) -> watch.relay(new Heartbeat(slot, time)));
         if (destination instanceof Storing storing) {
           storing.tendGaps();

@@ -5,6 +5,8 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.server.ingest.Heartbeat;
+import dev.furrow.timeline.Timeline;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -35,25 +36,29 @@ final class TopicWatch implements AutoCloseable {
   private static final long DESCRIBE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long PROBE_NANOS = Duration.ofMillis(400).toNanos();
   private static final long IDENTITY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** An end that has grown within this time shows a leader that had followers a moment ago. */
+  private static final long GROWTH_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final String CONTROLLER = "controller";
+  private static final String LEADER = "leader";
 
   private final Assignment assignment;
-  private final Clients clients;
-  private final LongSupplier committedTime;
+  private final Brokers brokers;
+  private final Timeline timeline;
   private final ReaderStatus status;
   private final Confirmations confirmations = new Confirmations();
   private final Topic topic;
   private final long[] relayed;
   private final Map<Integer, Probe> probes = new HashMap<>();
-  private final ControllerContact controller;
 
   /** Answers that show no new record, and so no sign that their leader still leads. */
   private final Map<Integer, Probe> unproven = new HashMap<>();
 
-  private final Map<Integer, Long> lastEnds = new HashMap<>();
+  private final Map<Integer, Probe> lastAnswered = new HashMap<>();
+  private final Sightings sightings = new Sightings();
   private final List<Description> descriptions = new ArrayList<>();
-  private volatile Admin admin;
-  private List<Integer> leaders;
+  private final Admin admin;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
   private long describedAt = System.nanoTime();
   private long probedAt = describedAt - PROBE_NANOS;
@@ -62,7 +67,7 @@ final class TopicWatch implements AutoCloseable {
   private long identifiedAt = describedAt;
 
   /**
-   * @param time the timestamp of the record there: {@link Times#NEVER} if there is none yet
+   * @param time when the broker got the record there, or {@link Times#NEVER} if it does not say
    * @param isOldest whether the broker has nothing earlier
    */
   record Start(Position position, long time, boolean isOldest) {}
@@ -74,7 +79,11 @@ final class TopicWatch implements AutoCloseable {
     UNKNOWN
   }
 
-  private record Probe(long[] promised, Future<ListOffsetsResultInfo> end) {}
+  private record Probe(long askedAt, long[] promised, Future<ListOffsetsResultInfo> answer) {
+    Position end() {
+      return Position.of(answer.resultNow());
+    }
+  }
 
   /**
    * Ends are asked for by the topic's name, so they count only once a later description shows that
@@ -87,17 +96,19 @@ final class TopicWatch implements AutoCloseable {
 
   /** Waits for the broker's first description of the topic. */
   TopicWatch(
-      Assignment assignment, Clients clients, LongSupplier committedTime, ReaderStatus status) {
+      Assignment assignment,
+      Clients clients,
+      Brokers brokers,
+      Timeline timeline,
+      ReaderStatus status) {
     this.assignment = assignment;
-    this.clients = clients;
-    this.committedTime = committedTime;
+    this.brokers = brokers;
+    this.timeline = timeline;
     this.status = status;
-    controller = new ControllerContact(clients, assignment.kafka().topic());
+    brokers.follow(assignment.partitions());
     admin = clients.admin();
     try {
-      TopicDescription found = Futures.await(describe());
-      topic = topicOf(found);
-      leaders = leadersOf(found);
+      topic = topicOf(Futures.await(describe()));
     } catch (RuntimeException e) {
       admin.close(Duration.ZERO);
       throw e;
@@ -108,6 +119,10 @@ final class TopicWatch implements AutoCloseable {
 
   Topic topic() {
     return topic;
+  }
+
+  boolean reachesLeaders() {
+    return brokers.areInReach();
   }
 
   Confirmations confirmations() {
@@ -168,6 +183,13 @@ final class TopicWatch implements AutoCloseable {
     }
   }
 
+  /** A time by which the partition had reached this offset, or {@link Times#NEVER}. */
+  long reachedBy(int partition, long offset) {
+    long seenAt = sightings.reachedBy(partition, offset);
+    long createdAt = assignment.table().createdAt();
+    return seenAt < createdAt + LossRecorder.MOMENT ? Math.min(seenAt, createdAt) : seenAt;
+  }
+
   /** Takes a heartbeat that came over HTTP. It counts once all that was in the topic is read. */
   void relay(Heartbeat beat) {
     if (beat.slot() < relayed.length) {
@@ -175,9 +197,16 @@ final class TopicWatch implements AutoCloseable {
     }
   }
 
-  /** Never waits. Returns false once the topic has been replaced or has gained partitions. */
+  /**
+   * Never waits. Returns false once the topic or its leaders have changed, or its clients are
+   * stuck.
+   */
   boolean advance() {
     long now = System.nanoTime();
+    if (brokers.haveMoved(now)) {
+      return false;
+    }
+    reportSilentLeader();
     Map<Integer, Probe> answered = takeAnswered();
     if (!answered.isEmpty() || now - describedAt >= DESCRIBE_NANOS) {
       descriptions.add(new Description(now, describe(), answered));
@@ -190,6 +219,17 @@ final class TopicWatch implements AutoCloseable {
     confirmUnproven(now);
     probe(now);
     return true;
+  }
+
+  private void reportSilentLeader() {
+    if (brokers.silentLeader() instanceof InetSocketAddress leader) {
+      status.problem(
+          LEADER,
+          "the broker at %s:%d leads a partition, and does not answer"
+              .formatted(leader.getHostString(), leader.getPort()));
+    } else {
+      status.solved(LEADER);
+    }
   }
 
   /** The newest that is done stands for all before it, so a broker that hangs delays nothing. */
@@ -214,12 +254,14 @@ final class TopicWatch implements AutoCloseable {
         return false;
       }
       identifiedAt = description.askedAt();
-      description.probes().forEach(this::settle);
-      follow(leadersOf(found));
+      description.probes().forEach((partition, probe) -> settle(partition, probe, now));
     } catch (FurrowException e) {
       status.failed(e);
       if (description.topic().exceptionNow() instanceof UnknownTopicOrPartitionException) {
         identifiedAt = now - IDENTITY_NANOS;
+      } else if (!isSameTopic() && brokers.haveAnsweredSince(description.askedAt())) {
+        // The admin client waits for an hour at a broker that took its connection and then hung.
+        return false;
       }
     }
     return true;
@@ -246,6 +288,7 @@ final class TopicWatch implements AutoCloseable {
     // Asked last: retention may have removed records that the search would have found.
     Map<TopicPartition, ListOffsetsResultInfo> oldests =
         Futures.await(offsets(OffsetSpec.earliest()));
+    boolean brokerStamps = "LogAppendTime".equals(setting("message.timestamp.type"));
     Map<Integer, Start> answer = new HashMap<>();
     ends.forEach(
         (partition, end) -> {
@@ -254,7 +297,8 @@ final class TopicWatch implements AutoCloseable {
           ListOffsetsResultInfo start =
               startTime == Times.BEGINNING ? oldest : first.offset() < 0 ? end : first;
           // The broker gives a timestamp only when it is asked by time.
-          boolean timed = first.timestamp() >= 0 && first.offset() >= start.offset();
+          boolean timed =
+              brokerStamps && first.timestamp() >= 0 && first.offset() >= start.offset();
           answer.put(
               partition.partition(),
               new Start(
@@ -288,7 +332,7 @@ final class TopicWatch implements AutoCloseable {
     }
     long[] promised =
         assignment.rule().kind() == Watermark.Kind.CAUGHT_UP
-            ? new long[] {committedTime.getAsLong()}
+            ? new long[] {timeline.time()}
             : relayed.clone();
     List<Integer> due =
         topic.own().stream()
@@ -299,7 +343,8 @@ final class TopicWatch implements AutoCloseable {
       due.forEach(
           at ->
               probes.put(
-                  at, new Probe(promised, ends.partitionResult(assignment.topicPartition(at)))));
+                  at,
+                  new Probe(now, promised, ends.partitionResult(assignment.topicPartition(at)))));
       probedAt = now;
     }
   }
@@ -307,66 +352,46 @@ final class TopicWatch implements AutoCloseable {
   /** Removes the probes that are done, and returns those that have an answer. */
   private Map<Integer, Probe> takeAnswered() {
     Map<Integer, Probe> done = new HashMap<>(probes);
-    done.values().removeIf(probe -> !probe.end().isDone());
+    done.values().removeIf(probe -> !probe.answer().isDone());
     probes.keySet().removeAll(done.keySet());
-    done.values().removeIf(probe -> probe.end().state() != Future.State.SUCCESS);
+    done.values().removeIf(probe -> probe.answer().state() != Future.State.SUCCESS);
     return done;
   }
 
-  private void settle(int partition, Probe probe) {
-    Position end = Position.of(probe.end().resultNow());
-    Long before = lastEnds.put(partition, end.offset());
+  private void settle(int partition, Probe probe, long now) {
+    if (brokers.isDeposed(partition, probe.end())) {
+      return;
+    }
+    sightings.note(partition, probe.end(), timeline.now());
+    Probe before = lastAnswered.put(partition, probe);
     // A deposed leader has no followers, so its end can't grow.
-    if (before != null && end.offset() > before) {
+    boolean grows =
+        before != null
+            && probe.end().offset() > before.end().offset()
+            && now - before.askedAt() < GROWTH_NANOS;
+    if (grows || Arrays.stream(probe.promised()).allMatch(time -> time == Times.BEGINNING)) {
       unproven.remove(partition);
-      confirmations.add(partition, end, probe.promised());
-    } else if (Arrays.stream(probe.promised()).anyMatch(time -> time != Times.BEGINNING)) {
-      unproven.put(partition, probe);
+      confirmations.add(partition, probe.end(), probe.promised());
     } else {
-      confirmations.add(partition, end, probe.promised());
+      unproven.put(partition, probe);
     }
   }
 
   private void confirmUnproven(long now) {
-    if (unproven.isEmpty()) {
-      status.solved(CONTROLLER);
-      return;
-    }
-    List<Integer> vouchedFor = controller.leaders(now);
-    if (vouchedFor.size() != leaders.size()) {
-      if (controller.isLost()) {
-        status.problem(
-            CONTROLLER,
-            "no broker within reach hears from Kafka's controller, so a silent partition may have a new leader elsewhere");
-      }
-      return;
-    }
+    unproven.entrySet().removeIf(at -> brokers.isDeposed(at.getKey(), at.getValue().end()));
     for (int partition : List.copyOf(unproven.keySet())) {
-      if (vouchedFor.get(partition).equals(leaders.get(partition))) {
+      if (brokers.vouchFor(partition, now)) {
         Probe probe = Objects.requireNonNull(unproven.remove(partition));
-        confirmations.add(partition, Position.of(probe.end().resultNow()), probe.promised());
+        confirmations.add(partition, probe.end(), probe.promised());
       }
     }
-  }
-
-  /**
-   * The admin client keeps asking the leader that it knows until that one objects. A deposed leader
-   * that is cut off from its peers never does, and its old ends would pass for the topic's.
-   */
-  private void follow(List<Integer> newLeaders) {
-    if (!newLeaders.equals(leaders)) {
-      leaders = newLeaders;
-      unproven.clear();
-      Admin old = admin;
-      admin = clients.admin();
-      old.close(Duration.ZERO);
+    if (!unproven.isEmpty() && brokers.lackController()) {
+      status.problem(
+          CONTROLLER,
+          "no broker within reach hears from Kafka's controller, so a silent partition may have a new leader elsewhere");
+    } else {
+      status.solved(CONTROLLER);
     }
-  }
-
-  static List<Integer> leadersOf(TopicDescription found) {
-    return found.partitions().stream()
-        .map(partition -> partition.leader() == null ? -1 : partition.leader().id())
-        .toList();
   }
 
   private Future<Map<TopicPartition, ListOffsetsResultInfo>> offsets(OffsetSpec which) {
@@ -381,15 +406,11 @@ final class TopicWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    controller.close();
     admin.close(Duration.ZERO);
   }
 
   private Future<TopicDescription> describe() {
-    return describe(admin, assignment.kafka().topic());
-  }
-
-  static Future<TopicDescription> describe(Admin admin, String name) {
+    String name = assignment.kafka().topic();
     return admin.describeTopics(List.of(name)).topicNameValues().values().iterator().next();
   }
 

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * <p>A node that is new to a topic takes seconds to connect and to compile its code, and scores
  * would be refused meanwhile. So a partition goes only to a proven node: one that reads the topic
  * already, or has passed a trial beside the owner. The exception is a partition that nobody reads,
- * when there is no such node.
+ * when there is no such node. A reader that can't reach the brokers is no longer proven, unless
+ * none can.
  */
 final class Consumers {
   private final Catalog catalog;
@@ -80,8 +81,13 @@ final class Consumers {
     private final Tally ofTopic = new Tally();
 
     private final Comparator<String> provenFirst = comparing(node -> !proven.contains(node));
+
+    /** Nodes that can't reach the brokers come last, and take turns at trials. */
     private final Comparator<String> byLoad =
-        comparingInt(ofTopic::of).thenComparing(provenFirst).thenComparingInt(total::of);
+        Comparator.comparingLong(this::cutOffAt)
+            .thenComparingInt(ofTopic::of)
+            .thenComparing(provenFirst)
+            .thenComparingInt(total::of);
 
     Plan(Partitions topic) {
       this.topic = topic;
@@ -95,7 +101,18 @@ final class Consumers {
       } else {
         proven.removeIf(this::hasRestarted);
       }
+      if (!proven.stream().allMatch(this::isCutOff)) {
+        proven.removeIf(this::isCutOff);
+      }
       owners.values().stream().filter(proven::contains).forEach(readers::add);
+    }
+
+    private boolean isCutOff(String node) {
+      return topic.cutOffAt().containsKey(node);
+    }
+
+    private long cutOffAt(String node) {
+      return topic.cutOffAt().getOrDefault(node, Long.MIN_VALUE);
     }
 
     Partitions make() {
@@ -117,7 +134,7 @@ final class Consumers {
                 }
               });
       // A lone reader needs somebody who can take over at once.
-      if (proven.size() == 1 && trials.isEmpty()) {
+      if ((proven.size() == 1 || proven.stream().anyMatch(this::isCutOff)) && trials.isEmpty()) {
         rested()
             .filter(node -> !proven.contains(node) && !owners.containsValue(node))
             .min(byLoad)

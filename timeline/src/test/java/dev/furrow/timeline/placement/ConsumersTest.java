@@ -91,6 +91,21 @@ class ConsumersTest {
   }
 
   @Test
+  void aReaderThatCannotReachTheBrokersLosesItsPartitionsUnlessNoneCan() {
+    Partitions first = start(2, "a", "b", "c", "d");
+
+    Partitions oneCut = after(first.withReach("a", false, 1), "a", "b", "c", "d");
+    assertThat(oneCut.ownedBy("b")).hasSize(2);
+    assertThat(oneCut.trials().values()).containsExactly("c");
+
+    Partitions allCut =
+        after(oneCut.withReach("b", false, 2).withReach("c", false, 3), "a", "b", "c", "d");
+    assertThat(allCut.owners()).isEqualTo(oneCut.owners());
+    assertThat(allCut.trials().values()).containsExactly("d");
+    assertThat(after(allCut.withTrialPassedBy("d", 1), "a", "b", "c", "d").ownedBy("d")).hasSize(2);
+  }
+
+  @Test
   void aTopicHasAsManyReadersAsItsLoadNeeds() {
     String[] all = {"a", "b", "c", "d", "e", "f"};
     Partitions wide = start(12, all);

@@ -1,0 +1,17 @@
+# One broken link stopped all scoring
+
+**How it showed.** One node lost its route to Kafka, or two followers lost each other. Scores were refused on every node until the link was mended.
+
+**Cause.** The registry heard from every node, so it moved nothing. A live owner kept its partitions, and writes went only straight to a primary.
+
+**Fix.**
+
+- A reader that can't reach its leaders says so, and loses its partitions to a proven node. If none can, they stay, and the other nodes take turns at
+  the trial. Nodes also take turns at finding a new topic's partitions, which only the leader did.
+- `Detours` checks a link that leaves writes unanswered for a second, with a 32 KiB message, and then sends them through a third node that gets through.
+- If the third node fails too, it tells the primary in a small message. A primary that hears that for 4 s reports itself unhealthy, and its shards move.
+
+**Tests.** `BrokenLinkTest`, `ConsumersTest` and `MisleadingTopicsTest.thePartitionsOfANodeThatCannotConnectGoToOthers`. The reproduction script passes.
+
+**Cost.** A registry command, an optional field in the catalog and four messages between nodes. Scores are still refused for about 15 s first. When the
+brokers are down for everyone, one reader ends up with the whole topic, and the others pass a trial before they share it again.
