@@ -72,6 +72,8 @@ final class BackupCommand extends Subcommand implements Callable<Integer> {
     if (!isNew) {
       closeToOthers();
     }
+    // Planning is retried for minutes, so first see that the registry works at all.
+    client().get("/v1/gaps");
     Request begin = Request.post("/v1/backups", Body.json(object())).withTimeout(PLANNING_TIMEOUT);
     BackupPlan plan = client().send(begin).orThrow().as(BackupPlan.class);
     long bytes = plan.leases().stream().mapToLong(Lease::totalBytes).sum();

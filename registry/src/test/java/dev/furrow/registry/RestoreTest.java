@@ -1,5 +1,6 @@
 package dev.furrow.registry;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
@@ -52,6 +53,18 @@ class RestoreTest {
     assertThat(second.catalog().cluster().lost())
         .extracting(TimeRange::from)
         .containsExactly(firstBackup + 1, first.time() + 1);
+  }
+
+  @Test
+  void aRecoveryFromOneDiskMarksWhatMayBeLostAndStopsNoScore() {
+    long last = origin.now();
+    origin.run(new Command.RecoverRegistry(last - Times.SECOND, "two disks burned"));
+
+    Catalog catalog = origin.catalog();
+    assertThatThrownBy(() -> catalog.cluster().requireKnown(last)).hasMessageContaining("history");
+    assertThat(catalog.gaps())
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.latest().accepted()).isEqualTo(gap.latest().range()));
   }
 
   @Test

@@ -278,6 +278,11 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   }
 
   @Override
+  public boolean diskHangs() {
+    return memory.hangs();
+  }
+
+  @Override
   public Catalog catalog() {
     return feed.catalog();
   }

@@ -81,6 +81,9 @@ public interface Timeline {
    */
   boolean fillsItsSeat();
 
+  /** Whether a small write, which is made every few seconds, has been waiting for 5 s. */
+  boolean diskHangs();
+
   /** The nodes that the leader has not given up on. */
   Set<String> liveNodes();
 }

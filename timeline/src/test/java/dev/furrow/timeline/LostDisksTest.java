@@ -1,5 +1,13 @@
 package dev.furrow.timeline;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.timeline.wire.Messages;
+import java.nio.channels.FileChannel;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,8 +40,15 @@ class LostDisksTest {
       cluster.restore("n2", old);
 
       Path obstacle = blockLock(cluster.folder("n1"));
+      AtomicInteger asked = new AtomicInteger();
+      cluster.filter(
+          (from, to, type) ->
+              !(from.equals("n2") && to.equals("n1") && type.equals(Messages.INQUIRE))
+                  || asked.incrementAndGet() > 0);
       Stream.of("n1", "n2", "n3").forEach(cluster::start);
-      TestCluster.assertNoneLeads(cluster.nodes());
+      BooleanSupplier led = () -> cluster.nodes().stream().anyMatch(n -> n.timeline.isLeader());
+      await().atMost(PATIENCE).until(() -> asked.get() > 40 || led.getAsBoolean());
+      assertThat(led.getAsBoolean()).as("a leader that lacks the note").isFalse();
 
       Files.delete(obstacle);
       assertThat(cluster.node("n3").awaitCurrent().notes()).containsExactly("held by n1 and n2");
@@ -99,6 +114,51 @@ class LostDisksTest {
       assertThat(heir.timeline.catalog().cluster().lost())
           .singleElement()
           .matches(lost -> lost.from() > kept);
+    }
+  }
+
+  @Test
+  void aSurvivorThatSawMoreThanItsLogHoldsCarriesOnAfterARestart() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      List<TestNode> others = cluster.nodes();
+      TestNode survivor = cluster.nodesBut(cluster.leader()).getFirst();
+      String name = survivor.name;
+      cluster.filter(
+          (from, to, type) -> !type.equals(Messages.RAFT) || !(from.equals(name) || to.equals(name)));
+      long lost = survivor.note("lost");
+      for (TestNode other : others) {
+        if (!other.equals(survivor)) {
+          cluster.stop(other.name);
+          cluster.wipe(other.name);
+        }
+      }
+      cluster.heal();
+      others.stream().filter(n -> !n.equals(survivor)).forEach(n -> cluster.start(n.name));
+
+      Files.writeString(cluster.folder(name).resolve("disk-is-intact"), "two burned down");
+      assertThat(survivor.haltReason).succeedsWithin(PATIENCE).asString().contains("start it again");
+      cluster.stop(name);
+      ClusterRecord recovered = cluster.start(name).awaitCurrent().timeline.catalog().cluster();
+      assertThatThrownBy(() -> recovered.requireKnown(lost)).hasMessageContaining("history");
+    }
+  }
+
+  /** Opening a named pipe waits as a write to a dead disk does. */
+  @Test
+  void aNodeKnowsWhenItsDiskHangs() throws Exception {
+    try (var cluster = new TestCluster(root, 1).startAll()) {
+      Timeline timeline = cluster.node("n1").timeline;
+      Path next = cluster.folder("n1").resolve("seen.next");
+      await().until(() -> new ProcessBuilder("mkfifo", next.toString()).start().waitFor() == 0);
+      try {
+        await().atMost(PATIENCE).until(timeline::diskHangs);
+      } finally {
+        try (var _ = FileChannel.open(next, READ, WRITE)) {
+          Files.delete(next);
+          await().atMost(PATIENCE).until(() -> !timeline.diskHangs());
+        }
+      }
     }
   }
 

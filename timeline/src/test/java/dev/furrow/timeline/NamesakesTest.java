@@ -68,6 +68,7 @@ class NamesakesTest {
       cluster.filter((from, to, _) -> side.contains(from) == side.contains(to));
       List<TestNode> split = side.stream().map(cluster::node).toList();
       cluster.node("n1").noteInTheEnd("with the copy");
+      await().atMost(PATIENCE).until(() -> !cluster.node("n2").timeline.fillsItsSeat());
       await().atMost(PATIENCE).until(() -> split.stream().noneMatch(n -> n.timeline.isLeader()));
       TestCluster.assertNoneLeads(split);
 

@@ -41,6 +41,9 @@ public final class HealthRoutes {
     if (!node.timeline().fillsItsSeat()) {
       return "the node's registry member is catching up";
     }
+    if (node.timeline().diskHangs()) {
+      return "the node's disk does not answer";
+    }
     for (ShardPlacement placement : catalog.placements()) {
       if (placement.members().isEmpty()) {
         return "shard " + placement.shard() + " is not placed yet";

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.feed;
 
+import java.time.Duration;
 import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.timeline.wire.Bookmark;
@@ -20,12 +21,15 @@ import org.slf4j.LoggerFactory;
 public final class Memory {
   private static final Logger LOG = LoggerFactory.getLogger(Memory.class);
   private static final long SAVE_EVERY = 5 * Times.SECOND;
+  private static final long HANGS_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
 
   record Seen(Bookmark entry, Map<String, NodeAddress> addresses, @Nullable Sighting sighting) {}
 
   private final CheckedFile<Seen> file;
   private final Path foundedMark;
   private volatile Seen saved;
+  private volatile @Nullable Long writingSince;
+  private Bookmark offered = Bookmark.NONE;
   private boolean marked;
 
   public Memory(Path folder, Path identityFolder) throws IOException {
@@ -55,15 +59,29 @@ public final class Memory {
     return !entry().equals(Bookmark.NONE) || Files.exists(foundedMark);
   }
 
-  /** Writes at once if the addresses changed, and otherwise only every few seconds. */
+  public boolean hangs() {
+    return writingSince instanceof Long since && System.nanoTime() - since > HANGS_AFTER_NANOS;
+  }
+
+  /**
+   * Writes every few seconds, and at once if the addresses changed or the feed has stopped: its
+   * last entries are those that a registry is likeliest to lose.
+   */
   public synchronized void update(Feed feed, Map<String, NodeAddress> addresses)
       throws IOException {
     Bookmark entry = feed.entry();
     boolean due = entry.time() > entry().time() + SAVE_EVERY || !addresses.equals(addresses());
+    due |= entry.equals(offered);
+    offered = entry;
     if (due && entry.time() > entry().time()) {
-      markFounded();
       Seen seen = new Seen(entry, addresses, feed.sighting());
-      file.write(seen);
+      writingSince = System.nanoTime();
+      try {
+        markFounded();
+        file.write(seen);
+      } finally {
+        writingSince = null;
+      }
       saved = seen;
     }
   }

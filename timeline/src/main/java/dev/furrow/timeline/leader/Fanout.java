@@ -148,11 +148,15 @@ final class Fanout {
           "two registries were founded with this cluster's identity, as when a founder starts on"
               + " an empty folder out of the others' reach. Empty the data folder of that founder";
     } else if (subscriber.needsStart(heartbeat) && state.contradicts(seen)) {
-      reason =
-          "the registry does not have the entry of "
-              + Times.format(seen.time())
-              + " that this node saw, so most registry members have lost data. Bring back their"
-              + " disks; or, to accept the loss, empty this node's data folder";
+      if (!holdsTheOnlyDisk(subscriber.node, seen)) {
+        reason =
+            "the registry does not have the entry of "
+                + Times.format(seen.time())
+                + " that this node saw, so most registry members have lost data. Bring back their"
+                + " disks; or, to accept the loss, move this node's data folder away";
+      } else if (heartbeat.applied() != Bookmark.NONE.time()) {
+        reason = "it saw entries that were lost with the other disks; start it again as it is";
+      }
     } else if (!known && !seen.equals(Bookmark.NONE) && !isVoter(subscriber.node)) {
       reason = "this node was removed from the cluster; empty its data folder to join it anew";
     }
@@ -163,6 +167,15 @@ final class Fanout {
       subscribers.remove(subscriber.node);
     }
     return known && reason == null;
+  }
+
+  /** The survivor of three may be ahead of its own registry log, since no copy can disagree. */
+  private boolean holdsTheOnlyDisk(String node, Bookmark seen) {
+    Catalog catalog = state.catalog();
+    return catalog.created()
+        && catalog.nodes().size() <= 3
+        && node.equals(peers.self().node())
+        && catalog.cluster().lost().stream().anyMatch(lost -> lost.contains(seen.time()));
   }
 
   /** A removed node has to run until its seat has passed on. */

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.placement;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
@@ -36,8 +37,8 @@ final class PlacedCluster {
   final Map<String, Long> lags = new HashMap<>();
 
   private final Registry registry = new Registry();
-  private final Roster roster = new Roster();
-  private final Placer placer = new Placer(roster, REPLACE_AFTER);
+  private Roster roster = new Roster();
+  private Placer placer = new Placer(roster, REPLACE_AFTER);
   private final Map<String, Long> processes = new TreeMap<>();
   private long lastProcess;
 
@@ -72,6 +73,13 @@ final class PlacedCluster {
   void join(String node, String zone) {
     apply(new Command.JoinNode(node, "h", 1, zone));
     start(node);
+  }
+
+  /** A new leader, which was told of each node's absence. */
+  void elect(Function<String, Duration> absence) {
+    roster = new Roster();
+    placer = new Placer(roster, REPLACE_AFTER);
+    catalog().nodes().forEach(node -> roster.inherit(node.name(), absence.apply(node.name())));
   }
 
   void kill(String node) {
