@@ -1,7 +1,7 @@
 package dev.furrow.registry;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
@@ -58,7 +58,7 @@ class RestoreTest {
   @Test
   void aRecoveryFromOneDiskMarksWhatMayBeLostAndStopsNoScore() {
     long last = origin.now();
-    origin.run(new Command.RecoverRegistry(last - Times.SECOND, "two disks burned"));
+    origin.run(Actor.CLUSTER, new Command.RecoverRegistry(last - Times.SECOND, "two disks burned"));
 
     Catalog catalog = origin.catalog();
     assertThatThrownBy(() -> catalog.cluster().requireKnown(last)).hasMessageContaining("history");

@@ -1,22 +1,22 @@
 package dev.furrow.timeline;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import dev.furrow.catalog.ClusterRecord;
-import dev.furrow.timeline.wire.Messages;
-import java.nio.channels.FileChannel;
+import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,7 +125,8 @@ class LostDisksTest {
       TestNode survivor = cluster.nodesBut(cluster.leader()).getFirst();
       String name = survivor.name;
       cluster.filter(
-          (from, to, type) -> !type.equals(Messages.RAFT) || !(from.equals(name) || to.equals(name)));
+          (from, to, type) ->
+              !type.equals(Messages.RAFT) || !(from.equals(name) || to.equals(name)));
       long lost = survivor.note("lost");
       for (TestNode other : others) {
         if (!other.equals(survivor)) {
@@ -137,7 +138,10 @@ class LostDisksTest {
       others.stream().filter(n -> !n.equals(survivor)).forEach(n -> cluster.start(n.name));
 
       Files.writeString(cluster.folder(name).resolve("disk-is-intact"), "two burned down");
-      assertThat(survivor.haltReason).succeedsWithin(PATIENCE).asString().contains("start it again");
+      assertThat(survivor.haltReason)
+          .succeedsWithin(PATIENCE)
+          .asString()
+          .contains("start it again");
       cluster.stop(name);
       ClusterRecord recovered = cluster.start(name).awaitCurrent().timeline.catalog().cluster();
       assertThatThrownBy(() -> recovered.requireKnown(lost)).hasMessageContaining("history");

@@ -1,6 +1,5 @@
 package dev.furrow.timeline.feed;
 
-import java.time.Duration;
 import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.timeline.wire.Bookmark;
@@ -8,6 +7,7 @@ import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

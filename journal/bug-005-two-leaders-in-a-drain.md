@@ -1,0 +1,28 @@
+# A drain during a split gave two leaders
+
+## How it showed
+
+The network split as a drained member's seat moved, and both sides acknowledged a promotion that expected version 1.
+
+## Cause
+
+One change added a voter and retired another. A new Ratis leader finishes a change whether or not its joint step was committed, and a
+majority of the new voters need not meet a majority of the old.
+
+## Fix
+
+`SeatKeeper` makes two changes of one voter each. A voter that takes no part is retired first, since adding first would let the newcomer's
+death stop the registry. A live one is retired last. If the leader changes in between, `Seating` finishes the job from the count of voters.
+The newcomer's node is not ready until it is a voter.
+
+The old model let no leader skip the joint step, so it had missed this. The `seats` model does, and finds the bug in 8 steps when a change
+may swap voters.
+
+## Test
+
+`SeatChangesTest.aSeatMovesOneVoterAtATime`, and `python3 models/check.py seats`. The reproduction script passes.
+
+## Cost
+
+A replacement takes two changes and, for a live member, half a second more. A cluster drained from five nodes to four now keeps three
+members, not four.

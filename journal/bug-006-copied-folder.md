@@ -1,0 +1,29 @@
+# A copied folder got a second vote
+
+## How it showed
+
+A follower's folder was copied and started on another port, and one link failed. There were two leaders, and acknowledged rows were lost.
+
+## Cause
+
+Members learned the address of anyone who asked at a gate, so two processes voted as one disk.
+
+## Fix
+
+`Whereabouts` lets a name move only if no other process answers to it at the old address, so the copy's gate stays shut. That is not enough
+when the original is only paused or cut off. So `Fence` ties each voter to the last process that asked at its gate, and refuses Raft's
+messages to and from any other. A gate opens only once all voters have answered, and by then all have shut the original out. An original
+that learns of this goes back to its gate.
+
+Not covered, by reading: a copy and its original that pass their gates at the same moment, while different members can't reach each. Members
+also forget these ties when they restart, and then take the process at the address that they remember.
+
+## Test
+
+`NamesakesTest`: `aCopyAndAnEmptyTwinGetNoSayWhileTheOriginalIsUp` and `anOriginalThatWasAwayHasNoVoteBesideItsCopy`. The reproduction
+script passes.
+
+## Cost
+
+Raft's messages carry about 80 more bytes, and are copied once more at each end. A restarted node is pinged before its first heartbeat
+counts. Not measured.

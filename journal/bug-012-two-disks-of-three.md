@@ -1,0 +1,30 @@
+# Nothing brought a cluster back from its last disk
+
+## How it showed
+
+Three nodes lost two disks. The third had every row, but the registry never elected again, and `furrow backup` hung.
+
+## Cause
+
+Raft needs a majority to change its members. The backup retried its 503 for the ten minutes that planning may take.
+
+## Fix
+
+If every voter's node answers and most of the disks are gone, the survivor with the longest log takes `disk-is-intact` as the word to carry
+on alone. It appends a membership of itself, and its first entry, `RecoverRegistry`, marks the time since its last one as lost. Tables that
+take HTTP rows get a gap. The gap starts accepted, since usually nothing is lost, so values are `degraded` and scoring goes on. `furrow
+backup` first makes a call that needs the registry, with the usual time limit.
+
+A node that had been fed later entries stops, because its copies could disagree with the others. Nodes now save the last entry as soon as
+the feed stalls, so that a restart does not hide this. The survivor of three is let back in after a restart, since it has the only copies.
+In a larger cluster such a survivor can't go on, and a backup must be restored.
+
+## Test
+
+`LostDisksTest`: `theLastDiskOfThreeCarriesOnAtAnOperatorsWord` and the two after it; `RestoreTest`. The reproduction script passes. So did
+a variant whose survivor had an older registry folder than its shards: all three nodes gave the same sums, before and after a new write. The
+change to `furrow backup` has no test.
+
+## Cost
+
+One new kind of registry entry.
