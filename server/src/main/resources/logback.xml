@@ -23,6 +23,8 @@
   <logger name="org.apache.kafka" level="ERROR"/>
   <!-- It quotes a broker's refusal of a login, which may quote the login. -->
   <logger name="org.apache.kafka.clients.NetworkClient" level="OFF"/>
+  <!-- It takes the end of a poll's room for an error. -->
+  <logger name="org.apache.kafka.clients.consumer.internals.CompletedFetch" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="queued"/>
   </root>

@@ -181,6 +181,11 @@ components:
           type: object
           required: [kind, producers]
           properties: {kind: {enum: [event_time, producers, caught_up]}, producers: {type: array, items: {type: string}}}
+        optional: {type: array, items: {type: string}, description: The fields that rows may leave out.}
+        usual: {type: array, items: {type: string}, description: 'Without a topic, the fields that its rows have been seen to have.'}
+        sparse: {type: array, items: {type: string}, description: 'The fields that were found to be sparse, which count as optional.'}
+        lanes: {type: array, items: {type: string}, description: The producers as they were listed before some were dropped or moved.}
+        restarts: {type: array, items: {type: integer}, description: 'When its watermark came to ask for more, in microseconds.'}
     Table:
       type: object
       required: [schema, kind, team, created_at, fields_added_at, origin]

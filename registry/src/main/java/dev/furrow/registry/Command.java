@@ -83,14 +83,24 @@ public sealed interface Command {
 
   record Place(List<PlacementStep> steps) implements Internal {}
 
-  /** Says how many partitions a table's topic has. A lower count than before is ignored. */
-  record ReportPartitions(int tableId, int count) implements Internal {}
+  /**
+   * Says how many partitions a table's topic has. A lower count than before is ignored, unless the
+   * topic has a new id.
+   */
+  record ReportPartitions(int tableId, int count, @Nullable String topicId) implements Internal {
+    public ReportPartitions(int tableId, int count) {
+      this(tableId, count, null);
+    }
+  }
 
   /** Says that a record was not in the partition that {@code keyed_by_entity} promises. */
   record ReportMisKeying(int tableId) implements Internal {}
 
   /** Says which fields the records of a table's topic nearly always have. */
   record ReportUsualFields(int tableId, UsualFields usual) implements Internal {}
+
+  /** Says that a field only seemed usual, so that rows may lack it. */
+  record ReportSparseField(int tableId, String field) implements Internal {}
 
   /** Says that a node on trial keeps up with its partitions of a table's topic. */
   record ReportTrialPassed(int tableId, String node, long processId) implements Internal {}

@@ -45,7 +45,7 @@ final class GapRules {
           new TimeRange(Math.min(before.from(), from), end),
           Math.min(known.latest().lostAfter(), lostAfter),
           command.detail());
-    } else if (from < to) {
+    } else if (from < to && !isForOptionalField(table, command.key())) {
       long id = decision.catalog.gaps().size() + 1L;
       add(
           decision,
@@ -69,7 +69,13 @@ final class GapRules {
       TimeRange range,
       long lostAfter,
       String detail) {
-    Gap.Version first = new Gap.Version(decision.time, range, lostAfter, shortened(detail), null);
+    Gap.Acceptance acceptance =
+        cause.isDoubt()
+            ? new Gap.Acceptance(
+                decision.time, range, Actor.CLUSTER.name(), "its rows may be right")
+            : null;
+    Gap.Version first =
+        new Gap.Version(decision.time, range, lostAfter, shortened(detail), acceptance);
     save(
         decision,
         new Gap(id, table.id(), key, cause, List.of(first), Times.NEVER),
@@ -119,6 +125,36 @@ final class GapRules {
     }
   }
 
+  static Result report(Decision decision, Command.ReportSparseField command) {
+    Table table = decision.catalog.table(command.tableId());
+    if (table.stream() instanceof StreamSettings stream && !stream.isOptional(command.field())) {
+      Table next = table.withStream(stream.withSparse(command.field()));
+      decision.change(new Change.PutTable(next));
+      closeForOptionalFields(decision, next);
+    }
+    return decision.done();
+  }
+
+  /** Where a field is optional, the rows that lack it are right. */
+  static void closeForOptionalFields(Decision decision, Table table) {
+    for (Gap gap : decision.catalog.history(table.id()).gaps()) {
+      if (gap.cause() == Gap.Cause.DROPPED
+          && !gap.closed()
+          && isForOptionalField(table, gap.key())) {
+        save(decision, gap.closed(decision.time), "close_gap", "its field is optional");
+      }
+    }
+  }
+
+  private static boolean isForOptionalField(Table table, String key) {
+    return table.stream() instanceof StreamSettings stream
+        && table.schema().fields().stream()
+            .anyMatch(
+                field ->
+                    key.startsWith(Gap.droppedKey(field.name()))
+                        && stream.isOptional(field.name()));
+  }
+
   static Result end(Decision decision, Command.EndGap command) {
     Gap gap = decision.catalog.history(command.tableId()).findGap(command.key());
     if (gap != null) {
@@ -140,8 +176,13 @@ final class GapRules {
       Decision decision, Gap gap, TimeRange range, long lostAfter, String detail) {
     Gap.Version latest = gap.latest();
     if (!gap.closed() && (!range.equals(latest.range()) || lostAfter < latest.lostAfter())) {
+      Gap.Acceptance acceptance = latest.acceptance();
+      if (acceptance != null && gap.cause().isDoubt()) {
+        acceptance =
+            new Gap.Acceptance(acceptance.at(), range, acceptance.author(), acceptance.reason());
+      }
       Gap.Version next =
-          new Gap.Version(decision.time, range, lostAfter, shortened(detail), latest.acceptance());
+          new Gap.Version(decision.time, range, lostAfter, shortened(detail), acceptance);
       save(decision, gap.with(next), "resize_gap", null);
     }
   }

@@ -2,9 +2,11 @@ package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
@@ -12,7 +14,9 @@ import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -130,26 +134,35 @@ final class PlacementRules {
       throw FurrowException.badInput("a topic has 1 to " + MAX_PARTITIONS + " partitions");
     }
     Partitions before = decision.catalog.findPartitions(table.id());
-    if (before == null || before.count() < command.count()) {
-      if (before != null && decision.since(Edition.SECOND)) {
+    String id = command.topicId();
+    boolean isOtherTopic = before != null && id != null && !id.equals(before.topicId());
+    if (before == null || before.count() < command.count() || isOtherTopic) {
+      if (before != null && before.count() != command.count() && decision.since(Edition.SECOND)) {
         LagRules ended = table.rules(before, decision.time);
         boolean grew = decision.since(Edition.THIRD) && before.count() < command.count();
         decision.change(
             new Change.PutTable(table.withFormer(grew ? ended.endedByGrowth() : ended)));
       }
+      Partitions known = before == null ? Partitions.unowned(table.id(), command.count()) : before;
+      Partitions next = known.withCount(command.count(), id);
       decision.change(
-          new Change.PutPartitions(
-              before == null
-                  ? Partitions.unowned(table.id(), command.count())
-                  : before.withCount(command.count())));
+          new Change.PutPartitions(next.count() < known.count() ? next.keeping(_ -> true) : next));
     }
     return decision.done();
   }
 
   static Result report(Decision decision, Command.ReportUsualFields command) {
     Partitions before = decision.catalog.findPartitions(command.tableId());
+    Table table = decision.catalog.table(command.tableId());
     if (before != null) {
-      decision.change(new Change.PutPartitions(before.withUsual(command.usual())));
+      UsualFields usual =
+          decision.since(Edition.THIRD) ? before.usual().plus(command.usual()) : command.usual();
+      decision.change(new Change.PutPartitions(before.withUsual(usual)));
+    } else if (table.stream() instanceof StreamSettings stream && stream.kafka() == null) {
+      Set<String> all = new TreeSet<>(stream.usual());
+      if (all.addAll(command.usual().fields())) {
+        decision.change(new Change.PutTable(table.withStream(stream.withUsual(List.copyOf(all)))));
+      }
     }
     return decision.done();
   }

@@ -7,7 +7,10 @@ import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.SourceDefinition;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.definitions.StreamSettings;
+import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.shards.Partitions;
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Field;
@@ -18,7 +21,6 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.TimeRules;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -107,6 +109,7 @@ final class TableChanges {
       requireNamedFields(table);
       if (before != null) {
         table = retireRules(before, table);
+        GapRules.closeForOptionalFields(decision, table);
       }
       changed.put(table.name(), table);
       decision.change(new Change.PutTable(table));
@@ -115,15 +118,16 @@ final class TableChanges {
   }
 
   private static void requireNamedFields(Table table) {
-    KafkaSettings kafka = table.kafka();
-    if (kafka == null) {
-      return;
+    List<String> names = new ArrayList<>();
+    if (table.stream() instanceof StreamSettings stream && stream.optional() != null) {
+      names.addAll(stream.optional());
+    }
+    if (table.kafka() instanceof KafkaSettings kafka) {
+      Stream.of(kafka.renamed().values(), kafka.optional(), kafka.required())
+          .forEach(names::addAll);
     }
     NameIndex fields = NameIndex.ofFields(table.schema());
-    for (String name :
-        Stream.of(kafka.renamed().values(), kafka.optional(), kafka.required())
-            .flatMap(Collection::stream)
-            .toList()) {
+    for (String name : names) {
       if (fields.of(name) < 0) {
         throw FurrowException.badInput(
             "%s has no field '%s'; write `renamed: {NEW_NAME: FIELD}`, `optional: [FIELD]` or `required: [FIELD]`"
@@ -282,10 +286,31 @@ final class TableChanges {
           "its topic can't change, because the stored offsets belong to %s (declare the new topic under a new name or version)"
               .formatted(old.kafka().topic()));
     }
-    return new StreamSettings(
-        setting("kafka", old.kafka(), declared.kafka(), edits),
-        old.completeFrom(),
-        Objects.requireNonNull(setting("watermark", old.watermark(), declared.watermark(), edits)));
+    KafkaSettings kafka = setting("kafka", old.kafka(), declared.kafka(), edits);
+    Watermark rule =
+        Objects.requireNonNull(setting("watermark", old.watermark(), declared.watermark(), edits));
+    if (!decision.since(Edition.THIRD)) {
+      return new StreamSettings(kafka, old.completeFrom(), rule);
+    }
+    if (old.kafka() != null
+        && kafka != null
+        && kafka.startTime(before.createdAt()) < old.kafka().startTime(before.createdAt())) {
+      requireNothingSkipped(before);
+    }
+    return old.followedBy(kafka, rule, decision.time)
+        .withOptional(setting("optional", old.optional(), declared.optional(), edits));
+  }
+
+  /** Whoever moves {@code start_from} back must not take the skipped records for read. */
+  private void requireNothingSkipped(Table table) {
+    for (GapStanding gap : decision.catalog.history(table.id()).standings(decision.time)) {
+      if (gap.cause() == Gap.Cause.SKIPPED && !gap.missing().isEmpty()) {
+        plan.conflicts(
+            table.name(),
+            "reading never goes back, so an earlier start_from would not fill gap %d (load its range)"
+                .formatted(gap.id()));
+      }
+    }
   }
 
   private static <T> @Nullable T setting(

@@ -14,7 +14,11 @@ final class KafkaCluster implements BeforeAllCallback, AfterEachCallback, AfterA
   private KafkaBroker broker;
 
   KafkaCluster(int nodes) {
-    cluster = TestCluster.ofNodes(nodes);
+    this(TestCluster.ofNodes(nodes));
+  }
+
+  KafkaCluster(TestCluster cluster) {
+    this.cluster = cluster;
   }
 
   KafkaBroker broker() {

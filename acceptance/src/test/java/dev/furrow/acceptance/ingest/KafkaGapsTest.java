@@ -4,6 +4,7 @@ import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
@@ -150,6 +151,8 @@ class KafkaGapsTest {
       long start = Times.wallClock() + Times.MILLISECOND;
       accounts.define(topic.stream("caught_up", "start_from: " + Times.format(start)));
       accounts.assertGapOnceCaughtUp();
+      assertThatThrownBy(() -> accounts.define(topic.stream("caught_up", "start_from: earliest")))
+          .hasMessageContaining("reading never goes back");
 
       fillGap(accounts, events(0, 3));
       accounts.define(topic.stream("caught_up", "start_from: earliest"));

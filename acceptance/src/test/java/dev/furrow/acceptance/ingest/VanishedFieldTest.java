@@ -126,6 +126,71 @@ class VanishedFieldTest {
   }
 
   @Test
+  void aFieldThatSomeRecordsDropMarksAnswersUntilItIsCalledOptional() {
+    try (TestTopic topic = KAFKA.topic("thinned", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      send(topic, 0, 30, identity());
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isFalse();
+      send(topic, 30, 32, this::dropped);
+      send(topic, 32, 60, identity());
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isTrue();
+
+      accounts.define(topic.stream("caught_up", "optional: [amount]"));
+      send(topic, 60, 62, this::dropped);
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isFalse();
+    }
+  }
+
+  @Test
+  void soDoesOneThatRowsDropOverHttpAndItsGapStaysAcceptedAsItGrows() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "posted", "watermark: caught_up")) {
+      accounts.client.write("posted", Accounts.lines(events(0, 30)));
+      accounts.client.write("posted", Accounts.lines(event(30, 0).replace("1.00", "null")));
+      assertThat(isDegraded(accounts)).isFalse();
+      accounts.client.write("posted", Accounts.lines(event(31, 0) + renamed(event(32, 0))));
+      accounts.client.write("posted", Accounts.lines(dropped(event(33, Times.MINUTE))));
+      eventually().until(() -> accounts.totals(0).equals(new Totals(34, 3_100)));
+      assertThat(isDegraded(accounts)).isTrue();
+      assertThat(accounts.client.get("/v1/gaps?target=posted").path("gaps")).hasSize(1);
+
+      accounts.define("watermark: caught_up, optional: [amount]");
+      accounts.client.write("posted", Accounts.lines(dropped(event(34, 0))));
+      assertThat(isDegraded(accounts)).isFalse();
+    }
+  }
+
+  @Test
+  void aFieldThatAFewRowsLackFromTheStartTurnsOutSparse() {
+    List<String> rows =
+        IntStream.range(0, 1_100)
+            .mapToObj(id -> id % 30 == 29 ? dropped(event(id, 0)) : event(id, 0))
+            .toList();
+    try (TestTopic topic = KAFKA.topic("scattered", 1);
+        Accounts read = KAFKA.reading(topic);
+        Accounts posted = new Accounts(KAFKA.cluster, "strewn", "watermark: caught_up")) {
+      for (List<String> part :
+          List.of(rows.subList(0, 20), rows.subList(20, 500), rows.subList(500, 1_100))) {
+        topic.sendDated(0, Times.wallClock(), part);
+        posted.client.write(posted.name, Accounts.lines(String.join("\n", part)));
+      }
+      for (Accounts accounts : List.of(read, posted)) {
+        eventually().until(() -> accounts.totals(0).count() == 1_100 && !isDegraded(accounts));
+      }
+    }
+  }
+
+  private String event(int id, long later) {
+    return new Event(0, id, hourAgo + later, 100).json();
+  }
+
+  private static boolean isDegraded(Accounts accounts) {
+    return accounts.client.read(accounts.reading(0)).values().getLast().degraded();
+  }
+
+  @Test
   void recordsWithoutARequiredFieldAreAGapEvenAmongRecordsThatHaveIt() {
     try (TestTopic topic = KAFKA.topic("required", 1);
         Accounts accounts = KAFKA.reading(topic, "caught_up", "required: [amount]")) {

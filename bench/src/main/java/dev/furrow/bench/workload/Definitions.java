@@ -211,7 +211,7 @@ public final class Definitions {
                 "fields",
                 StoredView.typesByName(data.eventFields()),
                 "kafka",
-                Map.of("brokers", brokers, "topic", TOPIC),
+                Map.of("brokers", brokers, "topic", TOPIC, "optional", List.of("days_past_due")),
                 "complete_from",
                 Times.format(data.streamedFrom()),
                 "watermark",

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what sources and stored views have in common: columns, and a stream. */
 final class TableParser {
-  static final List<String> STREAM_KEYS = List.of("kafka", "complete_from", "watermark");
+  static final List<String> STREAM_KEYS =
+      List.of("kafka", "complete_from", "watermark", "optional");
 
   private static final List<String> COLUMN_KEYS =
       List.of("entity", "time", "time_zone", "time_unit", "time_format", "max_future");
@@ -91,9 +92,13 @@ final class TableParser {
                     table.error(
                         "'watermark' is required: event_time for a busy stream, caught_up for a quiet one, or {producers: [...]}"));
     return new StreamSettings(
-        table.orNull("kafka", TableParser::kafka),
-        table.optional("complete_from").map(Element::time).orElse(Times.NEVER),
-        watermark(watermark));
+            table.orNull("kafka", TableParser::kafka),
+            table.optional("complete_from").map(Element::time).orElse(Times.NEVER),
+            watermark(watermark))
+        .withOptional(
+            table.orNull(
+                "optional",
+                fields -> fields.items().stream().map(TableParser::column).distinct().toList()));
   }
 
   private static Watermark watermark(Element watermark) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions of a table's Kafka topic and the nodes that consume them.
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
  * @param misKeyedAt when a record was found outside its entity's partition, which voids {@code
  *     keyed_by_entity} until the table's Kafka settings change
  * @param cutOffAt when each reader that can't reach the brokers last said so
+ * @param topicId of the topic that has this count; absent in older records
  */
 public record Partitions(
     int tableId,
@@ -32,7 +34,8 @@ public record Partitions(
     Demand demand,
     @Micros long misKeyedAt,
     UsualFields usual,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> cutOffAt) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> cutOffAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topicId) {
   public Partitions {
     owners = Collections.unmodifiableMap(new TreeMap<>(owners));
     // Older records have none of these.
@@ -53,42 +56,45 @@ public record Partitions(
         Demand.UNLIMITED,
         Times.NEVER,
         UsualFields.UNKNOWN,
-        Map.of());
+        Map.of(),
+        null);
   }
 
-  public Partitions withCount(int count) {
+  public Partitions withCount(int count, @Nullable String topicId) {
     return new Partitions(
-        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt);
+        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt, topicId);
   }
 
   public Partitions withReaders(
       Map<Integer, String> owners, Map<Integer, String> trials, Map<String, Long> proven) {
     Demand next = owners.equals(this.owners) ? demand : demand.withoutLoads();
     return new Partitions(
-        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt);
+        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt, topicId);
   }
 
   /** Takes in how much of a core, in percent, an owner spends on reading. */
   public Partitions withLoad(String node, int load) {
     Demand next = demand.with(node, load, Set.copyOf(owners.values()));
     return new Partitions(
-        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt);
+        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt, topicId);
   }
 
   public Partitions withMisKeyedAt(long time) {
-    return new Partitions(tableId, count, owners, trials, proven, demand, time, usual, cutOffAt);
+    return new Partitions(
+        tableId, count, owners, trials, proven, demand, time, usual, cutOffAt, topicId);
   }
 
   public Partitions withUsual(UsualFields usual) {
     return new Partitions(
-        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt);
+        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt, topicId);
   }
 
   /** Takes in whether a reader reaches the brokers. */
   public Partitions withReach(String node, boolean reaches, long time) {
     Map<String, Long> next = new TreeMap<>(cutOffAt);
     next.compute(node, (_, _) -> reaches ? null : time);
-    return new Partitions(tableId, count, owners, trials, proven, demand, misKeyedAt, usual, next);
+    return new Partitions(
+        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, next, topicId);
   }
 
   /** Forgets the nodes that fail the test, and any partition that the topic does not have. */

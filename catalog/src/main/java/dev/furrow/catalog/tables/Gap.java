@@ -29,7 +29,9 @@ public record Gap(
     SKIPPED("start_from skipped records"),
     REJECTS("many records were rejected"),
     RESTORE("the cluster was restored from a backup that lacks what was written after it"),
-    UNLOADED("its loads leave that range out");
+    UNLOADED("its loads leave that range out"),
+    DROPPED("rows lack a field that the earlier ones had"),
+    DELETION("deletions in the topic were not applied");
 
     private final String words;
 
@@ -39,6 +41,11 @@ public record Gap(
 
     public String words() {
       return words;
+    }
+
+    /** Whether the rows may well be right as they are, so that no score stops for the gap. */
+    public boolean isDoubt() {
+      return this == DROPPED || this == DELETION;
     }
 
     public String code() {
@@ -73,6 +80,11 @@ public record Gap(
 
   public Gap {
     versions = List.copyOf(versions);
+  }
+
+  /** How the key of a gap for a {@link Cause#DROPPED dropped} field starts. A number follows. */
+  public static String droppedKey(String field) {
+    return "dropped " + field.length() + " " + field + " ";
   }
 
   public long openedAt() {

@@ -69,6 +69,12 @@ public record GapStanding(
               "load that range, or send its rows again and run `furrow gaps close %d`"
                   .formatted(gap.id());
           case UNLOADED -> "load that range, with --allow-empty if it has no rows";
+          case DROPPED ->
+              "list the field as `optional` if null is right; or else send those rows again and run `furrow gaps close %d`"
+                  .formatted(gap.id());
+          case DELETION ->
+              "find them with `furrow rejects %s`, retract their rows with `furrow patch`, and run `furrow gaps close %d`"
+                  .formatted(table.name(), gap.id());
           default -> "load that range";
         };
     return (version.range().to() == Times.NEVER ? "end its cause, then " : "")

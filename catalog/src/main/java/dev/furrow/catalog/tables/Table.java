@@ -81,6 +81,20 @@ public record Table(
         schema, kind, team, createdAt, fieldsAddedAt, origin, stream, maxLag, formerRules, true);
   }
 
+  public Table withStream(StreamSettings next) {
+    return new Table(
+        schema,
+        kind,
+        team,
+        createdAt,
+        fieldsAddedAt,
+        origin,
+        next,
+        maxLag,
+        formerRules,
+        httpBesideKafka);
+  }
+
   /** See {@link StreamSettings#alwaysCurrent}. */
   public boolean alwaysCurrentAt(long asOf) {
     LagRules former = formerRulesAt(asOf);

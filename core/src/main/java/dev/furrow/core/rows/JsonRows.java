@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class JsonRows {
   /** Per cell, the last row that gave it a value. */
   private final long[] givenIn;
 
+  private final BitSet leftOut = new BitSet();
   private long rowsBegun;
 
   public JsonRows(RowReader reader) {
@@ -148,8 +150,24 @@ public final class JsonRows {
 
   /** The table's fields that no object given to {@link #readAll} or {@link #read} has named. */
   public List<String> absent() {
-    return IntStream.range(0, cells.length)
-        .filter(index -> givenIn[index] == 0)
+    return fieldsAmong(IntStream.range(0, cells.length).filter(index -> givenIn[index] == 0));
+  }
+
+  /** The fields that one or more of those objects, other than deletions, did not name. */
+  public List<String> leftOut() {
+    return fieldsAmong(leftOut.stream());
+  }
+
+  private void noteLeftOut() {
+    for (int index = 0; index < cells.length && !reader.isDeletion(); index++) {
+      if (givenIn[index] != rowsBegun) {
+        leftOut.set(index);
+      }
+    }
+  }
+
+  private List<String> fieldsAmong(IntStream cellIndexes) {
+    return cellIndexes
         .mapToObj(index -> cells[index].name())
         .filter(name -> reader.schema().indexOf(name) >= 0)
         .toList();
@@ -185,6 +203,7 @@ public final class JsonRows {
         parser.nextToken();
         parser.skipChildren();
       } else if (index == PropertyNameMatcher.MATCH_END_OBJECT) {
+        noteLeftOut();
         return reader.finish();
       } else {
         throw FurrowException.badInput("the JSON ends early");

@@ -35,21 +35,36 @@ public final class RowReader {
   private final Map<String, Cell> cells = new LinkedHashMap<>();
   private boolean deletedUpstream;
 
+  /** Which columns a reader takes. It ignores the others, whatever they hold. */
+  public enum Scope {
+    /** Those that mark a deletion. No row is valid then. */
+    FLAGS,
+    /** Also those that identify a row. */
+    IDENTITY,
+    ALL
+  }
+
   public RowReader(TableSchema schema) {
+    this(schema, Scope.ALL);
+  }
+
+  public RowReader(TableSchema schema, Scope scope) {
     this.schema = schema;
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
-    add(schema.entityColumn(), new Converter.Key(row.entity, EntityKey.MAX_BYTES));
-    if (schema.idColumn() != null) {
-      add(schema.idColumn(), new Converter.Key(row.textId, RowBatch.MAX_ID_BYTES));
+    if (scope != Scope.FLAGS) {
+      add(schema.entityColumn(), new Converter.Key(row.entity, EntityKey.MAX_BYTES));
+      if (schema.idColumn() != null) {
+        add(schema.idColumn(), new Converter.Key(row.textId, RowBatch.MAX_ID_BYTES));
+      }
+      add(schema.timeColumn(), new Converter.Time(times, row::time));
     }
-    add(schema.timeColumn(), new Converter.Time(times, row::time));
-    for (int index = 0; index < schema.fields().size(); index++) {
+    for (int index = 0; scope == Scope.ALL && index < schema.fields().size(); index++) {
       Field field = schema.fields().get(index);
       add(field.name(), converter(field, index));
     }
     add(DELETED, new Converter.Flag(flag -> row.retraction = flag != 0));
-    if (!cells.containsKey(DELETED_UPSTREAM)) {
+    if (!requiredColumns().contains(DELETED_UPSTREAM) && schema.indexOf(DELETED_UPSTREAM) < 0) {
       add(DELETED_UPSTREAM, new Converter.Flag(flag -> deletedUpstream = flag != 0));
     }
   }
@@ -108,6 +123,11 @@ public final class RowReader {
   /** Whether the current row is one that Debezium marked as deleted. */
   public boolean isDeletedUpstream() {
     return deletedUpstream;
+  }
+
+  /** Whether either mark of a deletion has been read in the current row. */
+  public boolean isDeletion() {
+    return deletedUpstream || row.retraction;
   }
 
   /** The row, which is valid until the next {@link #begin()}. */

@@ -1,5 +1,7 @@
 package dev.furrow.server.ingest;
 
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
@@ -17,16 +19,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses streamed rows that lack a whole column, if a row that they replace has a value in it. A
- * row is replaced whole, so that value would be lost; a writer that means this sends a null.
+ * row is replaced whole, and a view's by any later one, so that value would be lost; a writer that
+ * means this sends a null.
  */
 final class Erasures {
   /** Keeps each call short, since scoring may be waiting for its thread. */
   private static final int ROWS_PER_ROUND = 2048;
 
-  private record Query(int table, List<Integer> absent, byte[] rows) {}
+  /** How far back each search for a view's earlier row goes, until one finds it. */
+  private static final long[] REACHES = {Times.MINUTE, Times.DAY, 100 * Times.DAY};
+
+  /**
+   * @param hiding those of the absent fields whose value in an earlier row must not be hidden
+   */
+  private record Query(int table, List<Integer> absent, List<Integer> hiding, byte[] rows) {}
 
   /** The first row that would lose values, and in which fields; no fields if none would. */
   private record Loss(String row, List<Integer> fields) {}
@@ -47,25 +57,32 @@ final class Erasures {
   }
 
   /** Costs nothing unless a column is absent. */
-  void refuse(TableSchema table, RowBodies.Rows body) {
+  void refuse(Table target, RowBodies.Rows body) {
     if (body.absent().isEmpty()) {
       return;
     }
+    TableSchema table = target.schema();
     RowBatch rows = body.batch();
     List<Integer> absent = body.absent().stream().map(table::indexOf).toList();
+    List<Integer> hiding =
+        body.absent().stream()
+            .filter(name -> !table.hasIds() && body.leftOut().contains(name))
+            .filter(name -> target.stream() == null || !target.stream().isOptional(name))
+            .map(table::indexOf)
+            .toList();
     RowBatch.Builder round = new RowBatch.Builder(rows.types());
     for (int row = 0; row < rows.size(); row++) {
       if (!rows.isRetraction(row) && !nullsOf(rows, row, absent).isEmpty()) {
         round.add(rows, row);
       }
       if (round.size() == ROWS_PER_ROUND || row == rows.size() - 1) {
-        ask(table, absent, round.build());
+        ask(table, absent, hiding, round.build());
         round = new RowBatch.Builder(rows.types());
       }
     }
   }
 
-  private void ask(TableSchema table, List<Integer> absent, RowBatch rows) {
+  private void ask(TableSchema table, List<Integer> absent, List<Integer> hiding, RowBatch rows) {
     List<RowBatch> parts = rows.splitByShard(node.shardCount());
     long time = node.timeline().time();
     ShardCall<Query, Loss> firstLoss = rows.size() < ROWS_PER_ROUND ? amongFew : amongMany;
@@ -75,7 +92,9 @@ final class Erasures {
             .mapToObj(
                 shard ->
                     firstLoss.on(
-                        shard, time, new Query(table.id(), absent, parts.get(shard).encode())))
+                        shard,
+                        time,
+                        new Query(table.id(), absent, hiding, parts.get(shard).encode())))
             .toList();
     for (Loss loss : Futures.awaitAll(calls)) {
       if (!loss.fields().isEmpty()) {
@@ -109,11 +128,41 @@ final class Erasures {
             }
             return true;
           });
+      if (lost.isEmpty() && !query.hiding().isEmpty()) {
+        RowVersion newest = newestUpTo(store, now, query.table(), rows.entity(row), time);
+        if (newest != null && newest.eventTime() < time) {
+          lost.addAll(nullsOf(rows, row, query.hiding()));
+          lost.removeIf(field -> newest.value(field) == null);
+        }
+      }
       if (!lost.isEmpty()) {
         return new Loss("entity " + rows.entity(row) + " at " + Times.format(time), lost);
       }
     }
     return new Loss("", lost);
+  }
+
+  private static @Nullable RowVersion newestUpTo(
+      ShardStore store, Sight sight, int table, EntityKey entity, long time) {
+    List<RowVersion> newest = new ArrayList<>();
+    long end = time + 1;
+    for (int step = 0; step <= REACHES.length && newest.isEmpty(); step++) {
+      long start = step < REACHES.length ? time - REACHES[step] : Times.BEGINNING;
+      store.history(
+          table,
+          entity,
+          new TimeRange(start, end),
+          sight,
+          stored -> {
+            if (stored.standing() == RowVersion.Standing.CURRENT && !stored.retraction()) {
+              newest.clear();
+              newest.add(stored);
+            }
+            return true;
+          });
+      end = start;
+    }
+    return newest.isEmpty() ? null : newest.getFirst();
   }
 
   /** A streamed row never beats one from a load. */

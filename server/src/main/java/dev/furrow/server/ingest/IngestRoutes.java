@@ -55,6 +55,7 @@ public final class IngestRoutes {
   private final NodeContext node;
   private final Visibility visibility;
   private final Erasures erasures;
+  private final PostedFields postedFields;
   private final RowMemory memory = new RowMemory();
   private final BiConsumer<Table, Heartbeat> topicHeartbeats;
 
@@ -71,6 +72,7 @@ public final class IngestRoutes {
     this.visibility = visibility;
     this.topicHeartbeats = topicHeartbeats;
     erasures = new Erasures(node);
+    postedFields = new PostedFields(node);
     routes.get("/v1/time", Access.ANY_TOKEN, _ -> now()).vital();
     Access writer = Access.role(Role.WRITER);
     routes.post("/v1/sources/{name}/events", writer, this::write).bodyLimit(RowBodies.LIMIT);
@@ -124,7 +126,8 @@ public final class IngestRoutes {
     if (rows.hasAvailableAt()) {
       throw RowChecks.inField(RowReader.AVAILABLE_AT, "belongs to imports only");
     }
-    erasures.refuse(table.schema(), body);
+    erasures.refuse(table, body);
+    postedFields.judge(table, body);
 
     if (table.kafka() != null && !table.takesHttpRows()) {
       Command report = new Command.ReportHttpRows(table.id());
@@ -202,8 +205,7 @@ public final class IngestRoutes {
       topicHeartbeats.accept(table, beat);
       return new HeartbeatReply(node.timeline().time(), null);
     }
-    Mark mark = Mark.watermark(beat.slot(), Heartbeat.slots(rule), beat.time());
-    return awaitHeartbeat(markShards(table, List.of(mark), Set.of()));
+    return awaitHeartbeat(markShards(table, beat.marks(stream), Set.of()));
   }
 
   /**

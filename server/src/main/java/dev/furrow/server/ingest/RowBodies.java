@@ -25,11 +25,14 @@ public final class RowBodies {
    *
    * @param undeclared the names that were ignored
    * @param absent the table's fields that the writer had no column for
+   * @param leftOut those, and the fields that only some rows named
    */
-  public record Rows(RowBatch batch, List<String> undeclared, List<String> absent) {
+  public record Rows(
+      RowBatch batch, List<String> undeclared, List<String> absent, List<String> leftOut) {
     public static Rows of(RowReader reader, Function<JsonRows, RowBatch> read) {
       JsonRows rows = new JsonRows(reader);
-      return new Rows(read.apply(rows), List.copyOf(rows.undeclared()), rows.absent());
+      return new Rows(
+          read.apply(rows), List.copyOf(rows.undeclared()), rows.absent(), rows.leftOut());
     }
   }
 
@@ -56,7 +59,8 @@ public final class RowBodies {
     if (isBinary(request)) {
       RowBatch batch = RowBatch.decode(request.body());
       RowChecks.requireValid(reader.schema(), batch);
-      return new Rows(batch, List.of(), absentFrom(batch, request, reader.schema()));
+      List<String> absent = absentFrom(batch, request, reader.schema());
+      return new Rows(batch, List.of(), absent, absent);
     }
     return Rows.of(reader, json -> json.readAll(request.body()));
   }

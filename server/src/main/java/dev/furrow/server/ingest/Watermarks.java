@@ -1,6 +1,7 @@
 package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
@@ -22,7 +23,7 @@ public final class Watermarks {
    * loads to that. Allocates nothing.
    */
   public static long of(Table table, ShardStore store, long asOf) {
-    return store.watermark(table.id(), asOf);
+    return unlessVoid(table, store.watermark(table.id(), asOf), asOf);
   }
 
   /** The same for one entity, which needs only its own partition if the topic was keyed then. */
@@ -33,7 +34,14 @@ public final class Watermarks {
         entity == null || partitions == 0
             ? ShardStore.NO_WATERMARK
             : ofOwnPartitions(table, store, entity, partitions, asOf);
-    return own == ShardStore.NO_WATERMARK ? of(table, store, asOf) : own;
+    return own == ShardStore.NO_WATERMARK ? of(table, store, asOf) : unlessVoid(table, own, asOf);
+  }
+
+  private static long unlessVoid(Table table, long watermark, long asOf) {
+    StreamSettings stream = table.stream();
+    return stream == null || watermark > stream.voidThrough(asOf)
+        ? watermark
+        : ShardStore.NO_WATERMARK;
   }
 
   /** An entity's partitions from before the topic grew count while they may hold its records. */

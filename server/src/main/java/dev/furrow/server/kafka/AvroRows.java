@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * It walks the writer's schema itself, because Avro's readers allocate whatever length a damaged
  * record claims. Not thread-safe.
  */
-final class AvroRows implements AutoCloseable {
+final class AvroRows {
   private static final int HEADER_BYTES = 5;
   private static final int MOST_SCHEMAS = 1_000;
   private static final int MOST_NESTING = 64;
@@ -97,11 +97,6 @@ final class AvroRows implements AutoCloseable {
 
   Set<String> undeclared() {
     return undeclared;
-  }
-
-  @Override
-  public void close() {
-    registry.close();
   }
 
   private Layout layout(int id) {

@@ -1,9 +1,9 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.server.ingest.Heartbeat;
@@ -44,7 +44,7 @@ final class Cursor implements AutoCloseable {
   private final List<ShardFeed> feeds = new ArrayList<>();
   private final Bookmarks place;
   private final long[] watermarks;
-  private final RejectTally tally;
+  private final BadRecords bad;
   private final FieldWatch fields;
 
   /** By partition, the last row's key if Debezium had deleted that row. */
@@ -53,12 +53,8 @@ final class Cursor implements AutoCloseable {
   /** The partitions whose last row had a key other than its entity, such as a wrapped one. */
   private final BitSet otherKeys = new BitSet();
 
-  private final List<Reject> rejects = new ArrayList<>();
-
-  /** What has been rejected since the cursor last waited for the quarantine. */
-  private long rejectBytes;
-
-  private CompletableFuture<?> rejectsStored = CompletableFuture.completedFuture(null);
+  /** The partitions in which a row has shown that. */
+  private final BitSet keysSeen = new BitSet();
 
   Cursor(Context context, Consumer<ByteBuffer, ByteBuffer> consumer, int shards) {
     this.context = context;
@@ -70,7 +66,7 @@ final class Cursor implements AutoCloseable {
     byShard = new ShardFeed[shards];
     watermarks = new long[topic.partitionCount()];
     deletedKeys = new ByteBuffer[topic.partitionCount()];
-    tally = new RejectTally(topic.partitionCount());
+    bad = new BadRecords(context, place);
     fields = new FieldWatch(context.decoder().names(), context.destination(), context.status());
   }
 
@@ -128,7 +124,7 @@ final class Cursor implements AutoCloseable {
 
   /** Whether writes are held back for the quarantine, and so need prompt pumping. */
   boolean awaitsQuarantine() {
-    return rejectsStored.state() != CompletableFuture.State.SUCCESS;
+    return bad.stored().state() != CompletableFuture.State.SUCCESS;
   }
 
   ConsumerRecords<ByteBuffer, ByteBuffer> poll(Duration wait) {
@@ -151,29 +147,30 @@ final class Cursor implements AutoCloseable {
 
   private boolean take(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
     place.reach(record, now);
-    int rejected = rejects.size();
     Row row = decode(record, now);
     place.pass(record);
-    if (row != null || rejects.size() > rejected) {
-      long writtenAt = Math.min(now, LogSampler.timeOf(record));
-      tally.count(record.partition(), record.offset(), writtenAt, row == null);
-    }
     if (row == null) {
-      if (rejectBytes > ShardFeed.LARGE_WRITE) {
+      if (bad.isFull()) {
         // A flood of bad records is read only as fast as the quarantine takes it.
         endRound();
-        Futures.await(rejectsStored);
-        rejectBytes = 0;
+        bad.awaitStored();
       }
       return false;
     }
+    bad.countGood(record, row, now);
     // A tombstone has no event time to show how far its producer has got.
     if (record.value() != null) {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
     ShardFeed feed = byShard[EntityKey.shardOf(row.entityHash(), byShard.length)];
-    if (feed == null || !feed.offer(record.partition(), record.offset(), row)) {
+    if (feed == null || !feed.lacks(record.partition(), record.offset())) {
       return false;
+    }
+    if (context.assignment().table().kind() == Table.Kind.STORED_VIEW
+        && (record.value() == null || context.decoder().saidDeleted())) {
+      addNulls(row, record.value() == null || isKeyedBy(row, record), feed);
+    } else {
+      feed.add(row);
     }
     if (feed.holdsLargeWrite()) {
       endRound();
@@ -181,12 +178,21 @@ final class Cursor implements AutoCloseable {
     return true;
   }
 
+  private void addNulls(Row deletion, boolean wholeEntity, ShardFeed feed) {
+    try {
+      for (long time : context.destination().datesOf(deletion, wholeEntity, feed)) {
+        feed.add(deletion.time(time));
+      }
+    } catch (FurrowException e) {
+      // The shard does not answer, and must not hold up the others.
+      feed.abandon();
+    }
+  }
+
   /** Turns what was taken into one write for each shard. */
   void endRound() {
-    if (!rejects.isEmpty()) {
-      rejectsStored = CompletableFuture.allOf(rejectsStored, quarantine(List.copyOf(rejects)));
-      rejects.clear();
-    }
+    fields.settle();
+    bad.file();
     boolean sameTopic = context.watch().isSameTopic();
     for (int partition : topic.own()) {
       watermarks[partition] =
@@ -196,21 +202,12 @@ final class Cursor implements AutoCloseable {
     }
     long nanos = System.nanoTime();
     for (ShardFeed feed : feeds) {
-      feed.endRound(place, watermarks, rejectsStored, nanos);
+      feed.endRound(place, watermarks, bad.stored(), nanos);
     }
-  }
-
-  private CompletableFuture<?> quarantine(List<Reject> bad) {
-    long floodSince = tally.takeFlood();
-    if (floodSince == Times.NEVER) {
-      return context.destination().quarantine(bad);
-    }
-    long watermark = topic.own().stream().mapToLong(place::watermark).min().orElseThrow();
-    return context.destination().quarantineInGap(bad, Math.min(watermark, floodSince));
   }
 
   boolean lostRejects() {
-    return rejectsStored.isCompletedExceptionally();
+    return bad.stored().isCompletedExceptionally();
   }
 
   @Override
@@ -230,29 +227,24 @@ final class Cursor implements AutoCloseable {
       if (value == null) {
         return followsDeletion(record)
             ? null
-            : context.decoder().tombstone(record, otherKeys.get(record.partition()), now);
+            : context.decoder().tombstone(record, hasOtherKeys(record.partition()), now);
       }
       Row row = context.decoder().row(value, now);
       deletedKeys[record.partition()] = context.decoder().saidDeleted() ? record.key() : null;
       if (context.assignment().kafka().keyedByEntity()) {
-        checkKeying(row.entityKey(), record);
+        checkKeying(row, record);
       }
       if (!context.decoder().deletes(row)) {
-        fields.judge(Math.min(now, LogSampler.timeOf(record)));
+        fields.judge(row.eventTime(), Math.min(now, LogSampler.timeOf(record)));
       }
       return row;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {
         throw e;
       }
-      reject(Reject.of(record, e.getMessage()));
+      bad.add(record, e.getMessage(), now);
       return null;
     }
-  }
-
-  private void reject(Reject reject) {
-    rejects.add(reject);
-    rejectBytes += reject.size() + reject.reason().length();
   }
 
   /** Debezium sends a tombstone after each deletion, only for compaction's sake. */
@@ -260,11 +252,23 @@ final class Cursor implements AutoCloseable {
     return record.key() != null && record.key().equals(deletedKeys[record.partition()]);
   }
 
-  private void checkKeying(EntityKey entity, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+  private boolean hasOtherKeys(int partition) {
+    return keysSeen.get(partition) ? otherKeys.get(partition) : fields.hasOtherKeys();
+  }
+
+  private void checkKeying(Row row, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     int partition = record.partition();
-    otherKeys.set(partition, !ByteBuffer.wrap(entity.bytes()).equals(record.key()));
-    if (Watermarks.partitionOf(entity, topic.partitionCount()) != partition) {
+    keysSeen.set(partition);
+    otherKeys.set(partition, !isKeyedBy(row, record));
+    if (otherKeys.get(partition) && record.key() != null && !fields.hasOtherKeys()) {
+      fields.noteOtherKey();
+    }
+    if (Watermarks.partitionOf(row.entityKey(), topic.partitionCount()) != partition) {
       context.status().noteMisKeying();
     }
+  }
+
+  private static boolean isKeyedBy(Row row, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    return ByteBuffer.wrap(row.entityKey().bytes()).equals(record.key());
   }
 }

@@ -1,6 +1,8 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,6 +33,22 @@ interface Destination {
   /** A destination that stores nothing need not know them. */
   default UsualFields usualFields() {
     return UsualFields.UNKNOWN;
+  }
+
+  /** Returns once a gap covers rows of these event times, which lack a usual field. */
+  default void doubtField(String field, TimeRange times) {}
+
+  /** Returns once the catalog says that rows may lack the field. */
+  default void allowLacking(String field) {}
+
+  /** Returns once a gap covers a deletion that was not applied, of a row no later than this. */
+  default void doubtDeletion(long latestEvent) {}
+
+  /**
+   * The event times of the null rows that it takes to delete a view's row; see {@link Deletions}.
+   */
+  default long[] datesOf(Row deletion, boolean wholeEntity, ShardFeed feed) {
+    return new long[] {deletion.eventTime()};
   }
 
   /** Returns once every later reader will know. */

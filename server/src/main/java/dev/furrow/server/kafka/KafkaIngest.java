@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +36,7 @@ public final class KafkaIngest implements AutoCloseable {
 
   private static final Duration DELETION_NOTICE = Duration.ofDays(7);
 
-  record Relay(int tableId, Heartbeat beat) {}
+  record Relay(int tableId, String producer, long time) {}
 
   private final NodeContext node;
   private final FeedOpener opener;
@@ -65,7 +66,9 @@ public final class KafkaIngest implements AutoCloseable {
               .formatted(table.name(), table.name()));
     }
     Set<String> owners = Set.copyOf(partitions.owners().values());
-    Futures.awaitAll(ask(owners, RELAY, new Relay(table.id(), beat)));
+    String producer =
+        Heartbeat.producer(Objects.requireNonNull(table.stream()).watermark(), beat.slot());
+    Futures.awaitAll(ask(owners, RELAY, new Relay(table.id(), producer, beat.time())));
   }
 
   /** What the live nodes have to say about a table's topic. */
@@ -117,7 +120,7 @@ public final class KafkaIngest implements AutoCloseable {
     if (reader == null) {
       throw FurrowException.unavailable("the topic's partitions are moving; try again");
     }
-    reader.relay(relay.beat());
+    reader.relay(relay.producer(), relay.time());
     return CompletableFuture.completedFuture(Transport.EMPTY);
   }
 

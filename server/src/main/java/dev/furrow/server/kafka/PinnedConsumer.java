@@ -8,7 +8,6 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
  * A consumer that gives the records of one topic, and never those of a later one of that name.
@@ -18,10 +17,17 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  * shows no ids, so this looks at its metadata after each update, which is before any fetch uses it.
  */
 final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
+  private final PollRoom room;
   private volatile boolean isRecreated;
 
   PinnedConsumer(Map<String, Object> settings, Topic topic) {
-    super(settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+    this(settings, topic, new PollRoom());
+  }
+
+  private PinnedConsumer(Map<String, Object> settings, Topic topic, PollRoom room) {
+    super(settings, room, room);
+    this.room = room;
+    BoundedBatches.install(this);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
     Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
     metadata.addClusterUpdateListener(
@@ -40,6 +46,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
 
   @Override
   public ConsumerRecords<ByteBuffer, ByteBuffer> poll(Duration wait) {
+    room.clear();
     try {
       return super.poll(wait);
     } finally {

@@ -9,7 +9,6 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
-import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,6 +29,9 @@ import tools.jackson.databind.JsonNode;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every use of array() goes with start().
 final class RecordDecoder implements AutoCloseable {
+  /** Unpacked. Kafka's own limit is 1 MB, packed, unless it is raised. */
+  static final int LARGEST_RECORD = 8 << 20;
+
   private static final String HEARTBEAT = "_heartbeat";
   private static final byte[] HEARTBEAT_NAME = ('"' + HEARTBEAT + '"').getBytes(US_ASCII);
 
@@ -40,24 +41,26 @@ final class RecordDecoder implements AutoCloseable {
   private static final int LONGEST_HEARTBEAT = 200;
 
   private final Assignment assignment;
-  private final RowReader reader;
-  private final RecordNames names;
-  private final JsonRows json;
-  private final @Nullable AvroRows avro;
+  private final @Nullable SchemaRegistry registry;
+  private final RecordFormat whole;
+  private final RecordFormat identity;
+  private final RecordFormat flags;
+
+  /** The one that gave the last row. */
+  private RecordFormat last;
 
   /** {@code properties} are the table's, with their secrets resolved. */
   RecordDecoder(Assignment assignment, Map<String, String> properties) {
     this.assignment = assignment;
-    reader = new RowReader(assignment.table().schema());
     KafkaSettings kafka = assignment.kafka();
-    kafka.renamed().forEach(reader::alias);
-    names = new RecordNames(reader, kafka);
-    json = new JsonRows(reader, names::addCell, names::add);
-    avro =
+    registry =
         kafka.format() == KafkaSettings.Format.AVRO
-            ? new AvroRows(
-                reader, new SchemaRegistry(kafka.schemaRegistry(), properties), names::add)
+            ? new SchemaRegistry(kafka.schemaRegistry(), properties)
             : null;
+    whole = new RecordFormat(assignment, RowReader.Scope.ALL, registry);
+    identity = new RecordFormat(assignment, RowReader.Scope.IDENTITY, registry);
+    flags = new RecordFormat(assignment, RowReader.Scope.FLAGS, registry);
+    last = whole;
   }
 
   /** Whether the value is {@code {"_heartbeat": TIME, "producer": NAME}}, valid or not. */
@@ -85,7 +88,8 @@ final class RecordDecoder implements AutoCloseable {
     JsonNode beat;
     try {
       beat = Json.MAPPER.readTree(value.array(), start(value), value.remaining());
-    } catch (JacksonException | NumberFormatException e) {
+    } catch (RuntimeException e) {
+      // Not only Jackson's own: a number may be too large for a BigDecimal.
       return null;
     }
     return beat.has(HEARTBEAT) && beat.size() == (beat.has("producer") ? 2 : 1) ? beat : null;
@@ -96,15 +100,36 @@ final class RecordDecoder implements AutoCloseable {
     if (value == null || !value.hasRemaining()) {
       throw unclearTombstone();
     }
-    reader.begin();
-    names.clear();
+    if (value.remaining() > LARGEST_RECORD) {
+      throw FurrowException.badInput(
+          "the record is over the limit of %d MiB".formatted(LARGEST_RECORD >> 20));
+    }
     try {
-      return read(value, now);
+      return read(whole, value, now);
     } catch (FurrowException e) {
-      throw e.code() == ErrorCode.BAD_INPUT && saidDeleted()
+      if (e.code() != ErrorCode.BAD_INPUT || !marksDeletion(value)) {
+        throw e;
+      }
+    }
+    // A deletion needs no fields, so a bad one must not keep its row alive.
+    try {
+      return read(identity, value, now);
+    } catch (FurrowException e) {
+      throw e.code() == ErrorCode.BAD_INPUT
           ? FurrowException.badInput(Reject.DELETION + e.getMessage())
           : e;
     }
+  }
+
+  private boolean marksDeletion(ByteBuffer value) {
+    try {
+      var _ = flags.read(value);
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+    }
+    return flags.reader().isDeletion();
   }
 
   /** A view whose records are keyed by entity has no values for it from its tombstone's time on. */
@@ -136,7 +161,7 @@ final class RecordDecoder implements AutoCloseable {
 
   /** Whether the last row was one that Debezium marked as deleted. */
   boolean saidDeleted() {
-    return reader.isDeletedUpstream();
+    return last.reader().isDeletedUpstream();
   }
 
   /** A deletion needs no fields. */
@@ -145,32 +170,30 @@ final class RecordDecoder implements AutoCloseable {
   }
 
   RecordNames names() {
-    return names;
+    return whole.names();
   }
 
-  private Row read(ByteBuffer value, long now) {
-    Row row =
-        avro != null
-            ? avro.read(value.array(), start(value), value.remaining())
-            : json.readOne(value.array(), start(value), value.remaining());
+  private Row read(RecordFormat format, ByteBuffer value, long now) {
+    last = format;
+    Row row = format.read(value);
     Table table = assignment.table();
     RowChecks.requireNotFuture(table.schema(), row.eventTime(), now);
     RowChecks.requireFromOrigin(
         table.schema(), table.origin(), row.eventTime(), row.isRetraction());
     if (!deletes(row)) {
-      names.checkRequired();
+      names().checkRequired();
     }
     return row;
   }
 
   Set<String> undeclared() {
-    return avro != null ? avro.undeclared() : json.undeclared();
+    return whole.undeclared();
   }
 
   @Override
   public void close() {
-    if (avro != null) {
-      avro.close();
+    if (registry != null) {
+      registry.close();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.definitions.KafkaSettings;
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.RowReader;
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The names in the record that was decoded last, whatever their values. Not thread-safe. */
@@ -16,21 +18,24 @@ final class RecordNames {
   private static final int NOT_A_FIELD = -1;
 
   private final List<String> fields;
-  private final List<String> optional;
+  private final boolean[] optional;
   private final int[] required;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final int[] indexesOfCells;
   private final BitSet named = new BitSet();
   private final List<String> strangers = new ArrayList<>();
 
-  RecordNames(RowReader reader, KafkaSettings kafka) {
+  RecordNames(RowReader reader, Assignment assignment) {
+    KafkaSettings kafka = assignment.kafka();
+    StreamSettings stream = Objects.requireNonNull(assignment.table().stream());
     fields = reader.schema().fields().stream().map(field -> field.name()).toList();
-    optional = kafka.optional();
+    optional = new boolean[fields.size()];
     required = kafka.required().stream().mapToInt(fields::indexOf).toArray();
     reader.cells().forEach(cell -> indexes.put(cell.name(), NOT_A_FIELD));
     kafka.renamed().forEach((name, field) -> indexes.replace(name, fields.indexOf(field)));
     for (int index = 0; index < fields.size(); index++) {
       indexes.put(fields.get(index), index);
+      optional[index] = stream.isOptional(fields.get(index));
     }
     indexesOfCells =
         reader.cells().stream()
@@ -85,7 +90,7 @@ final class RecordNames {
 
   /** Whether records are expected to name the field, going by the earlier ones. */
   boolean expects(int field, UsualFields usual) {
-    return usual.fields().contains(fields.get(field)) && !optional.contains(fields.get(field));
+    return !optional[field] && usual.fields().contains(fields.get(field));
   }
 
   /** Why the record can't be trusted, if it lacks a usual field and comes with something new. */

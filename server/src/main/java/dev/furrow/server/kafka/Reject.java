@@ -60,11 +60,14 @@ record Reject(
               new Field("value_base64", FieldType.STRING),
               new Field("size", FieldType.LONG)));
 
+  private static final int KEPT_OF_LARGER = 1 << 10;
+  private static final int LONGEST_REASON = 2_000;
   private static final long LATEST_MILLIS = Times.parse("9000-01-01T00:00:00Z") / Times.MILLISECOND;
 
   static Reject of(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason) {
     ByteBuffer source = record.value();
-    byte[] value = new byte[source == null ? 0 : source.remaining()];
+    int size = source == null ? 0 : source.remaining();
+    byte[] value = new byte[size > RecordDecoder.LARGEST_RECORD ? KEPT_OF_LARGER : size];
     if (source != null) {
       source.get(source.position(), value);
     }
@@ -75,8 +78,8 @@ record Reject(
         record.topic(),
         record.partition(),
         record.offset(),
-        named,
-        value.length,
+        named.substring(0, Math.min(named.length(), LONGEST_REASON)),
+        size,
         value,
         Times.NEVER,
         Times.NEVER);

@@ -6,6 +6,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The pipeline of writes from one reader to one shard.
@@ -39,7 +42,7 @@ final class ShardFeed {
 
   private record Waiting(ShardWrite write, long bytes, long since, Future<?> rejectsStored) {}
 
-  private record Sent(CompletableFuture<Receipt> receipt, long bytes, long since) {}
+  private record Sent(CompletableFuture<Receipt> receipt, int rows, long bytes, long since) {}
 
   /** Where a feed stands, by partition. */
   static final class Lanes {
@@ -54,7 +57,11 @@ final class ShardFeed {
     private final int[] epochs;
     private final BitSet foundByTime = new BitSet();
 
-    Lanes(int count) {
+    /** An acceptance time by which the shard had all that it has confirmed. */
+    private long confirmedAt;
+
+    Lanes(int count, long confirmedAt) {
+      this.confirmedAt = confirmedAt;
       marked = new long[count];
       markedWatermark = new long[count];
       next = new long[count];
@@ -85,6 +92,11 @@ final class ShardFeed {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Deque<Sent> sent = new ArrayDeque<>();
   private final BitSet rewound = new BitSet();
+  private final boolean isView;
+
+  /** For a view, the entity's hash and the event time of each row that is not confirmed yet. */
+  private final LongArrayList unconfirmed = new LongArrayList();
+
   private RowBatch.Builder rows;
   private long unconfirmedBytes;
   private long writtenAt;
@@ -100,7 +112,7 @@ final class ShardFeed {
     this.writer = writer;
     this.shard = shard;
     this.tableId = schema.id();
-
+    isView = !schema.hasIds();
     this.topic = topic;
     this.lanes = lanes;
     mostBytes = Math.max(LEAST_SHARE, PIPELINE_BYTES / shardCount);
@@ -149,13 +161,34 @@ final class ShardFeed {
     }
   }
 
-  /** Takes a row, unless the shard has it already. */
-  boolean offer(int partition, long offset, Row row) {
-    boolean fresh = offset >= lanes.next[partition];
-    if (fresh) {
-      rows.add(row);
+  /** Whether the shard has yet to get the record. */
+  boolean lacks(int partition, long offset) {
+    return !broken && offset >= lanes.next[partition];
+  }
+
+  /** Takes a row of a record that it {@link #lacks}. */
+  void add(Row row) {
+    rows.add(row);
+    if (isView) {
+      unconfirmed.add(row.entityHash());
+      unconfirmed.add(row.eventTime());
     }
-    return fresh;
+  }
+
+  /** A view's shard has every row that was added by then, or it is among the unconfirmed. */
+  long confirmedAt() {
+    return lanes.confirmedAt;
+  }
+
+  LongStream unconfirmedTimes(long entityHash) {
+    return IntStream.range(0, unconfirmed.size() / 2)
+        .filter(row -> unconfirmed.getLong(2 * row) == entityHash)
+        .mapToLong(row -> unconfirmed.getLong(2 * row + 1));
+  }
+
+  /** Gives the feed up, so that a new one starts from what the shard has. */
+  void abandon() {
+    broken = true;
   }
 
   boolean holdsLargeWrite() {
@@ -207,13 +240,22 @@ final class ShardFeed {
       Waiting first = waiting.removeFirst();
       broken = first.rejectsStored().state() != Future.State.SUCCESS;
       if (!broken) {
-        sent.add(new Sent(writer.apply(first.write()), first.bytes(), first.since()));
+        sent.add(
+            new Sent(
+                writer.apply(first.write()),
+                first.write().rows().size(),
+                first.bytes(),
+                first.since()));
       }
     }
     while (!broken && !sent.isEmpty() && sent.getFirst().receipt().isDone()) {
       Sent first = sent.removeFirst();
       broken = first.receipt().isCompletedExceptionally() || !first.receipt().join().applied();
       unconfirmedBytes -= first.bytes();
+      if (!broken && isView) {
+        lanes.confirmedAt = Math.max(lanes.confirmedAt, first.receipt().join().acceptedAt());
+        unconfirmed.removeElements(0, 2 * first.rows());
+      }
     }
     broken |= isFull() && !sent.isEmpty() && nanos - sent.getFirst().since() > STALL_NANOS;
   }

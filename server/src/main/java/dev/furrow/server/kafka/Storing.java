@@ -4,7 +4,11 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
+import dev.furrow.server.ingest.Doubts;
 import dev.furrow.server.node.NodeContext;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
@@ -19,6 +23,7 @@ final class Storing implements Destination {
   private final Quarantine quarantine;
   private final LossRecorder losses;
   private final RejectGap rejectGap;
+  private final Doubts doubts;
   private final Counter rowsRead;
 
   Storing(
@@ -34,6 +39,7 @@ final class Storing implements Destination {
     this.quarantine = quarantine;
     losses = new LossRecorder(node, assignment);
     rejectGap = new RejectGap(node, assignment);
+    doubts = new Doubts(node);
     rowsRead = node.metrics().counter("furrow.ingest.rows", "table", table.name(), "via", "kafka");
   }
 
@@ -62,6 +68,27 @@ final class Storing implements Destination {
   @Override
   public void lose(Loss loss) {
     losses.record(loss);
+  }
+
+  @Override
+  public void doubtField(String field, TimeRange times) {
+    doubts.dropped(table.id(), field, times);
+  }
+
+  @Override
+  public void allowLacking(String field) {
+    doubts.sparse(table.id(), field);
+  }
+
+  @Override
+  public void doubtDeletion(long latestEvent) {
+    // A deletion is meant for an old row, so `max_lateness` does not bound it.
+    doubts.deletion(table, new TimeRange(Times.BEGINNING, latestEvent + 1));
+  }
+
+  @Override
+  public long[] datesOf(Row deletion, boolean wholeEntity, ShardFeed feed) {
+    return opener.deletions().datesOf(table, deletion, wholeEntity, feed);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.server.node.NodeContext;
@@ -27,7 +28,10 @@ final class TopicReader {
   private final Quarantine quarantine;
   private final ReaderStatus status;
   private final Reach reach;
-  private final Map<Integer, Long> relayedBySlot = new ConcurrentHashMap<>();
+
+  /** By name, since a slot may be another producer's once the definition has changed. */
+  private final Map<String, Long> relayed = new ConcurrentHashMap<>();
+
   private final Thread thread;
   private volatile boolean stopped;
 
@@ -59,8 +63,8 @@ final class TopicReader {
     return status.report();
   }
 
-  void relay(Heartbeat beat) {
-    relayedBySlot.merge(beat.slot(), beat.time(), Math::max);
+  void relay(String producer, long time) {
+    relayed.merge(producer, time, Math::max);
   }
 
   private void run() {
@@ -104,7 +108,7 @@ final class TopicReader {
       TopicWatch watch,
       RecordDecoder decoder,
       LogSampler sampler) {
-    reportPartitions(watch.topic().partitionCount());
+    reportPartitions(watch.topic());
     status.restart();
     Destination destination =
         assignment.onTrial()
@@ -120,7 +124,10 @@ final class TopicReader {
           && watch.advance()
           && session.round()) {
         reach.note(watch.reachesLeaders());
-        relayedBySlot.forEach((slot, time) -> watch.relay(new Heartbeat(slot, time)));
+        for (int slot = 0; slot < Heartbeat.slots(assignment.rule()); slot++) {
+          String producer = Heartbeat.producer(assignment.rule(), slot);
+          watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
+        }
         if (destination instanceof Storing storing) {
           storing.tendGaps();
           reportLoad(meter, session.isBehind());
@@ -151,10 +158,11 @@ final class TopicReader {
     }
   }
 
-  private void reportPartitions(int count) {
+  private void reportPartitions(Topic topic) {
+    String id = topic.id().toString();
     Partitions known = node.catalog().findPartitions(tableId);
-    if (known == null || known.count() < count) {
-      submit(new Command.ReportPartitions(tableId, count));
+    if (known == null || known.count() < topic.partitionCount() || !id.equals(known.topicId())) {
+      submit(new Command.ReportPartitions(tableId, topic.partitionCount(), id));
     }
   }
 

@@ -48,8 +48,8 @@ class AvroRowsTest {
         TableSchema.view(1, "rows", "borrower", List.of(new Field("amount", FieldType.decimal(2))));
     Random random = new Random(1);
     int refused = 0;
-    try (AvroRows rows =
-        new AvroRows(new RowReader(table), new SchemaRegistry(url, Map.of()), _ -> {})) {
+    try (SchemaRegistry schemas = new SchemaRegistry(url, Map.of())) {
+      AvroRows rows = new AvroRows(new RowReader(table), schemas, _ -> {});
       for (int i = 0; i < 20_000; i++) {
         byte[] record = new byte[5 + random.nextInt(30)];
         for (int at = 5; at < record.length; at++) {

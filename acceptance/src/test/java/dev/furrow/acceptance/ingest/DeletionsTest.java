@@ -1,0 +1,135 @@
+package dev.furrow.acceptance.ingest;
+
+import static dev.furrow.acceptance.ingest.Accounts.eventually;
+import static dev.furrow.acceptance.ingest.Accounts.lines;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
+import dev.furrow.client.Reading;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** A deleted value is gone, or else no answer passes for plain. */
+class DeletionsTest {
+  @RegisterExtension static final KafkaCluster KAFKA = new KafkaCluster(1);
+
+  private static final String KEYED = "keyed_by_entity: true";
+
+  private final long hourAgo = Times.wallClock() - Times.HOUR;
+
+  @Test
+  void aTombstoneDeletesRowsThatAreDatedAfterItWhetherStoredOrStillOnTheirWay() {
+    long ahead = Times.wallClock() + 10 * Times.MINUTE;
+    try (TestTopic topic = KAFKA.topic("ahead", 1)) {
+      topic.sendKeyed("0", Limits.row(0, ahead, "'amount':5000"));
+      topic.sendKeyed("0", null);
+      try (Limits limits = reading(topic, KEYED)) {
+        limits.awaitCaughtUp();
+        assertIsGone(limits.amountAt(ahead));
+
+        topic.sendKeyed("0", Limits.row(0, ahead + 1, "'amount':5000"));
+        limits.awaitCaughtUp();
+        topic.sendKeyed("0", null);
+        limits.awaitCaughtUp();
+        assertIsGone(limits.amountAt(ahead + 1));
+      }
+    }
+  }
+
+  @Test
+  void debeziumDeletesARowThatALoadBrought() {
+    try (TestTopic topic = KAFKA.topic("loaded", 1);
+        Limits limits = reading(topic, "")) {
+      Load load =
+          limits.client.begin(
+              LoadRequest.load(limits.target, new TimeRange(hourAgo, hourAgo + Times.MINUTE)));
+      load.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':5000")));
+      load.publish();
+      topic.sendKeyed(
+          "Struct{borrower=0}", Limits.row(0, hourAgo, "'amount':5000,'__deleted':'true'"));
+      limits.awaitCaughtUp();
+      assertIsGone(limits.amount());
+    }
+  }
+
+  @Test
+  void aDeletionIsAppliedThoughAnotherOfItsFieldsIsRefused() {
+    try (TestTopic topic = KAFKA.topic("toasted", 1);
+        Limits limits = reading(topic, "")) {
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'amount':5000"));
+      topic.sendKeyed(
+          "0", Limits.row(0, hourAgo, "'note':'__debezium_unavailable_value','__deleted':'true'"));
+      limits.awaitCaughtUp();
+      assertIsGone(limits.amount());
+    }
+  }
+
+  @Test
+  void aTombstoneThatIsNotAppliedMarksTheValueUntilItsGapIsClosed() {
+    try (TestTopic topic = KAFKA.topic("unkeyed", 1);
+        Limits limits = reading(topic, "")) {
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'amount':5000"));
+      topic.sendKeyed("0", null);
+      limits.awaitCaughtUp();
+      assertThat(limits.amount().degraded()).isTrue();
+
+      JsonNode gap = limits.client.get("/v1/gaps?target=" + limits.target).at("/gaps/0");
+      limits.client.post("/v1/gaps/" + gap.path("id") + "/close", Map.of("reason", "patched"));
+      eventually().until(() -> !limits.amount().degraded());
+    }
+  }
+
+  @Test
+  void aNewReaderKnowsThatKeysAreNotTheEntities() {
+    try (TestTopic topic = KAFKA.topic("prefixed", 1);
+        Limits limits = reading(topic, KEYED)) {
+      topic.sendKeyed("user:0", Limits.row(0, hourAgo, "'amount':5000"));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", KEYED + ", properties: {client.id: another}"));
+      topic.sendKeyed("user:0", null);
+      limits.awaitCaughtUp();
+      assertThat(limits.amount().degraded()).isTrue();
+    }
+  }
+
+  @Test
+  void aLaterRowWithoutAColumnIsRefusedUnlessItSaysNull() {
+    try (Limits limits = new Limits(KAFKA.cluster, "pushed", hourAgo, "watermark: caught_up")) {
+      limits.client.write(limits.target, lines(Limits.row(0, hourAgo, "'note':'','amount':900")));
+      Map<String, ?> columns =
+          Map.of(
+              "borrower",
+              List.of(0),
+              "at",
+              List.of(Times.format(hourAgo + 1)),
+              "note",
+              List.of("new"));
+      assertThatThrownBy(
+              () ->
+                  limits.client.post("/push", Map.of("push_source_name", "pushed", "df", columns)))
+          .hasMessageContaining("no column amount");
+      assertThat(limits.amount().value().asLong()).isEqualTo(900);
+
+      limits.client.write(
+          limits.target, lines(Limits.row(0, hourAgo + 1, "'note':'','amount':null")));
+      limits.client.write(limits.target, lines(Limits.row(0, hourAgo + 2, "'note':''")));
+      eventually().untilAsserted(() -> assertIsGone(limits.amount()));
+    }
+  }
+
+  private Limits reading(TestTopic topic, String more) {
+    return new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", more));
+  }
+
+  private static void assertIsGone(Reading.Value value) {
+    assertThat(value.status()).isEqualTo(Reading.Status.MISSING);
+    assertThat(value.degraded()).isFalse();
+  }
+}

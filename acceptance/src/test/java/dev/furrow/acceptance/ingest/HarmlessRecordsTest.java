@@ -1,0 +1,131 @@
+package dev.furrow.acceptance.ingest;
+
+import static dev.furrow.acceptance.ingest.Accounts.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.acceptance.TestCluster;
+import dev.furrow.acceptance.ingest.Accounts.Event;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.local.LocalCluster;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** No record ends a node or stops its topic, and only one that was meant as a row opens a gap. */
+class HarmlessRecordsTest {
+  @RegisterExtension
+  static final KafkaCluster KAFKA =
+      new KafkaCluster(
+          TestCluster.of(LocalCluster.Options.defaults().nodes(1).jvmOptions(List.of("-Xmx192m"))));
+
+  private final long hourAgo = Times.wallClock() - Times.HOUR;
+  private final Event event = new Event(0, 0, hourAgo, 100);
+
+  @Test
+  void aBacklogThatUnpacksToFarMoreThanTheHeapIsRead() {
+    String scan = ",\"scan\":\"" + " ".repeat(900_000) + "\"}";
+    List<Event> events =
+        IntStream.range(0, 400).mapToObj(id -> new Event(0, id, hourAgo, 1)).toList();
+    try (TestTopic topic = KAFKA.topic("scans", 1)) {
+      events.forEach(one -> topic.send(0, one.json().replace("}", scan)));
+      try (Accounts accounts = KAFKA.reading(topic)) {
+        accounts.awaitTotals(1, events);
+      }
+    }
+  }
+
+  @Test
+  void hugeRecordsAndHugeNumbersAreSetAside() {
+    Map<String, Object> large =
+        Map.of("compression.type", "zstd", "max.request.size", 1 << 26, "buffer.memory", 1 << 26);
+    try (TestTopic topic = KAFKA.topic("huge", 1);
+        Accounts accounts = KAFKA.reading(topic);
+        KafkaProducer<byte[], byte[]> producer = KAFKA.broker().producer(large)) {
+      for (int size : List.of(8 << 20, 60 << 20)) {
+        Futures.await(producer.send(new ProducerRecord<>(topic.name, new byte[size])));
+      }
+      topic.send(0, "{\"_heartbeat\":1e99999999999}");
+      topic.send(List.of(event));
+      accounts.awaitTotals(1, List.of(event));
+      assertThat(accounts.rejects()).hasSize(3);
+      assertThat(accounts.rejects().at("/1/reason").asString()).contains("limit of 8 MiB");
+      assertThat(accounts.replay().path("remaining").asInt()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aRecordThatUnpacksToMoreThanTheHeapIsSetAside() {
+    int size = 200 << 20;
+    Map<String, Object> large =
+        Map.of(
+            "compression.type", "zstd", "max.request.size", 2 * size, "buffer.memory", 2L * size);
+    try (TestTopic topic = KAFKA.topic("giant", 1);
+        Accounts accounts = KAFKA.reading(topic);
+        KafkaProducer<byte[], byte[]> producer = KAFKA.broker().producer(large)) {
+      Futures.await(producer.send(new ProducerRecord<>(topic.name, new byte[size])));
+      topic.send(List.of(event));
+      accounts.awaitTotals(1, List.of(event));
+      assertThat(accounts.rejects().at("/0/reason").asString()).contains("limit of 8 MiB");
+    }
+  }
+
+  @Test
+  void anUnlistedProducersHeartbeatsOpenNoGap() {
+    try (TestTopic topic = KAFKA.topic("unlisted", 1);
+        Accounts accounts = KAFKA.reading(topic, "{producers: [a]}", "")) {
+      IntStream.range(0, 20).forEach(_ -> topic.heartbeat(0, hourAgo, "b"));
+      topic.heartbeat(0, hourAgo, "a");
+      accounts.awaitWatermark(hourAgo);
+      assertThat(accounts.client.get("/v1/gaps?target=unlisted").path("gaps")).isEmpty();
+    }
+  }
+
+  @Test
+  void badRecordsFromBeforeATableAreNoGapButNewOnesWithAWrongClockAre() {
+    try (TestTopic topic = KAFKA.topic("aged", 1)) {
+      long longAgo = hourAgo - 2 * Times.DAY;
+      topic.sendDated(0, longAgo, Collections.nCopies(30, "garbage"));
+      try (Limits limits =
+          new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+        limits.awaitCaughtUp();
+        assertThat(limits.client.get("/v1/gaps?target=aged@v1").path("gaps")).isEmpty();
+
+        topic.sendDated(0, longAgo, Collections.nCopies(30, "garbage"));
+        limits.awaitCaughtUp();
+        assertThat(limits.client.get("/v1/gaps?target=aged@v1").path("gaps")).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aKeyedTopicThatIsRecreatedWithFewerPartitionsIsFreshAgain() {
+    try (TestTopic topic = KAFKA.topic("shrunk", 4);
+        Accounts accounts = KAFKA.reading(topic, "caught_up", "keyed_by_entity: true");
+        Admin admin = KAFKA.broker().admin()) {
+      accounts.awaitCaughtUp();
+      accounts.register("strict");
+      accounts.promote("strict");
+      Futures.await(admin.deleteTopics(List.of(topic.name)).all());
+      accounts.awaitProblem("does not exist");
+      long deleted = accounts.now();
+      KAFKA.topic(topic.name, 1).close();
+      accounts.assertGapOnceCaughtUp();
+      JsonNode gap = accounts.client.get("/v1/gaps?target=shrunk").at("/gaps/0");
+      accounts.client.post("/v1/gaps/" + gap.path("id") + "/accept", Map.of("reason", "empty"));
+
+      eventually().until(() -> accounts.now() > deleted + 5 * Times.SECOND);
+      for (int borrower : List.of(0, 1, 2, 3, 4, 5)) {
+        eventually()
+            .untilAsserted(() -> assertThat(accounts.score("strict", borrower).score()).isZero());
+      }
+    }
+  }
+}

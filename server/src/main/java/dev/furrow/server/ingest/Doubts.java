@@ -1,0 +1,80 @@
+package dev.furrow.server.ingest;
+
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
+import dev.furrow.server.node.NodeContext;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Records the gaps that start accepted, for rows that are stored but may be wrong. Every node grows
+ * the same gap, in ever longer steps, so one that lasts has few versions and nobody has to end it.
+ */
+public final class Doubts {
+  private static final long LEAST_STEP = 10 * Times.SECOND;
+
+  /** Doubtful rows that are dated this long after a gap's end get a gap of their own. */
+  private static final long CALM = Times.HOUR;
+
+  private final NodeContext node;
+
+  public Doubts(NodeContext node) {
+    this.node = node;
+  }
+
+  /** Call this before storing rows of these event times that lack a usual field. */
+  public void dropped(int tableId, String field, TimeRange times) {
+    String detail = "'%s' was stored as null".formatted(field);
+    cover(tableId, Gap.Cause.DROPPED, Gap.droppedKey(field), times, detail);
+  }
+
+  /** Takes back the doubts about a field, for good. */
+  public void sparse(int tableId, String field) {
+    Futures.await(
+        node.timeline().submit(Actor.CLUSTER, null, new Command.ReportSparseField(tableId, field)));
+  }
+
+  /** Call this before any watermark passes a deletion of a row with one of these event times. */
+  public void deletion(Table table, TimeRange times) {
+    String detail = "see: furrow rejects " + table.name();
+    cover(table.id(), Gap.Cause.DELETION, "deletion ", times, detail);
+  }
+
+  private void cover(int tableId, Gap.Cause cause, String keyStart, TimeRange rows, String detail) {
+    TableHistory history = node.catalog().history(tableId);
+    long completeFrom = Objects.requireNonNull(history.table().stream()).completeFrom();
+    long from = Math.max(rows.from(), Math.max(completeFrom, history.table().origin()));
+    if (from >= rows.to()) {
+      return;
+    }
+    List<Gap> earlier =
+        history.gaps().stream().filter(gap -> gap.key().startsWith(keyStart)).toList();
+    String key = keyStart + earlier.size();
+    TimeRange range = new TimeRange(from, rows.to() + LEAST_STEP);
+    Gap last = earlier.isEmpty() ? null : earlier.getLast();
+    if (last != null && !last.closed() && from < last.latest().range().to() + CALM) {
+      TimeRange first = last.versions().getFirst().range();
+      TimeRange known = last.latest().range();
+      if (known.from() <= from && rows.to() <= known.to()) {
+        return;
+      }
+      key = last.key();
+      range =
+          new TimeRange(
+              from < known.from() ? from - step(first.from() - from) : known.from(),
+              rows.to() > known.to() ? rows.to() + step(rows.to() - first.to()) : known.to());
+    }
+    Command open = new Command.OpenGap(tableId, key, cause, range, node.timeline().time(), detail);
+    Futures.await(node.timeline().submit(Actor.CLUSTER, null, open));
+  }
+
+  private static long step(long grown) {
+    return Math.max(LEAST_STEP, grown / 4);
+  }
+}

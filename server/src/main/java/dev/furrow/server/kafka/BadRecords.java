@@ -1,0 +1,117 @@
+package dev.furrow.server.kafka;
+
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Takes one cursor's bad records to the quarantine, and opens the gaps that they call for. */
+final class BadRecords {
+  private final Cursor.Context context;
+  private final Bookmarks place;
+  private final RejectTally tally;
+  private final List<Reject> rejects = new ArrayList<>();
+
+  /** By partition, where it ended when an old record was first rejected. */
+  private final Map<Integer, Long> backlogEnds = new HashMap<>();
+
+  /** Whether any of {@link #rejects} was meant to be a row of the table. */
+  private boolean lacksRows;
+
+  private boolean lacksDeletion;
+  private long latestEvent = Times.BEGINNING;
+
+  /** What has been rejected since the cursor last waited for the quarantine. */
+  private long bytes;
+
+  private CompletableFuture<?> stored = CompletableFuture.completedFuture(null);
+
+  BadRecords(Cursor.Context context, Bookmarks place) {
+    this.context = context;
+    this.place = place;
+    tally = new RejectTally(context.topic().partitionCount());
+  }
+
+  void countGood(ConsumerRecord<?, ?> record, Row row, long now) {
+    latestEvent = Math.max(latestEvent, row.eventTime());
+    tally.count(
+        record.partition(), record.offset(), Math.min(now, LogSampler.timeOf(record)), false);
+  }
+
+  void add(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason, long now) {
+    Reject reject = Reject.of(record, reason);
+    rejects.add(reject);
+    bytes += reject.value().length + reject.reason().length();
+    if (context.decoder().isHeartbeat(record.value()) || isBeforeTheTable(record)) {
+      return;
+    }
+    lacksRows = true;
+    tally.count(
+        record.partition(), record.offset(), Math.min(now, LogSampler.timeOf(record)), true);
+    if (reject.isDeletion() && (record.key() != null || reject.size() > 0)) {
+      lacksDeletion = true;
+      latestEvent = Math.max(latestEvent, now);
+    }
+  }
+
+  /** Completes once the records that were {@linkplain #file filed} are durable and in any gap. */
+  CompletableFuture<?> stored() {
+    return stored;
+  }
+
+  boolean isFull() {
+    return bytes > ShardFeed.LARGE_WRITE;
+  }
+
+  void awaitStored() {
+    Futures.await(stored);
+    bytes = 0;
+  }
+
+  void file() {
+    if (rejects.isEmpty()) {
+      return;
+    }
+    if (lacksDeletion) {
+      context.destination().doubtDeletion(latestEvent);
+    }
+    stored = CompletableFuture.allOf(stored, quarantine(List.copyOf(rejects)));
+    rejects.clear();
+    lacksRows = false;
+    lacksDeletion = false;
+  }
+
+  private CompletableFuture<?> quarantine(List<Reject> bad) {
+    long floodSince = lacksRows ? tally.takeFlood() : Times.NEVER;
+    if (floodSince == Times.NEVER) {
+      return context.destination().quarantine(bad);
+    }
+    long watermark = context.topic().own().stream().mapToLong(place::watermark).min().orElseThrow();
+    return context.destination().quarantineInGap(bad, Math.min(watermark, floodSince));
+  }
+
+  /**
+   * A table claims nothing of a backlog from before its {@code complete_from}. A timestamp alone
+   * does not show that, since a producer's clock may be wrong.
+   */
+  private boolean isBeforeTheTable(ConsumerRecord<?, ?> record) {
+    Table table = context.assignment().table();
+    long completeFrom = Objects.requireNonNull(table.stream()).completeFrom();
+    long writtenBefore =
+        completeFrom >= table.createdAt()
+            ? table.createdAt()
+            : completeFrom - Times.of(table.schema().maxFuture());
+    int partition = record.partition();
+    return LogSampler.timeOf(record) < writtenBefore
+        && place.watermark(partition) < table.createdAt()
+        && record.offset() < backlogEnds.computeIfAbsent(partition, context.sampler()::endOffset);
+  }
+}
