@@ -3,6 +3,7 @@ package dev.furrow.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Times;
+import dev.furrow.registry.CatalogBudget;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.HttpServer;
@@ -58,6 +59,9 @@ public final class Metrics implements HttpServer.Observer {
                 ? node.catalog().cluster().clock().ahead(Times.NEVER) / 1e6
                 : 0);
     gauge("furrow.registry.leader", () -> node.timeline().isLeader() ? 1 : 0);
+    gauge(
+        "furrow.catalog.fullness",
+        () -> (double) node.catalog().size().total() / CatalogBudget.OF_THIS_NODE.bytes());
     gauge(
         "furrow.nodes.down",
         () -> node.catalog().nodes().size() - node.timeline().liveNodes().size());
