@@ -37,6 +37,7 @@ class DeposedBrokerTest {
   private final int controllerCablePort = leaderPort + CabledBroker.PORTS;
 
   @Test
+  @SuppressWarnings("try") // One cable is taken away early.
   void itsEndDoesNotPassForTheTopicsAndReadingMovesToItsHeir() throws IOException {
     try (Cable toHeir = CabledBroker.cable(heirPort);
         Cable toLeader = CabledBroker.cable(leaderPort);
@@ -54,7 +55,7 @@ class DeposedBrokerTest {
               "watermark: caught_up, kafka: {brokers: '%s', topic: %s}"
                   .formatted(CabledBroker.address(leaderPort), TOPIC))) {
         accounts.awaitCaughtUp();
-        toHeir.cut();
+        toHeir.close();
         toLeader.cut();
         eventually().until(() -> partition(admin).isr().size() == 2);
         Event unseen = send(heir, 1);
@@ -72,9 +73,10 @@ class DeposedBrokerTest {
         accounts.awaitProblem("controller");
         assertThat(accounts.watermark()).isLessThan(sentAt);
 
-        toHeir.mend();
-        accounts.awaitTotals(1, List.of(unseen, elsewhere));
-        accounts.awaitCaughtUp();
+        try (var _ = CabledBroker.cable(heirPort)) {
+          accounts.awaitTotals(1, List.of(unseen, elsewhere));
+          accounts.awaitCaughtUp();
+        }
       } finally {
         leader.process().kill();
       }

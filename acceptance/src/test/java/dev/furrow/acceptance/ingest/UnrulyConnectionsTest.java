@@ -64,12 +64,15 @@ class UnrulyConnectionsTest {
   }
 
   @Test
-  void answersThatNobodyReadsLeaveRoomForOtherCallers() throws IOException {
-    for (int i = 0; i < 100; i++) {
+  void answersThatNobodyReadsLeaveRoomForOtherCallers() throws Exception {
+    // Together they ask for three times the node's direct memory.
+    for (int i = 0; i < 24; i++) {
       join("GET /console/models.js HTTP/1.1\r\n\r\n".repeat(1_000));
-    }
+      Thread.sleep(200);
 
-    await().during(Duration.ofSeconds(3)).atMost(Duration.ofMinutes(1)).until(this::servesOthers);
+      assertThat(servesOthers()).isTrue();
+      assertThat(owner.client().send(Request.get("/openapi.json")).status()).isEqualTo(200);
+    }
   }
 
   @Test

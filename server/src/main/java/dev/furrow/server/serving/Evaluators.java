@@ -5,6 +5,7 @@ import dev.furrow.server.node.HeavyWork;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.LoopQueue;
+import dev.furrow.server.scheduling.SlowRequests;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.engine.Reader;
@@ -22,6 +23,7 @@ public final class Evaluators {
   private static final int MAX_BATCHES = 4;
 
   private final Workers workers;
+  private final SlowRequests slowRequests = new SlowRequests(System::nanoTime);
   private final Counter diskWaits;
   private final Counter restarts;
   private final LoopFetchers fetchers;
@@ -137,10 +139,8 @@ public final class Evaluators {
       restarts.increment();
       fetchers.noteNeed();
       return onWorker(ticket, work);
-    } catch (LongWork _) {
-      return patiently(workers.slow(), ticket, work);
-    } catch (HeavyWork _) {
-      return workers.heavy().run(ticket, () -> work.apply(heavy(ticket)));
+    } catch (LongWork | HeavyWork kind) {
+      return startOver(kind, ticket, work);
     }
   }
 
@@ -162,16 +162,22 @@ public final class Evaluators {
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */
   <T> CompletableFuture<T> onWorker(Ticket ticket, Function<Evaluator, T> work) {
     return workers
-        .lightOrHeavy(
-            workers.interactive(),
-            ticket,
-            () -> work.apply(light.get()),
-            () -> work.apply(heavy(ticket)))
+        .interactive()
+        .run(ticket, () -> work.apply(light.get()))
         .exceptionallyCompose(
             failure ->
-                failure.getCause() instanceof LongWork
-                    ? patiently(workers.slow(), ticket, work)
+                failure.getCause() instanceof LongWork || failure.getCause() instanceof HeavyWork
+                    ? startOver(failure.getCause(), ticket, work)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private <T> CompletableFuture<T> startOver(Throwable kind, Ticket ticket, Function<Evaluator, T> work) {
+    return slowRequests.admit(
+        ticket,
+        () ->
+            kind instanceof LongWork
+                ? patiently(workers.slow(), ticket, work)
+                : workers.heavy().run(ticket, () -> work.apply(heavy(ticket))));
   }
 
   private <T> CompletableFuture<T> patiently(

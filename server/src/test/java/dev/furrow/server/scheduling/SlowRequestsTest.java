@@ -1,0 +1,39 @@
+package dev.furrow.server.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SlowRequestsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Accounts accounts = new Accounts(new SimpleMeterRegistry());
+  private final CompletableFuture<Boolean> work = new CompletableFuture<>();
+  private long now;
+  private final SlowRequests slow = new SlowRequests(() -> now);
+
+  @Test
+  void aBurstIsTakenButNoMoreOnceItHasWaited() {
+    for (int i = 0; i < 2 * SlowRequests.FEW; i++) {
+      assertThat(ask("busy", TIMEOUT)).isNotDone();
+    }
+    now += Duration.ofSeconds(1).toNanos();
+
+    assertThat(FurrowException.of(ask("busy", TIMEOUT).exceptionNow()).code())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(ask("busy", Ticket.FOREVER)).isNotDone();
+    assertThat(ask("other", TIMEOUT)).isNotDone();
+
+    work.complete(true);
+    assertThat(ask("busy", TIMEOUT)).isCompletedWithValue(true);
+  }
+
+  private CompletableFuture<Boolean> ask(String team, Duration timeout) {
+    return slow.admit(Ticket.forRead(accounts.ofTeam(team), now + timeout.toNanos()), () -> work);
+  }
+}
