@@ -146,6 +146,7 @@ paths:
                 to: {$ref: '#/components/schemas/Time'}
                 available_after: {$ref: '#/components/schemas/Duration'}
                 files: {type: array, items: {$ref: '#/components/schemas/LoadFile'}}
+                options: {type: string, description: 'What the command line needs to resume it, in at most 64,000 characters.'}
                 reason: {type: string, description: For the audit log.}
       responses:
         '200':
@@ -313,6 +314,7 @@ components:
         reverted_at: {$ref: '#/components/schemas/TimeOrNull'}
         rows: {type: integer, description: The count that its loader stated.}
         files: {type: array, items: {$ref: '#/components/schemas/LoadFile'}}
+        options: {type: string, description: 'What the command line needs to resume it, in at most 64,000 characters.'}
         report:
           type: object
           required: [added, changed, removed, unchanged, hidden_patches, streamed, stream_mismatches, fields]

@@ -29,8 +29,9 @@ abstract class BatchCommand extends Subcommand implements Runnable {
   @Override
   public final void run() {
     List<InputFile> files = InputFile.list(paths);
+    List<LoadRequest.File> digests = Staging.digests(files);
     Staging load =
-        Staging.begin(session(), request().withFiles(Staging.digests(files)).withReason(reason));
+        Staging.begin(session(), request().withFiles(digests).withReason(reason).withOptions(KeptOptions.encode(files, digests, options, publishing)));
     long rows;
     try {
       rows = load.stage(files, options);

@@ -106,10 +106,7 @@ final class LoadsCommand extends Subcommand implements Runnable {
           List<Path> paths,
       @Mixin PublishOptions publishing,
       @Mixin RowOptions options) {
-    List<InputFile> files = InputFile.list(paths);
-    Staging load = Staging.join(session(), id);
-    load.requireSameFiles(files);
-    load.publish(publishing, load.isSealed() ? null : load.stage(files, options));
+    Staging.join(session(), id).resume(InputFile.list(paths), options, publishing);
   }
 
   @Command(name = "abandon", description = "Give up a load that is not published.")

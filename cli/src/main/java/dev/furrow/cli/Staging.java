@@ -18,7 +18,6 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.files.InputFile;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -31,24 +30,21 @@ final class Staging {
   private final Session session;
   private final long id;
   private final LoadRequest request;
-  private final boolean sealed;
 
-  private Staging(Session session, long id, LoadRequest request, boolean sealed) {
+  private Staging(Session session, long id, LoadRequest request) {
     this.session = session;
-    this.sealed = sealed;
     this.id = id;
     this.request = request;
   }
 
   static Staging begin(Session session, LoadRequest request) {
-    return new Staging(session, session.client().begin(request).id(), request, false);
+    return new Staging(session, session.client().begin(request).id(), request);
   }
 
   /** A load that any process began. */
   static Staging join(Session session, long id) {
     JsonNode load = session.client().get(path(id));
-    boolean sealed = Set.of("sealed", "published").contains(load.path("status").asString());
-    return new Staging(session, id, Json.MAPPER.treeToValue(load, LoadRequest.class), sealed);
+    return new Staging(session, id, Json.MAPPER.treeToValue(load, LoadRequest.class));
   }
 
   static String path(long id) {
@@ -65,21 +61,32 @@ final class Staging {
     return id;
   }
 
-  /** Whether publishing has begun, after which no row can be added. */
-  boolean isSealed() {
-    return sealed;
+  /** Sends the files as the load's first run would have, unless it got to the end, and publishes. */
+  void resume(List<InputFile> files, RowOptions options, PublishOptions publishing) {
+    if (!request.files().isEmpty()) {
+      List<LoadRequest.File> digests = digests(files);
+      requireSameFiles(digests);
+      if (request.options() != null) {
+        KeptOptions kept = KeptOptions.decode(request.options());
+        kept.requireSameArrangement(files, digests);
+        kept.restoreInto(options, publishing);
+      }
+    }
+    Long rows =
+        switch (session.client().get(path(id)).path("status").asString()) {
+          case "staging" -> stage(files, options);
+          // It takes no more rows, but may never have been told how many it should have.
+          case "sealed" -> check(files, options);
+          default -> null;
+        };
+    publish(publishing, rows);
   }
 
-  /** Refuses files other than those that the load began with, if it named any. */
-  void requireSameFiles(List<InputFile> files) {
+  private void requireSameFiles(List<LoadRequest.File> digests) {
     List<LoadRequest.File> named = request.files();
-    if (named.isEmpty()) {
-      return;
-    }
     // A long list ends with one entry that stands for all.
-    String given = combined(digests(files));
+    String given = combined(digests);
     if (!given.equals(combined(named)) && !given.equals(named.getLast().sha256())) {
-
       throw FurrowException.badInput(
           "these are not the files that load %d began with; see: furrow loads show %d"
               .formatted(id, id));
@@ -90,8 +97,9 @@ final class Staging {
     return FileDigests.combined(files.stream().map(LoadRequest.File::sha256));
   }
 
-  void check(List<InputFile> files, RowOptions options) {
-    input(files, options).check();
+  /** Reads every row, sends none, and returns how many there are. */
+  long check(List<InputFile> files, RowOptions options) {
+    return input(files, options).check();
   }
 
   long stage(List<InputFile> files, RowOptions options) {

@@ -15,7 +15,19 @@ public record LoadRequest(
     @Micros @Nullable Long to,
     @Nullable Duration availableAfter,
     List<File> files,
-    @Nullable String reason) {
+    @Nullable String reason,
+    @Nullable String options) {
+
+  public LoadRequest(
+      String target,
+      Kind kind,
+      @Nullable Long from,
+      @Nullable Long to,
+      @Nullable Duration availableAfter,
+      List<File> files,
+      @Nullable String reason) {
+    this(target, kind, from, to, availableAfter, files, reason, null);
+  }
 
   /** Where the rows came from, for the load's record. */
   public record File(String name, String sha256) {}
@@ -36,11 +48,16 @@ public record LoadRequest(
   }
 
   public LoadRequest withFiles(List<File> sources) {
-    return new LoadRequest(target, kind, from, to, availableAfter, sources, reason);
+    return new LoadRequest(target, kind, from, to, availableAfter, sources, reason, options);
   }
 
   /** Why the rows change, for the audit log. */
   public LoadRequest withReason(@Nullable String why) {
-    return new LoadRequest(target, kind, from, to, availableAfter, files, why);
+    return new LoadRequest(target, kind, from, to, availableAfter, files, why, options);
+  }
+
+  /** What the command line needs to resume the load. The cluster only keeps it. */
+  public LoadRequest withOptions(String kept) {
+    return new LoadRequest(target, kind, from, to, availableAfter, files, reason, kept);
   }
 }

@@ -178,8 +178,19 @@ public sealed interface Command {
       TimeRange range,
       @Nullable Duration availableAfter,
       List<Load.File> files,
-      @Nullable String reason)
-      implements Command {}
+      @Nullable String reason,
+      @Nullable String options)
+      implements Command {
+    public BeginLoad(
+        String target,
+        LoadState.Kind kind,
+        TimeRange range,
+        @Nullable Duration availableAfter,
+        List<Load.File> files,
+        @Nullable String reason) {
+      this(target, kind, range, availableAfter, files, reason, null);
+    }
+  }
 
   /** A command on a load that has begun. Repeating one yields the time of the first. */
   sealed interface OnLoad extends Command {

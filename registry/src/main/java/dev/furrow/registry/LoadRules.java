@@ -22,6 +22,7 @@ final class LoadRules {
   static final long LIFETIME = 2 * Times.DAY;
 
   private static final int MAX_FILES = 10_000;
+  private static final int MAX_OPTIONS = 64_000;
   private static final int MAX_FILE_TEXT = 1_000;
 
   private LoadRules() {}
@@ -45,6 +46,9 @@ final class LoadRules {
             file ->
                 Decision.requireAtMost(
                     MAX_FILE_TEXT, file.name() + file.sha256(), "a file's name"));
+    if (command.options() != null) {
+      Decision.requireAtMost(MAX_OPTIONS, command.options(), "the text of a load's options");
+    }
     long id = decision.catalog.loads().size() + 1L;
     LoadState state =
         new LoadState(
@@ -65,6 +69,7 @@ final class LoadRules {
             decision.time + LIFETIME,
             table.schema().fields().size(),
             command.files(),
+            command.options(),
             null,
             null);
     save(decision, load, "begin_load", "", command.reason());

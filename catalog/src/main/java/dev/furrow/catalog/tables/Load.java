@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fieldCount how many fields its table had when it began; its rows lack any later ones
  * @param expiresAt when it is abandoned, unless published or renewed before
+ * @param options what the loader needs to resume it, which means nothing to the cluster
  * @param count the loader's latest word on what it has sent
  * @param report how it differed from the rows before it; present once it is published
  */
@@ -22,6 +23,7 @@ public record Load(
     @Micros long expiresAt,
     int fieldCount,
     List<File> files,
+    @Nullable String options,
     @Nullable Count count,
     @Nullable LoadReport report) {
 
@@ -73,11 +75,11 @@ public record Load(
   }
 
   public Load renewed(long until) {
-    return new Load(state, tableId, author, begunAt, until, fieldCount, files, count, report);
+    return new Load(state, tableId, author, begunAt, until, fieldCount, files, options, count, report);
   }
 
   public Load withCount(Count count) {
-    return new Load(state, tableId, author, begunAt, expiresAt, fieldCount, files, count, report);
+    return new Load(state, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
   }
 
   public Load withFilesAbridged() {
@@ -89,7 +91,7 @@ public record Load(
         expiresAt,
         fieldCount,
         FileList.abridged(files),
-        count,
+        options, count,
         report);
   }
 
@@ -125,6 +127,6 @@ public record Load(
             publishedAt,
             revertedAt,
             abandoned);
-    return new Load(next, tableId, author, begunAt, expiresAt, fieldCount, files, count, report);
+    return new Load(next, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
   }
 }

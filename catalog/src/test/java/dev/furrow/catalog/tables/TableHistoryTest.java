@@ -52,7 +52,7 @@ class TableHistoryTest {
             publishedAt,
             NEVER,
             false);
-    return new Load(state, 16, "author", 0, NEVER, fields, List.of(), null, null);
+    return new Load(state, 16, "author", 0, NEVER, fields, List.of(), null, null, null);
   }
 
   @Test

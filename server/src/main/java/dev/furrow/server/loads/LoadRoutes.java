@@ -43,7 +43,8 @@ public final class LoadRoutes {
       @Nullable String to,
       @Nullable Duration availableAfter,
       @Nullable List<Load.File> files,
-      @Nullable String reason) {}
+      @Nullable String reason,
+      @Nullable String options) {}
 
   private record RevertBody(@Nullable String reason) {}
 
@@ -61,6 +62,7 @@ public final class LoadRoutes {
       @Micros long revertedAt,
       @Nullable Long rows,
       @Nullable List<Load.File> files,
+      @Nullable String options,
       @Nullable LoadReport report) {}
 
   private final NodeContext node;
@@ -112,7 +114,8 @@ public final class LoadRoutes {
             range,
             body.availableAfter(),
             FileList.abridged(files),
-            body.reason());
+            body.reason(),
+            body.options());
     long id = node.submit(request, begin, Result.LoadChanged.class).id();
     return describe(node.catalog().load(id), null, null);
   }
@@ -183,6 +186,7 @@ public final class LoadRoutes {
         state.revertedAt(),
         load.count() == null ? null : load.count().rows(),
         files,
+        files == null ? null : load.options(),
         report);
   }
 }
