@@ -1,5 +1,8 @@
 package dev.furrow.acceptance;
 
+import dev.furrow.core.TimeRange;
+import dev.furrow.client.LoadRequest;
+import dev.furrow.client.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -67,6 +70,7 @@ class SummaryTest {
       assertThat(scoreFromSummary().score()).isEqualTo(EVENTS + 110);
       assertThat(client.score(REQUEST.replaying(first.asOf())).score()).isEqualTo(EVENTS);
       scoresANewViewAndRollsBackOntoAStoppedOne();
+      scoresAtOnceAfterAllIsCorrected();
     }
   }
 
@@ -81,6 +85,14 @@ class SummaryTest {
     client.post("/v1/nightly", Map.of());
     client.rollback("spend", Rollback.toPrevious());
     assertThat(scoreFromSummary().score()).isEqualTo(EVENTS + 110);
+  }
+
+  private void scoresAtOnceAfterAllIsCorrected() {
+    TimeRange range = new TimeRange(NEWEST - 20 * Times.DAY, NEWEST + 1);
+    Load correction = client.begin(LoadRequest.load("payments", range));
+    correction.stage(Body.json(IntStream.range(0, EVENTS).mapToObj(id -> event(id, 3)).toList()));
+    correction.publish();
+    assertThat(scoreFromSummary().score()).isEqualTo(3 * EVENTS);
   }
 
   private Score scoreFromSummary() {

@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.core.LoadState;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
@@ -36,6 +37,9 @@ public final class Summaries {
 
   /** With this many, a summary is due to be written again with all their measures. */
   private static final int MAX_SUPPLEMENTS = 16;
+
+  /** A load of less summarised time than this slows reads too little to be worth waiting for. */
+  private static final long FORESEEN_FROM = 6 * Times.HOUR;
 
   private record Wanted(SummaryPlan plan, Division<List<Division.Member>> division) {}
 
@@ -76,9 +80,9 @@ public final class Summaries {
   public void supplement(ShardStore store) {
     for (Lack lack : findLacks(store)) {
       long asOf = lack.base().asOf();
-      Sight sight = Sight.at(asOf, catalog.get()::loadStates);
+      Sight sight = Sight.at(store.readableAt(), catalog.get()::loadStates);
       List<TimeRange> serves = new ArrayList<>(List.of(lack.base().serves()));
-      while (store.summary(lack.tableId(), serves.getLast().to(), sight) instanceof Summary next) {
+      while (store.summary(lack.tableId(), serves.getLast().to(), sight) instanceof Summary next && next.asOf() == asOf) {
         serves.add(next.serves());
       }
       SummaryPlan plan = plan(lack.members());
@@ -123,24 +127,58 @@ public final class Summaries {
    * @param until they serve reads from {@code asOf} to at least this time
    */
   public void write(ShardStore store, long asOf, long until) {
-    List<TimeRange> serves = new ArrayList<>();
-    for (long from = asOf; from <= until; from = serves.getLast().to()) {
-      serves.add(new TimeRange(from, from - Math.floorMod(from, STRETCH) + STRETCH));
-    }
+    List<TimeRange> serves = stretches(asOf, until);
     Map<Integer, SummaryPlan> plans = plansFor(store);
     store.dropSummariesExcept(plans.keySet());
     plans.forEach((tableId, plan) -> write(store, tableId, plan, plan.order(asOf, serves, null)));
   }
 
+  /** Whether a load could reach far into some store's summaries. */
+  public boolean mayForesee(int tableId, LoadState load) {
+    return wanted.plans().containsKey(tableId) && reachesFar(load, Times.BEGINNING, load.sealedAt());
+  }
+
+  /** Whether publishing a load would take much of the use out of a store's summaries. */
+  public boolean shouldForesee(ShardStore store, int tableId, LoadState load) {
+    long now = store.readableAt();
+    Summary summary = store.summary(tableId, now, Sight.at(now, catalog.get()::loadStates));
+    return summary != null
+        && wanted.plans().get(tableId) instanceof Wanted ofTable
+        && reachesFar(load, ofTable.plan().start(now), summary.asOf());
+  }
+
+  private static boolean reachesFar(LoadState load, long from, long to) {
+    return load.ownsRange()
+        && Math.min(to, load.range().to()) > Math.max(from, load.range().from()) + FORESEEN_FROM;
+  }
+
+  /**
+   * Like {@link #write}, for one table, and for the time when a load that was sealed by {@code
+   * asOf} has been published. The present summaries serve until then.
+   */
+  public void foresee(ShardStore store, int tableId, long loadId, long asOf, long until) {
+    if (wanted.plans().get(tableId) instanceof Wanted ofTable) {
+      SummaryPlan plan = ofTable.plan();
+      write(store, tableId, plan, plan.order(asOf, stretches(asOf, until), null).foreseeing(loadId));
+    }
+  }
+
+  private static List<TimeRange> stretches(long asOf, long until) {
+    List<TimeRange> serves = new ArrayList<>();
+    for (long from = asOf; from <= until; from = serves.getLast().to()) {
+      serves.add(new TimeRange(from, from - Math.floorMod(from, STRETCH) + STRETCH));
+    }
+    return serves;
+  }
+
   private void write(ShardStore store, int tableId, SummaryPlan plan, SummaryWriter.Order order) {
-    Sight sight = Sight.at(order.asOf(), catalog.get()::loadStates).withoutEchoes();
     StoreReader reader = Reader.waiting();
     MappedCheckpoint checkpoints = new MappedCheckpoint(/* residentOnly= */ false);
     try (SummaryWriter writer = store.summarise(tableId, order)) {
       Summariser summariser = new Summariser(plan, order.serves(), writer);
       for (long leastRows = plan.leastRows(); writer.next(leastRows); ) {
         EntityKey entity = writer.entity();
-        int slices = reader.events(store, tableId, entity, order.from(), Times.NEVER, sight);
+        int slices = reader.events(store, tableId, entity, order.from(), Times.NEVER, writer.sight());
         if (slices > 0) {
           summariser.write(reader, slices, checkpoints);
         }

@@ -134,10 +134,19 @@ final class Shard implements AutoCloseable {
 
   /** Stages and publishes JSON Lines, and returns the time of publication. */
   long load(String target, LoadState.Kind kind, TimeRange range, Duration delay, String json) {
+    return publishLoad(seal(target, kind, range, delay, json));
+  }
+
+  /** Stages JSON Lines and seals them, and returns the load's id. */
+  long seal(String target, LoadState.Kind kind, TimeRange range, Duration delay, String json) {
     Command begin = new Command.BeginLoad(target, kind, range, delay, List.of(), null);
     long id = submit(begin).as(Result.LoadChanged.class).id();
     write(target, id, rows(target, json));
     submit(new Command.SealLoad(id));
+    return id;
+  }
+
+  long publishLoad(long id) {
     LoadReport report = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
     submit(new Command.PublishLoad(id, now(), report, 1, true));
     return now();

@@ -266,6 +266,69 @@ class SummariesTest {
     assertThat(summarised).isPositive();
   }
 
+  @Test
+  void oneThatForesawALongCorrectionServesFromItsPublicationOn() {
+    long id = foreseeCorrection(1);
+    shard.stream("events", event(-1, START - 3 * DAY + 1, 5) + "\n" + event(-2, START + 1, 6));
+    long before = shard.now();
+    assertThat(isSummarised()).isTrue();
+    shard.summarise();
+
+    shard.publishLoad(id);
+
+    assertThat(isSummarised()).isTrue();
+    assertThat(shard.summaries.areLacking(shard.store)).isFalse();
+    shard.restart();
+    assertThat(isSummarised()).isTrue();
+    assertThat(isSummarised(before, before)).isFalse();
+    shard.define(
+        "views: [{name: more, version: 1, team: cards, source: events, features: {n: {agg: avg, of: amount, window: 8d}}}]");
+    plan = shard.plan("more@v1:n");
+    assertThat(isSummarised()).isTrue();
+  }
+
+  @Test
+  void theEarlierOneServesAgainIfThatCorrectionIsReverted() {
+    shard.publishLoad(foreseeCorrection(1));
+    revertLastLoad();
+
+    assertThat(isSummarised()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void agreesWithTheRowsWhateverChangesAroundAForeseenCorrection(int seed) {
+    Random random = new Random(seed);
+    int summarised = 0;
+    for (int round = 1; round <= 6; round++) {
+      long id = foreseeCorrection(round);
+      int publishesAt = random.nextInt(4);
+      for (int step = 0; step < 8; step++) {
+        long earlier = shard.now();
+        shard.advanceTo(earlier + random.nextLong(1, 20 * MINUTE));
+        if (step == publishesAt) {
+          shard.publishLoad(id);
+          summarised += isSummarised() ? 1 : 0;
+        }
+        change(random);
+        isSummarised();
+        isSummarised(earlier, earlier);
+      }
+    }
+    assertThat(summarised).isPositive();
+  }
+
+  /** Seals a load of eight days with other amounts, and summarises for its publication. */
+  private long foreseeCorrection(int more) {
+    TimeRange range = new TimeRange(timeOf(2400), timeOf(99));
+    long id = shard.seal("events", LoadState.Kind.LOAD, range, null, events(100, 2400, more));
+    shard.flush();
+    long closedAt = shard.store.compact().join();
+    int table = shard.catalog().table("events").id();
+    shard.summaries.foresee(shard.store, table, id, closedAt, closedAt + DAY);
+    return id;
+  }
+
   private void change(Random random) {
     switch (random.nextInt(16)) {
       case 0, 1 -> shard.summarise();

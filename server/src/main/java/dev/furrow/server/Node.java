@@ -1,5 +1,6 @@
 package dev.furrow.server;
 
+import dev.furrow.server.jobs.Foresight;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -140,8 +141,8 @@ final class Node implements AutoCloseable {
             new ChangeRate(System::nanoTime),
             meters);
     Routes routes = new Routes(new Absence(timeline));
-    addServices(node, routes);
     DailyUpkeep daily = own(new DailyUpkeep(node, checkpoints, storage.upkeep(), nightlyAt));
+    addServices(node, routes, daily);
     own(new Backfills(node, routes, checkpoints, storage.upkeep(), daily));
     Nightly nightly = own(new Nightly(node, routes, checkpoints, storage.upkeep(), daily));
     if (simulated != null) {
@@ -161,7 +162,7 @@ final class Node implements AutoCloseable {
     LOG.info("Node {} of {} has started", self, self.cluster());
   }
 
-  private void addServices(NodeContext node, Routes routes) {
+  private void addServices(NodeContext node, Routes routes, DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(node.workers(), node.metrics());
     Models models = own(new Models(node));
     Scoring scoring = new Scoring(node, routes, models, evaluators, own(new DecisionLog(node)));
@@ -174,7 +175,7 @@ final class Node implements AutoCloseable {
     KafkaIngest kafka = own(new KafkaIngest(node, routes, visibility));
     IngestRoutes ingest = new IngestRoutes(node, routes, visibility, kafka::relay);
     new LagGauges(node);
-    new LoadRoutes(node, routes, visibility, evaluators::hasServed);
+    new LoadRoutes(node, routes, visibility, new Foresight(node, daily), evaluators::hasServed);
     new TableRoutes(node, routes, kafka);
     new GapRoutes(node, routes, visibility);
     new GapGauges(node);

@@ -13,6 +13,9 @@ public interface Summary {
   /** The acceptance time that it was made at. */
   long asOf();
 
+  /** The load that it counts in though that was published later, or 0. */
+  long foreseenLoad();
+
   /** The event times of the reads that it is for. */
   TimeRange serves();
 

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks a table's entities, and writes summaries of them. It belongs to one thread. */
 public interface SummaryWriter extends AutoCloseable {
+  /** Which rows the summaries are of. */
+  Sight sight();
+
   /** Moves to the next entity that has at least so many rows, counting every version. */
   boolean next(long leastRows);
 
@@ -36,6 +39,8 @@ public interface SummaryWriter extends AutoCloseable {
    * @param serves one stretch for each summary
    * @param fields those that kept rows keep
    * @param base null, or one of the summaries to supplement, whose times the new ones must have
+   * @param foreseenLoad 0, or a load that was sealed by {@code asOf}, and is to count as published.
+   *     The summaries then serve once it is, and the earlier ones until then.
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Order(
@@ -44,5 +49,10 @@ public interface SummaryWriter extends AutoCloseable {
       List<TimeRange> serves,
       int[] fields,
       byte[] layout,
-      @Nullable Summary base) {}
+      @Nullable Summary base,
+      long foreseenLoad) {
+    public Order foreseeing(long loadId) {
+      return new Order(asOf, from, serves, fields, layout, base, loadId);
+    }
+  }
 }

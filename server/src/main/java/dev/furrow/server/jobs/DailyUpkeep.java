@@ -1,5 +1,6 @@
 package dev.furrow.server.jobs;
 
+import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.features.Checkpoints;
@@ -110,6 +111,34 @@ public final class DailyUpkeep implements AutoCloseable {
         : CompletableFuture.completedFuture(null);
   }
 
+  boolean mayForesee(Load load) {
+    return summaries.mayForesee(load.tableId(), load.state());
+  }
+
+  boolean shouldForesee(ShardStore store, Load load) {
+    return summaries.shouldForesee(store, load.tableId(), load.state());
+  }
+
+  /** Writes summaries for when a sealed load is published. The copy must have flushed it. */
+  CompletableFuture<Void> foresee(ShardStore store, Load load) {
+    return inTurn(
+        store,
+        _ -> {
+          long closedAt = closeRuns(store);
+          summaries.foresee(store, load.tableId(), load.id(), closedAt, servedUntil(closedAt));
+        });
+  }
+
+  private long closeRuns(ShardStore store) {
+    long closedAt = Futures.await(store.compact());
+    checkpoints.build(store, () -> {});
+    return closedAt;
+  }
+
+  private long servedUntil(long closedAt) {
+    return lastDue(closedAt) + Times.DAY + GRACE;
+  }
+
   private CompletableFuture<Void> inTurn(ShardStore store, Consumer<Turn> work) {
     Turn turn = turns.computeIfAbsent(store, _ -> new Turn());
     return CompletableFuture.runAsync(
@@ -137,9 +166,8 @@ public final class DailyUpkeep implements AutoCloseable {
     long started = System.nanoTime();
     try {
       Futures.await(store.flush().copy().orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS));
-      long closedAt = Futures.await(store.compact());
-      checkpoints.build(store, () -> {});
-      summaries.write(store, closedAt, lastDue(closedAt) + Times.DAY + GRACE);
+      long closedAt = closeRuns(store);
+      summaries.write(store, closedAt, servedUntil(closedAt));
       turn.closedAt = closedAt;
     } finally {
       long ended = System.nanoTime();

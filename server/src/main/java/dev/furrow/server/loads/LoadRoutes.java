@@ -1,5 +1,6 @@
 package dev.furrow.server.loads;
 
+import dev.furrow.server.jobs.Foresight;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
@@ -72,11 +73,11 @@ public final class LoadRoutes {
    * @param hasServed whether the node has evaluated a request since it was last asked
    */
   public LoadRoutes(
-      NodeContext node, Routes routes, Visibility visibility, BooleanSupplier hasServed) {
+      NodeContext node, Routes routes, Visibility visibility, Foresight foresight, BooleanSupplier hasServed) {
     this.node = node;
     this.visibility = visibility;
     Stager stager = new Stager(node, new Pace(new ThisMachine(hasServed)));
-    Publisher publisher = new Publisher(node, visibility);
+    Publisher publisher = new Publisher(node, visibility, foresight);
     Access writer = Access.role(Role.WRITER);
     routes.post("/v1/loads", writer, this::begin).bodyLimit(FILE_LIST_LIMIT);
     routes

@@ -1,5 +1,6 @@
 package dev.furrow.server.loads;
 
+import dev.furrow.server.jobs.Foresight;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
@@ -47,8 +48,10 @@ final class Publisher {
   private final NodeContext node;
   private final Visibility visibility;
   private final Reconciler reconciler;
+  private final Foresight foresight;
 
-  Publisher(NodeContext node, Visibility visibility) {
+  Publisher(NodeContext node, Visibility visibility, Foresight foresight) {
+    this.foresight = foresight;
     this.node = node;
     this.visibility = visibility;
     reconciler = new Reconciler(node);
@@ -67,6 +70,7 @@ final class Publisher {
     }
     Completeness.requireLoaderFinished(node.currentCatalog().load(load.id()));
     node.submit(request, new Command.SealLoad(load.id()), Result.LoadChanged.class);
+    foresight.prepareFor(load.id());
     Long conflicts = null;
     for (int attempt = 1; node.catalog().load(load.id()).pending(); attempt++) {
       long comparedAt = node.timeline().time();

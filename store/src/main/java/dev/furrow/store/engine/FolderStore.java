@@ -258,6 +258,16 @@ public final class FolderStore implements ShardStore {
     if (order.asOf() > flushed().time()) {
       throw new IllegalArgumentException("Only what is flushed can be summarised");
     }
+    if (order.foreseenLoad() != 0
+        && loads.of(tableId).stream()
+            .noneMatch(
+                load ->
+                    load.id() == order.foreseenLoad()
+                        && load.ownsRange()
+                        && load.sealedAt() <= order.asOf()
+                        && load.publishedAt() > order.asOf())) {
+      throw FurrowException.refused("only a load that is sealed and unpublished can be foreseen");
+    }
     return new Drafts(summaries, tables.get(tableId), order, loads, health);
   }
 

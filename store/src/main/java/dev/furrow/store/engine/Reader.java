@@ -97,7 +97,7 @@ public final class Reader implements StoreReader {
       ShardStore store, Summary summary, EntityKey entity, long from, long to, Sight sight) {
     SummaryRun run = (SummaryRun) summary;
     return summarised.find(
-        ((FolderStore) store).tableAt(run.tableId(), sight), run, entity, from, to, sight);
+        ((FolderStore) store).tableAt(run.tableId(), sight), run, entity, from, to, run.adapt(sight));
   }
 
   @Override
@@ -121,12 +121,14 @@ public final class Reader implements StoreReader {
     for (int i = 0; i < eventsOf.length; i++) {
       Table table = folder.tableAt(eventsOf[i], sight);
       long since = EventFinder.EVER;
+      Sight adapted = sight;
       if (summaries[i] instanceof SummaryRun summary
           && prefetcher.addSummary(summary.recordsOf(entity.hash()), entity.hash())
-          && expectReloaded(table, summary, from, sight)) {
+          && expectReloaded(table, summary, from, summary.adapt(sight))) {
         since = summary.asOf();
+        adapted = summary.adapt(sight);
       }
-      expect(table, from, to, sight, since, Want.ALL_BLOCKS);
+      expect(table, from, to, adapted, since, Want.ALL_BLOCKS);
     }
     for (int tableId : latestOf) {
       expect(

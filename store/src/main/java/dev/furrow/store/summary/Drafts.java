@@ -1,5 +1,8 @@
 package dev.furrow.store.summary;
 
+import dev.furrow.store.Summary;
+import dev.furrow.store.Sight;
+import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -28,6 +31,8 @@ public final class Drafts implements SummaryWriter {
   private final Table table;
   private final Order order;
   private final Health health;
+  private final Loads realLoads;
+  private final Sight sight;
   private final LoadIndex loads;
   private final Table.Pinned pinned;
   private final EntityWalk walk;
@@ -41,7 +46,13 @@ public final class Drafts implements SummaryWriter {
     this.table = table;
     this.order = order;
     this.health = health;
-    this.loads = table.loads(loads);
+    realLoads = loads;
+    Loads counted =
+        order.foreseenLoad() == 0
+            ? loads
+            : new BackdatedLoads(loads.of(table.id()), order.foreseenLoad(), order.asOf());
+    sight = Sight.at(order.asOf(), counted).withoutEchoes();
+    this.loads = table.loads(counted);
     kept = new EdgeRows(order.fields(), table.dictionaries());
     pinned = table.pin(health, part -> part.maxTime() >= order.from() && isSummarised(part));
     walk =
@@ -53,6 +64,11 @@ public final class Drafts implements SummaryWriter {
   /** Reverted loads and hidden rows count too, since the horizon must lie after every row. */
   private boolean isSummarised(Part part) {
     return part instanceof Run && (!part.isStreamed() || part.minAccepted() <= order.asOf());
+  }
+
+  @Override
+  public Sight sight() {
+    return sight;
   }
 
   @Override
@@ -111,7 +127,7 @@ public final class Drafts implements SummaryWriter {
       long uid = UUID.randomUUID().getLeastSignificantBits();
       long baseUid = order.base() instanceof SummaryRun base ? base.label().uid() : uid;
       for (TimeRange serves : order.serves()) {
-        var label = new SummaryFile.Label(table.id(), uid, baseUid, order.asOf(), serves);
+        var label = new SummaryFile.Label(table.id(), uid, baseUid, order.asOf(), serves, order.foreseenLoad());
         writers.add(new SummaryRunWriter(shelf, label, order.layout()));
       }
     }
@@ -126,13 +142,27 @@ public final class Drafts implements SummaryWriter {
         drafts.addAll(writer.finish());
       }
       if (order.base() == null) {
-        shelf.replace(table.id(), drafts);
+        shelf.replace(table.id(), drafts, this::isStillUseful);
       } else {
         shelf.supplement(drafts);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether an earlier summary should stay beside the new ones. */
+  private boolean isStillUseful(SummaryRun earlier) {
+    if (earlier.serves().to() <= order.asOf()) {
+      return false;
+    }
+    if (order.foreseenLoad() != 0) {
+      Summary serving = shelf.find(table.id(), earlier.serves().to() - 1, Sight.at(order.asOf(), realLoads));
+      return earlier.equals(serving);
+    }
+    return table.loads(realLoads).find(earlier.foreseenLoad()) instanceof LoadState awaited
+        && !awaited.abandoned()
+        && awaited.publishedAt() > order.asOf();
   }
 
   @Override

@@ -39,6 +39,9 @@ record SummaryFile(
   static final long MAGIC = 0x4D53574F52525546L; // "FURROWSM"
   private static final int VERSION = 2;
 
+  /** Like version 2, with a foreseen load after the label's other parts. */
+  private static final int FORESEEING_VERSION = 3;
+
   /** As with a segment, reads take no reference, and one that outlasts this is refused. */
   private static final int GRACE_SECONDS = 10;
 
@@ -48,14 +51,14 @@ record SummaryFile(
    * @param uid random, and shared by the summaries that were written together
    * @param baseUid that of the summary that it supplements, or its own
    */
-  record Label(int tableId, long uid, long baseUid, long asOf, TimeRange serves) {
+  record Label(int tableId, long uid, long baseUid, long asOf, TimeRange serves, long foreseenLoad) {
     boolean isBase() {
       return uid == baseUid;
     }
 
     /** Its own, unless it is a supplement's. */
     Label ofBase() {
-      return new Label(tableId, baseUid, baseUid, asOf, serves);
+      return new Label(tableId, baseUid, baseUid, asOf, serves, foreseenLoad);
     }
   }
 
@@ -63,14 +66,19 @@ record SummaryFile(
     Health health = new Health();
     ByteSource file = LocalFile.at(path, health);
     try {
-      Bytes.Reader in = RecordFile.readFooter(file).expectVersion(VERSION, "a summary");
+      Bytes.Reader in = RecordFile.readFooter(file);
+      int version = in.int8();
+      if (version != VERSION && version != FORESEEING_VERSION) {
+        throw file.damaged("it is of format " + version);
+      }
       return new SummaryFile(
           new Label(
               in.count(),
               in.int64(),
               in.int64(),
               in.int64(),
-              new TimeRange(in.int64(), in.int64())),
+              new TimeRange(in.int64(), in.int64()),
+              version == FORESEEING_VERSION ? in.int64() : 0),
           in.count(),
           in.count() != 0,
           in.int64(),
@@ -85,9 +93,13 @@ record SummaryFile(
 
   static byte[] footer(
       Label label, int number, boolean isLast, long firstHash, byte[] layout, HashIndex index) {
-    Bytes.Writer out = new Bytes.Writer().int8(VERSION).varint(label.tableId());
+    boolean foresees = label.foreseenLoad() != 0;
+    Bytes.Writer out = new Bytes.Writer().int8(foresees ? FORESEEING_VERSION : VERSION).varint(label.tableId());
     out.int64(label.uid()).int64(label.baseUid()).int64(label.asOf());
     out.int64(label.serves().from()).int64(label.serves().to());
+    if (foresees) {
+      out.int64(label.foreseenLoad());
+    }
     index.write(out.varint(number).varint(isLast ? 1 : 0).int64(firstHash).sized(layout));
     return out.toArray();
   }

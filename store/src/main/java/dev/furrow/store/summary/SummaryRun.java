@@ -1,5 +1,6 @@
 package dev.furrow.store.summary;
 
+import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -29,6 +30,7 @@ public final class SummaryRun implements Summary {
   private final TimeRange serves;
   private volatile List<SummaryRun> supplements = List.of();
   private volatile @Nullable Object attachment;
+  private volatile @Nullable BackdatedLoads backdated;
   private volatile Changes changes = new Changes(LoadIndex.EMPTY, new LoadState[0]);
 
   /** The loads that were published or reverted since, by one account of the table's loads. */
@@ -64,6 +66,32 @@ public final class SummaryRun implements Summary {
 
   public int tableId() {
     return tableId;
+  }
+
+  /** Whether it can serve a sight, as far as the load that it foresaw decides that. */
+  boolean suits(Sight sight) {
+    return foreseenLoad() == 0
+        || (sight.acceptedBy() >= asOf && backdate(sight.loads()).standInAt(sight.acceptedBy()));
+  }
+
+  /** A sight of the same rows as one that it {@link #suits}, to which a foreseen load is no news. */
+  public Sight adapt(Sight sight) {
+    return foreseenLoad() == 0 ? sight : Sight.at(sight.acceptedBy(), backdate(sight.loads()));
+  }
+
+  private BackdatedLoads backdate(Loads loads) {
+    List<LoadState> real = loads.of(tableId);
+    BackdatedLoads known = backdated;
+    if (known == null || !known.areOf(real)) {
+      known = new BackdatedLoads(real, foreseenLoad(), asOf);
+      backdated = known;
+    }
+    return known;
+  }
+
+  @Override
+  public long foreseenLoad() {
+    return label().foreseenLoad();
   }
 
   boolean isSound() {
@@ -127,7 +155,7 @@ public final class SummaryRun implements Summary {
 
   @Override
   public boolean isOvertaken(long from, Sight sight) {
-    return sight.loads().of(tableId).stream()
+    return adapt(sight).loads().of(tableId).stream()
         .anyMatch(load -> differs(load, sight) && owns(load, from, asOf));
   }
 

@@ -1,5 +1,7 @@
 package dev.furrow.store.summary;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Summary;
@@ -30,6 +32,12 @@ public final class SummaryShelf {
   private static final Logger LOG = LoggerFactory.getLogger(SummaryShelf.class);
   private static final String SUMMARY = ".summary";
   private static final String DRAFT = "-draft";
+
+  /** Those that foresaw a load first, since they serve only once that has outdated the others. */
+  private static final Comparator<SummaryRun> BY_PREFERENCE =
+      Comparator.comparing((SummaryRun summary) -> summary.foreseenLoad() != 0)
+          .thenComparingLong(SummaryRun::asOf)
+          .reversed();
 
   private final Path folder;
   private final long fileBytes;
@@ -76,14 +84,13 @@ public final class SummaryShelf {
     }
   }
 
-  /** Supplements last, and otherwise the newest first: a crash may have left the replaced ones. */
+  /** Supplements last, and otherwise the best first: a crash may have left the replaced ones. */
   private static List<SummaryRun> assemble(List<SummaryFile> files) {
     return files.stream().collect(Collectors.groupingBy(SummaryFile::label)).values().stream()
         .map(SummaryRun::new)
         .sorted(
-            Comparator.comparing((SummaryRun summary) -> summary.label().isBase())
-                .thenComparingLong(SummaryRun::asOf)
-                .reversed())
+            Comparator.comparing((SummaryRun summary) -> !summary.label().isBase())
+                .thenComparing(BY_PREFERENCE))
         .toList();
   }
 
@@ -104,7 +111,8 @@ public final class SummaryShelf {
       SummaryRun summary = summaries.get(i);
       if (summary.serves().contains(eventTime)
           && summary.asOf() <= sight.acceptedBy()
-          && summary.isSound()) {
+          && summary.isSound()
+          && summary.suits(sight)) {
         return summary;
       }
     }
@@ -119,10 +127,17 @@ public final class SummaryShelf {
     return folder.resolve("table" + tableId + "-" + UUID.randomUUID() + SUMMARY + DRAFT);
   }
 
-  /** Puts finished drafts, perhaps none, in the place of a table's summaries. */
-  synchronized void replace(int tableId, List<Path> drafts) throws IOException {
-    List<SummaryRun> replaced = byTable.put(tableId, publish(drafts));
-    for (SummaryRun summary : Objects.requireNonNullElse(replaced, List.<SummaryRun>of())) {
+  /** Puts finished drafts, perhaps none, in the place of a table's summaries, but for some. */
+  synchronized void replace(int tableId, List<Path> drafts, Predicate<SummaryRun> stays)
+      throws IOException {
+    Map<Boolean, List<SummaryRun>> earlier =
+        byTable.getOrDefault(tableId, List.of()).stream().collect(Collectors.partitioningBy(stays));
+    byTable.put(
+        tableId,
+        Stream.concat(publish(drafts).stream(), earlier.getOrDefault(true, List.of()).stream())
+            .sorted(BY_PREFERENCE)
+            .toList());
+    for (SummaryRun summary : earlier.getOrDefault(false, List.of())) {
       delete(summary);
     }
   }
@@ -162,7 +177,7 @@ public final class SummaryShelf {
   public void retain(Set<Integer> tableIds) throws IOException {
     for (int tableId : byTable.keySet()) {
       if (!tableIds.contains(tableId)) {
-        replace(tableId, List.of());
+        replace(tableId, List.of(), _ -> false);
       }
     }
   }

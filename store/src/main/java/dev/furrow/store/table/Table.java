@@ -154,6 +154,9 @@ public final class Table {
   }
 
   public LoadIndex loads(Loads loads) {
+    if (loads instanceof BackdatedLoads own) {
+      return own.index();
+    }
     return id < 0 ? LoadIndex.EMPTY : loadCache.indexOf(loads.of(id));
   }
 }

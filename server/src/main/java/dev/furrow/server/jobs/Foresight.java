@@ -1,0 +1,107 @@
+package dev.furrow.server.jobs;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Load;
+import dev.furrow.core.Bytes;
+import dev.furrow.core.Futures;
+import dev.furrow.net.MessageType;
+import dev.furrow.net.Transport;
+import dev.furrow.server.node.NodeContext;
+import dev.furrow.store.ShardStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Has every copy write summaries that count a sealed load in, before it is published. Otherwise a
+ * long correction would leave all of them without at the same instant. Summaries change no answer,
+ * so a node that fails, dies or takes too long is left to catch up afterwards.
+ */
+public final class Foresight {
+  private static final MessageType PREPARE = new MessageType(91, MessageType.Lane.BULK);
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(30);
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  // How long a copy that is behind, or whose disk is full or hangs, holds a publication up.
+  private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(2);
+  private static final Duration FLUSH_WAIT = Duration.ofSeconds(20);
+
+  private final NodeContext node;
+  private final DailyUpkeep daily;
+
+  public Foresight(NodeContext node, DailyUpkeep daily) {
+    this.node = node;
+    this.daily = daily;
+    node.transport().on(PREPARE, (_, body) -> prepareHere(new Bytes.Reader(body)));
+  }
+
+  /** Returns once the live nodes are ready for a load that this node knows to be sealed. */
+  public void prepareFor(long loadId) {
+    Catalog catalog = node.catalog();
+    Load load = catalog.load(loadId);
+    if (!load.pending() || !daily.mayForesee(load)) {
+      return;
+    }
+    byte[] question = new Bytes.Writer().int64(loadId).int64(load.state().sealedAt()).toArray();
+    Map<String, CompletableFuture<byte[]>> answers =
+        catalog.placements().stream()
+            .flatMap(placement -> placement.members().stream())
+            .distinct()
+            .filter(this::isLive)
+            .collect(
+                Collectors.toMap(
+                    Function.identity(),
+                    member ->
+                        node.transport()
+                            .call(
+                                NodeContext.addressOf(catalog.node(member)),
+                                PREPARE,
+                                question,
+                                LONGEST_WAIT)));
+    while (!answers.isEmpty()) {
+      answers.entrySet().removeIf(each -> !isLive(each.getKey()) || endsSoon(each.getValue()));
+    }
+  }
+
+  private boolean isLive(String member) {
+    return node.timeline().liveNodes().contains(member);
+  }
+
+  private static boolean endsSoon(CompletableFuture<?> work) {
+    return Futures.await(
+        work.handle((_, _) -> true)
+            .completeOnTimeout(false, POLL.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  private CompletableFuture<byte[]> prepareHere(Bytes.Reader question) {
+    long loadId = question.int64();
+    long sealedAt = question.int64();
+    List<CompletableFuture<Void>> copies =
+        node.shards().status().stream()
+            .map(
+                copy ->
+                    node.shards()
+                        .awaitReadable(copy.shard(), sealedAt, CATCH_UP_WAIT)
+                        .thenComposeAsync(
+                            store -> prepare(store, node.catalog().load(loadId)),
+                            Thread::startVirtualThread))
+            .toList();
+    return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> Transport.EMPTY);
+  }
+
+  private CompletableFuture<Void> prepare(ShardStore store, Load load) {
+    if (!daily.shouldForesee(store, load)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return store
+        .flush()
+        .copy()
+        .orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS)
+        .thenCompose(_ -> daily.foresee(store, load));
+  }
+}
