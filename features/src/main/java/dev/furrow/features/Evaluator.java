@@ -42,6 +42,9 @@ public final class Evaluator {
 
   private static final byte NOT_AT_ALL = 3;
 
+  /** An idle evaluator keeps its last plan alive, and buffers to match, unless it is larger. */
+  private static final long KEPT_PLAN_BYTES = Runtime.getRuntime().maxMemory() / 512;
+
   private static final LongAdder SUMMARISED_SCANS = new LongAdder();
 
   private final StoreReader reader;
@@ -50,7 +53,7 @@ public final class Evaluator {
   private final Effort effort;
   private Fold fold;
   private Recall recall;
-  private final Scans scans = new Scans();
+  private Scans scans = new Scans();
   private final Values values = new Values();
   private byte[] modes = {};
 
@@ -97,13 +100,14 @@ public final class Evaluator {
     try {
       return readServed(plan, catalog, store, entity, eventTime, asOf, inputs);
     } finally {
-      release();
+      release(plan);
     }
   }
 
   /** Keeps nothing large for the next read, since the thread may idle until then. */
-  private void release() {
-    if (reader.release() || fold.isWide()) {
+  private void release(Plan plan) {
+    if (reader.release() || fold.isWide() || plan.bytes() > KEPT_PLAN_BYTES) {
+      scans = new Scans();
       fold = new Fold(effort);
       recall = new Recall(effort);
     }
@@ -144,7 +148,7 @@ public final class Evaluator {
           || new Presence(reader, store, entity, Sight.at(asOf, catalog::loadStates))
               .inAnyTable(plan, catalog);
     } finally {
-      release();
+      release(plan);
     }
   }
 
@@ -165,7 +169,7 @@ public final class Evaluator {
     try {
       return readForTraining(plan, catalog, store, entity, time, snapshot, inputs);
     } finally {
-      release();
+      release(plan);
     }
   }
 

@@ -21,6 +21,13 @@ public final class Plan {
   /** The most features in a plan, counting those that they are derived from. */
   public static final int MAX_FEATURES = 10_000;
 
+  /** The most characters in the filters and expressions of those features. */
+  public static final int MAX_CHARACTERS = 1_000_000;
+
+  // Each is more than was measured.
+  private static final int BYTES_PER_FEATURE = 1024;
+  private static final int BYTES_PER_CHARACTER = 64;
+
   /**
    * The features of one stored view: their places among the values, and their fields in ascending
    * order.
@@ -77,6 +84,7 @@ public final class Plan {
   final int[] inputIndexes;
   final Inputs.Readers inputReaders;
 
+  private final int characters;
   private final List<FeatureRef> refs;
   private final List<Field> inputs;
   private final List<Availability.Subject> subjects;
@@ -97,6 +105,7 @@ public final class Plan {
     inputIndexes = compiled.inputIndexes();
     inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
+    characters = compiled.characters();
   }
 
   /** A plan for scoring and training. Refuses unknown features, and a mix of entity types. */
@@ -124,6 +133,11 @@ public final class Plan {
 
   public FieldType type(int index) {
     return types[index];
+  }
+
+  /** About the most heap that it takes. */
+  public int bytes() {
+    return BYTES_PER_FEATURE * (1 + types.length) + BYTES_PER_CHARACTER * characters;
   }
 
   /** What its derived features take from a request. */

@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import java.util.Objects;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
@@ -52,6 +53,7 @@ final class PlanCompiler {
   private final List<Plan.Derivation> derivations = new ArrayList<>();
   private final List<Availability.Subject> subjects = new ArrayList<>();
   private String entity = "";
+  private int characters;
 
   PlanCompiler(Catalog catalog, List<FeatureRef> refs, Detail detail) {
     this.catalog = catalog;
@@ -89,6 +91,7 @@ final class PlanCompiler {
   private FieldType placeAggregate(Feature feature, AggregatedView view, int index) {
     Table source = catalog.table(feature.view().tableId());
     Aggregate aggregate = view.features().get(feature.index());
+    count(Objects.requireNonNullElse(aggregate.where(), ""));
     Aggregation aggregation = Aggregation.of(aggregate, source.schema());
     Window window = Window.of(aggregate, source.origin());
     scans
@@ -100,6 +103,7 @@ final class PlanCompiler {
 
   private FieldType placeDerived(Feature feature, DerivedView view, int index) {
     String text = view.features().get(feature.index()).expr();
+    count(text);
     // Placed first, or the compiler's recursion for each level would stand on that of the next.
     for (String name : ExprCompiler.names(text)) {
       if (view.uses().containsKey(name) || findInput(view, name).isPresent()) {
@@ -159,6 +163,20 @@ final class PlanCompiler {
       throw new FurrowException(
           ErrorCode.TOO_LARGE, "one read takes at most " + Plan.MAX_FEATURES + " features");
     }
+  }
+
+  private void count(String expression) {
+    characters += expression.length();
+    if (characters > Plan.MAX_CHARACTERS) {
+      throw new FurrowException(
+          ErrorCode.TOO_LARGE,
+          "one read takes features with at most %d characters of filters and expressions"
+              .formatted(Plan.MAX_CHARACTERS));
+    }
+  }
+
+  int characters() {
+    return characters;
   }
 
   private void checkEntity(Feature feature) {

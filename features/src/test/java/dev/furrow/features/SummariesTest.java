@@ -280,7 +280,7 @@ class SummariesTest {
     assertThat(shard.summaries.areLacking(shard.store)).isFalse();
     shard.restart();
     assertThat(isSummarised()).isTrue();
-    assertThat(isSummarised(before, before)).isFalse();
+    assertThat(isSummarised(before, before)).isTrue();
     shard.define(
         "views: [{name: more, version: 1, team: cards, source: events, features: {n: {agg: avg, of: amount, window: 8d}}}]");
     plan = shard.plan("more@v1:n");

@@ -73,15 +73,9 @@ public final class Reading {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded,
       List<Value> values) {}
 
-  private static final int CACHED_FEATURES = 100_000;
-
   private final NodeContext node;
   private final ShardCall<byte[], byte[]> onAnyCopy;
-  private final Cache<List<String>, Plan> plans =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHED_FEATURES)
-          .<List<String>, Plan>weigher((features, _) -> features.size())
-          .build();
+  private final Cache<List<String>, Plan> plans = PlanCaches.create(plan -> plan);
 
   public Reading(NodeContext node, Routes routes, Evaluators evaluators) {
     this.node = node;

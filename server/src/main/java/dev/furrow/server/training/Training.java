@@ -1,5 +1,6 @@
 package dev.furrow.server.training;
 
+import dev.furrow.server.serving.PlanCaches;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.Catalog;
@@ -45,15 +46,12 @@ public final class Training {
   /** The room that a text is expected to take. */
   private static final int BYTES_PER_TEXT = 256;
 
-  private static final int CACHED_RECIPES = 64;
-
   private record Compiled(Plan plan, Feeds feeds) {}
 
   private final NodeContext node;
   private final Evaluators evaluators;
   private final ShardCall<byte[], byte[]> inShard;
-  private final Cache<List<FeatureRef>, Compiled> compiled =
-      Caffeine.newBuilder().maximumSize(CACHED_RECIPES).build();
+  private final Cache<List<FeatureRef>, Compiled> compiled = PlanCaches.create(Compiled::plan);
 
   public Training(NodeContext node, Evaluators evaluators) {
     this.node = node;

@@ -1,0 +1,102 @@
+package dev.furrow.acceptance;
+
+import static org.awaitility.Awaitility.await;
+import dev.furrow.core.FurrowException;
+import java.util.Objects;
+import java.time.Duration;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.client.Body;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.ReadRequest;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
+import dev.furrow.local.LocalCluster;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Reads whose plans are far larger than the lists of names that they ask for. */
+class LargePlansTest {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      TestCluster.of(
+          LocalCluster.Options.defaults().nodes(1).shards(1).jvmOptions(List.of("-Xmx128m")));
+
+  private static final int SUMS = 1600;
+  private static final int GROUPS = 8;
+  private static final int READS = 100;
+
+  @AutoClose private static FurrowClient client;
+
+  @BeforeAll
+  static void define() {
+    Owner owner = Owner.of(CLUSTER);
+    client = owner.client();
+    int each = SUMS / GROUPS;
+    String sum = "s%1$d: {agg: sum, of: amount, window: 30d, where: 'amount == %1$d'}";
+    IntFunction<String> group =
+        g -> "g%d: {expr: 'max(%s)'}".formatted(g, list(each, n -> "s" + (g * each + n)));
+    owner.apply(
+        """
+        sources:
+          - {name: payments, team: cards, entity: borrower, id: id, time: at, watermark: caught_up,
+             complete_from: 2020-01-01T00:00:00Z, fields: {amount: long, note: string}}
+        views:
+          - {name: sums, version: 1, team: cards, source: payments, features: {%s}}
+          - {name: groups, version: 1, team: cards, uses: {%s}, features: {%s}}
+          - {name: all, version: 1, team: cards, uses: {%s}, features: {most: {expr: 'max(%s)'}}}
+          - {name: wordy, version: 1, team: cards, source: payments,
+             features: {n: {agg: count, window: 30d, where: "note == '%s'"}}}
+        """
+            .formatted(
+                list(SUMS, sum::formatted),
+                list(SUMS, "s%1$d: 'sums@v1:s%1$d'"::formatted),
+                list(GROUPS, group),
+                list(GROUPS, "g%1$d: 'groups@v1:g%1$d'"::formatted),
+                list(GROUPS, g -> "g" + g),
+                "x".repeat(1900)));
+    String at = Times.format(Times.wallClock() - Times.HOUR);
+    client.write(
+        "payments", Body.json(List.of(Map.of("borrower", 1, "id", 1, "at", at, "amount", 7))));
+  }
+
+  @Test
+  void theNodeKeepsOnlyAsManyAsFit() {
+    for (int sum = 0; sum < READS; sum++) {
+      assertThat(firstValue(List.of("all@v1:most", "sums@v1:s" + sum))).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void oneWithTooMuchTextIsRefused() {
+    assertThatThrownBy(() -> firstValue(Collections.nCopies(600, "wordy@v1:n")))
+        .hasMessageContaining("characters of filters and expressions");
+    assertThat(firstValue(Collections.nCopies(500, "wordy@v1:n"))).isZero();
+  }
+
+  private static long firstValue(List<String> features) {
+    // A cold or busy node may take longer over a large plan than a client waits.
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsMatching(e -> e instanceof FurrowException f && f.code().retryable())
+        .until(() -> client.read(ReadRequest.of(EntityKey.of(1), features)), Objects::nonNull)
+        .values()
+        .getFirst()
+        .value()
+        .asLong();
+  }
+
+  private static String list(int count, IntFunction<String> item) {
+    return IntStream.range(0, count).mapToObj(item).collect(joining(","));
+  }
+}
