@@ -33,7 +33,7 @@ public final class Extent {
   }
 
   private final Table table;
-  private final Batches batches;
+  private final boolean hasSimulated;
   private final boolean upgraded;
   private final boolean existed;
   private final Coverage loaded;
@@ -56,7 +56,8 @@ public final class Extent {
       boolean existed,
       long lastsUntil) {
     this.table = history.table();
-    this.batches = batches;
+    // One is kept for each era, so it must not hold on to the batches.
+    hasSimulated = !batches.simulated().isEmpty();
     this.losses = losses;
     this.upgraded = upgraded;
     this.existed = existed;
@@ -71,7 +72,7 @@ public final class Extent {
         Coverage.NONE.plus(new TimeRange(streamedFrom, Times.NEVER)).minus(losses.refused());
     List<Long> addedAt = table.fieldsAddedAt();
     byField = new Coverage[addedAt.size() + 1];
-    byField[0] = fieldCoverage(streamed, lastsUntil, TableHistory.NO_FIELD);
+    byField[0] = fieldCoverage(batches, streamed, lastsUntil, TableHistory.NO_FIELD);
     for (int field = 0; field < addedAt.size(); field++) {
       long previous = field == 0 ? Times.BEGINNING : addedAt.get(field - 1);
       boolean same = upgraded ? history.cameWithPrevious(field) : addedAt.get(field) == previous;
@@ -79,6 +80,7 @@ public final class Extent {
           same
               ? byField[field]
               : fieldCoverage(
+                  batches,
                   streamed.minus(new TimeRange(Times.BEGINNING, addedAt.get(field))),
                   lastsUntil,
                   field);
@@ -129,7 +131,7 @@ public final class Extent {
   /** Whether such a row may count even where the field is covered. */
   public boolean mayCoverRowsWithout(int field, long first) {
     return mayHaveRowsWithout(field, first)
-        && (!batches.simulated().isEmpty() || field >= fieldsOfEveryRow);
+        && (hasSimulated || field >= fieldsOfEveryRow);
   }
 
   /** How often a batch view is loaded. */
@@ -172,7 +174,7 @@ public final class Extent {
   }
 
   /** As the store chooses rows: a simulated import yields to what serving had with the field. */
-  private Coverage fieldCoverage(Coverage streamed, long lastsUntil, int field) {
+  private Coverage fieldCoverage(Batches batches, Coverage streamed, long lastsUntil, int field) {
     Coverage covered =
         overlay(overlay(streamed, batches.simulated(), field), batches.served(), field)
             .plus(overlay(Coverage.NONE, batches.simulated(), field));
