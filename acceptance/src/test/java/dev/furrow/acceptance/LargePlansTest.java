@@ -1,22 +1,22 @@
 package dev.furrow.acceptance;
 
-import static org.awaitility.Awaitility.await;
-import dev.furrow.core.FurrowException;
-import java.util.Objects;
-import java.time.Duration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;

@@ -70,9 +70,12 @@ class ResumeTest {
 
       Object asked =
           Map.of(
-              "entity", 199_999,
-              "features", List.of("limits@v1:amount", "limits@v1:desk"),
-              "event_time", "2026-03-01T12:00:00Z");
+              "entity",
+              199_999,
+              "features",
+              List.of("limits@v1:amount", "limits@v1:desk"),
+              "event_time",
+              "2026-03-01T12:00:00Z");
       JsonNode values = client.post("/v1/read", asked).path("values");
       assertThat(values.at("/0/value").asString("")).isEmpty();
       assertThat(values.at("/1/value").asString()).isEqualTo("east");

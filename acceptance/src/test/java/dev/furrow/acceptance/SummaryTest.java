@@ -1,13 +1,12 @@
 package dev.furrow.acceptance;
 
-import dev.furrow.core.TimeRange;
-import dev.furrow.client.LoadRequest;
-import dev.furrow.client.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Promotion;
 import dev.furrow.client.Request;
 import dev.furrow.client.Rollback;
@@ -15,6 +14,7 @@ import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.net.URI;
 import java.time.Duration;

@@ -31,7 +31,12 @@ abstract class BatchCommand extends Subcommand implements Runnable {
     List<InputFile> files = InputFile.list(paths);
     List<LoadRequest.File> digests = Staging.digests(files);
     Staging load =
-        Staging.begin(session(), request().withFiles(digests).withReason(reason).withOptions(KeptOptions.encode(files, digests, options, publishing)));
+        Staging.begin(
+            session(),
+            request()
+                .withFiles(digests)
+                .withReason(reason)
+                .withOptions(KeptOptions.encode(files, digests, options, publishing)));
     long rows;
     try {
       rows = load.stage(files, options);

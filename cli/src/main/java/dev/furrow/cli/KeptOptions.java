@@ -1,21 +1,22 @@
 package dev.furrow.cli;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.furrow.files.InputFile;
-import dev.furrow.core.FileDigests;
 import dev.furrow.client.LoadRequest;
+import dev.furrow.core.FileDigests;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.files.DecimalMark;
+import dev.furrow.files.InputFile;
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The options that a load began with. They are kept with it, so that resuming it forgets none.
  *
- * @param arrangement a digest of the files' order and their folders' columns, which decide values too
+ * @param arrangement a digest of the files' order and their folders' columns, which decide values
+ *     too
  */
 record KeptOptions(
     String arrangement,
@@ -31,7 +32,11 @@ record KeptOptions(
     boolean hidePatches,
     boolean allowEmpty) {
 
-  static String encode(List<InputFile> files, List<LoadRequest.File> digests, RowOptions rows, PublishOptions publishing) {
+  static String encode(
+      List<InputFile> files,
+      List<LoadRequest.File> digests,
+      RowOptions rows,
+      PublishOptions publishing) {
     return Json.MAPPER.writeValueAsString(
         new KeptOptions(
             arrangementOf(files, digests),

@@ -61,7 +61,9 @@ final class Staging {
     return id;
   }
 
-  /** Sends the files as the load's first run would have, unless it got to the end, and publishes. */
+  /**
+   * Sends the files as the load's first run would have, unless it got to the end, and publishes.
+   */
   void resume(List<InputFile> files, RowOptions options, PublishOptions publishing) {
     if (!request.files().isEmpty()) {
       List<LoadRequest.File> digests = digests(files);

@@ -1,11 +1,11 @@
 package dev.furrow.features;
 
-import dev.furrow.core.LoadState;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.aggregate.Aggregation;
@@ -82,7 +82,8 @@ public final class Summaries {
       long asOf = lack.base().asOf();
       Sight sight = Sight.at(store.readableAt(), catalog.get()::loadStates);
       List<TimeRange> serves = new ArrayList<>(List.of(lack.base().serves()));
-      while (store.summary(lack.tableId(), serves.getLast().to(), sight) instanceof Summary next && next.asOf() == asOf) {
+      while (store.summary(lack.tableId(), serves.getLast().to(), sight) instanceof Summary next
+          && next.asOf() == asOf) {
         serves.add(next.serves());
       }
       SummaryPlan plan = plan(lack.members());
@@ -135,7 +136,8 @@ public final class Summaries {
 
   /** Whether a load could reach far into some store's summaries. */
   public boolean mayForesee(int tableId, LoadState load) {
-    return wanted.plans().containsKey(tableId) && reachesFar(load, Times.BEGINNING, load.sealedAt());
+    return wanted.plans().containsKey(tableId)
+        && reachesFar(load, Times.BEGINNING, load.sealedAt());
   }
 
   /** Whether publishing a load would take much of the use out of a store's summaries. */
@@ -159,7 +161,8 @@ public final class Summaries {
   public void foresee(ShardStore store, int tableId, long loadId, long asOf, long until) {
     if (wanted.plans().get(tableId) instanceof Wanted ofTable) {
       SummaryPlan plan = ofTable.plan();
-      write(store, tableId, plan, plan.order(asOf, stretches(asOf, until), null).foreseeing(loadId));
+      write(
+          store, tableId, plan, plan.order(asOf, stretches(asOf, until), null).foreseeing(loadId));
     }
   }
 
@@ -178,7 +181,8 @@ public final class Summaries {
       Summariser summariser = new Summariser(plan, order.serves(), writer);
       for (long leastRows = plan.leastRows(); writer.next(leastRows); ) {
         EntityKey entity = writer.entity();
-        int slices = reader.events(store, tableId, entity, order.from(), Times.NEVER, writer.sight());
+        int slices =
+            reader.events(store, tableId, entity, order.from(), Times.NEVER, writer.sight());
         if (slices > 0) {
           summariser.write(reader, slices, checkpoints);
         }

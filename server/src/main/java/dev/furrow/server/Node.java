@@ -1,6 +1,5 @@
 package dev.furrow.server;
 
-import dev.furrow.server.jobs.Foresight;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -29,6 +28,7 @@ import dev.furrow.server.ingest.LagGauges;
 import dev.furrow.server.ingest.Visibility;
 import dev.furrow.server.jobs.Backfills;
 import dev.furrow.server.jobs.DailyUpkeep;
+import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.jobs.Nightly;
 import dev.furrow.server.kafka.KafkaIngest;
 import dev.furrow.server.loads.GapGauges;
@@ -144,7 +144,7 @@ final class Node implements AutoCloseable {
     DailyUpkeep daily = own(new DailyUpkeep(node, checkpoints, storage.upkeep(), nightlyAt));
     addServices(node, routes, daily);
     own(new Backfills(node, routes, checkpoints, storage.upkeep(), daily));
-    Nightly nightly = own(new Nightly(node, routes, checkpoints, storage.upkeep(), daily));
+    Nightly nightly = own(new Nightly(node, routes, checkpoints, daily));
     if (simulated != null) {
       new SimulationRoutes(node, routes, simulated, storage, nightly, daily);
     }

@@ -2,6 +2,7 @@ package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public interface ShardStore extends AutoCloseable {
   /** The watermark of a lane or table that has promised nothing yet. */
   long NO_WATERMARK = Long.MIN_VALUE;
+
+  /** A past watermark that lagged by less may come to read as lagging by this much. */
+  long LEAST_KEPT_LAG = Times.SECOND;
 
   /**
    * Stores one log entry, whole or not at all. Every copy reaches the same verdict. Waits for a

@@ -22,14 +22,6 @@ class PromotionRehearsalTest extends ModelFixture {
   }
 
   @Test
-  void aVersionThatToleratesLessLagThanTheCopiesHaveIsRefused() {
-    challenge("hasty", NEEDS_TERM + "\ntolerate_lag: 1ms");
-    cli.text("score", "hasty", 1, "--input", "term=36");
-
-    assertRefused("hasty", "accepts a lag of");
-  }
-
-  @Test
   void aVersionWhoseInputCallersAlreadySendIsPromoted() {
     challenge("sent", NEEDS_TERM);
     assertThat(cli.run("promote", "sent", 2, "--dry-run").err()).contains("needs the inputs term");

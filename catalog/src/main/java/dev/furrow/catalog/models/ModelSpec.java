@@ -31,6 +31,9 @@ public record ModelSpec(
   /** The lag beyond which an answer is refused, or else marked as degraded. */
   public static final Duration STRICT_LAG = Duration.ofSeconds(5);
 
+  /** A stream's lag at a past instant is known to be at most this, or else exactly. */
+  public static final Duration LEAST_LAG = Duration.ofSeconds(1);
+
   /** What a request gets for a key that no table knows. */
   public enum UnknownEntity {
     /** A score that says so. */

@@ -6,6 +6,7 @@ import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class ModelParser {
         model.required("name").name(),
         model.required("team").name(),
         manifest,
-        model.optional("tolerate_lag").map(Element::positiveDuration).orElse(ModelSpec.STRICT_LAG),
+        model.optional("tolerate_lag").map(ModelParser::tolerance).orElse(ModelSpec.STRICT_LAG),
         model
             .optional("unknown_entity")
             .map(choice -> choice.oneOf(ModelSpec.UnknownEntity.class))
@@ -62,6 +63,14 @@ public final class ModelParser {
         model.optional("tags").map(ModelParser::tags).orElse(Map.of()),
         model.orNull("training_set", ModelParser::text),
         model.orNull("mlflow_run", ModelParser::text));
+  }
+
+  private static Duration tolerance(Element given) {
+    Duration tolerance = given.duration();
+    if (tolerance.compareTo(ModelSpec.LEAST_LAG) < 0) {
+      throw given.error("must be at least 1s, since smaller lags are not kept for training sets");
+    }
+    return tolerance;
   }
 
   private static List<ModelSpec.Input> manifest(Element features) {

@@ -130,8 +130,7 @@ public final class Extent {
 
   /** Whether such a row may count even where the field is covered. */
   public boolean mayCoverRowsWithout(int field, long first) {
-    return mayHaveRowsWithout(field, first)
-        && (hasSimulated || field >= fieldsOfEveryRow);
+    return mayHaveRowsWithout(field, first) && (hasSimulated || field >= fieldsOfEveryRow);
   }
 
   /** How often a batch view is loaded. */

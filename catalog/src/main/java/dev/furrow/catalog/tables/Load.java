@@ -75,11 +75,13 @@ public record Load(
   }
 
   public Load renewed(long until) {
-    return new Load(state, tableId, author, begunAt, until, fieldCount, files, options, count, report);
+    return new Load(
+        state, tableId, author, begunAt, until, fieldCount, files, options, count, report);
   }
 
   public Load withCount(Count count) {
-    return new Load(state, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
+    return new Load(
+        state, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
   }
 
   public Load withFilesAbridged() {
@@ -91,7 +93,8 @@ public record Load(
         expiresAt,
         fieldCount,
         FileList.abridged(files),
-        options, count,
+        options,
+        count,
         report);
   }
 
@@ -127,6 +130,7 @@ public record Load(
             publishedAt,
             revertedAt,
             abandoned);
-    return new Load(next, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
+    return new Load(
+        next, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
   }
 }

@@ -51,7 +51,13 @@ public final class SummaryPlan {
 
   public SummaryWriter.Order order(long asOf, List<TimeRange> serves, @Nullable Summary base) {
     return new SummaryWriter.Order(
-        asOf, start(serves.getFirst().from()), serves, fields, layout, base, base == null ? 0 : base.foreseenLoad());
+        asOf,
+        start(serves.getFirst().from()),
+        serves,
+        fields,
+        layout,
+        base,
+        base == null ? 0 : base.foreseenLoad());
   }
 
   /** How many rows an entity needs to be worth a record. */

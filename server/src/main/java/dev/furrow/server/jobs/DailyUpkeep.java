@@ -76,6 +76,10 @@ public final class DailyUpkeep implements AutoCloseable {
     schedule = new Periodic("daily-upkeep", PAUSE, () -> tendAll(Urgency.WHEN_RESTED));
   }
 
+  Executor threads() {
+    return threads;
+  }
+
   /** The last time, up to another, at which a day's work came due. */
   long lastDue(long time) {
     return time - Math.floorMod(time - dayStart, Times.DAY);

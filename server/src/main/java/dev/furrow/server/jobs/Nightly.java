@@ -6,6 +6,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.registry.Command;
@@ -15,12 +16,12 @@ import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.ShardStore;
-import dev.furrow.store.Upkeep;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The batch path's daily run: on every shard it checks a sample of the checkpoints against their
@@ -39,22 +40,20 @@ public final class Nightly implements AutoCloseable {
   private final NodeContext node;
   private final Checkpoints checkpoints;
   private final DailyUpkeep daily;
-  private final ShardCall<Boolean, Checkpoints.Verification> onShard;
+  private final ShardCall<byte[], byte[]> onShard;
   private final Periodic schedule;
 
-  public Nightly(
-      NodeContext node, Routes routes, Checkpoints checkpoints, Upkeep upkeep, DailyUpkeep daily) {
+  public Nightly(NodeContext node, Routes routes, Checkpoints checkpoints, DailyUpkeep daily) {
     this.node = node;
     this.checkpoints = checkpoints;
     this.daily = daily;
     onShard =
         node.calls()
-            .json(
+            .async(
                 "nightly",
                 ShardCalls.Pace.BACKGROUND,
-                Boolean.class,
-                Checkpoints.Verification.class,
-                (_, store, tendsFirst) -> upkeep.run(() -> check(store, tendsFirst)));
+                (_, store, tendsFirst) ->
+                    check(store, Json.read(tendsFirst, Boolean.class)).thenApply(Json::bytes));
     routes.post("/v1/nightly", Access.role(Role.ADMINISTRATOR), _ -> run(/* tendsFirst= */ true));
     Gauge.builder("furrow.nightly.age.seconds", this::ageSeconds).register(node.metrics());
     schedule = new Periodic("nightly", PAUSE, this::runIfDue);
@@ -84,7 +83,10 @@ public final class Nightly implements AutoCloseable {
 
   private NightlyRun run(boolean tendsFirst) {
     long startedAt = Futures.await(node.timeline().barrier());
-    List<Checkpoints.Verification> shards = onShard.onAll(startedAt, tendsFirst);
+    List<Checkpoints.Verification> shards =
+        onShard.onAll(startedAt, Json.bytes(tendsFirst)).stream()
+            .map(answer -> Json.read(answer, Checkpoints.Verification.class))
+            .toList();
     Command record =
         new Command.RecordNightlyRun(
             startedAt,
@@ -95,15 +97,26 @@ public final class Nightly implements AutoCloseable {
     return Objects.requireNonNull(node.catalog().lastNightlyRun());
   }
 
-  private Checkpoints.Verification check(ShardStore store, boolean tendsFirst) {
+  /** The long steps take the upkeep's threads, so that loads keep the batch threads. */
+  private CompletableFuture<Checkpoints.Verification> check(ShardStore store, boolean tendsFirst) {
+    return CompletableFuture.runAsync(this::requireRoom, node.workers().background())
+        .thenCompose(
+            _ ->
+                tendsFirst
+                    ? daily.tend(store, DailyUpkeep.Urgency.NOW)
+                    : CompletableFuture.completedFuture(null))
+        .thenApplyAsync(_ -> verify(store), daily.threads());
+  }
+
+  private void requireRoom() {
     // A flush never fails: it tries again for as long as the disk is full.
     if (node.dataFolder().toFile().getUsableSpace() < LEAST_FREE_BYTES) {
       throw FurrowException.unavailable(
           "the disk of node " + node.self().name() + " is full; make room, and try again");
     }
-    if (tendsFirst) {
-      Futures.await(daily.tend(store, DailyUpkeep.Urgency.NOW));
-    }
+  }
+
+  private Checkpoints.Verification verify(ShardStore store) {
     checkpoints.build(store, () -> {});
     Checkpoints.Verification sample = checkpoints.verify(store, SAMPLE, new SplittableRandom());
     if (sample.wrong() == 0 && sample.checked() < SMALL_SAMPLE) {

@@ -1,6 +1,5 @@
 package dev.furrow.server.loads;
 
-import dev.furrow.server.jobs.Foresight;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
@@ -21,6 +20,7 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.RowBodies;
 import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.node.NodeContext;
 import java.time.Duration;
 import java.util.List;
@@ -73,7 +73,11 @@ public final class LoadRoutes {
    * @param hasServed whether the node has evaluated a request since it was last asked
    */
   public LoadRoutes(
-      NodeContext node, Routes routes, Visibility visibility, Foresight foresight, BooleanSupplier hasServed) {
+      NodeContext node,
+      Routes routes,
+      Visibility visibility,
+      Foresight foresight,
+      BooleanSupplier hasServed) {
     this.node = node;
     this.visibility = visibility;
     Stager stager = new Stager(node, new Pace(new ThisMachine(hasServed)));

@@ -1,6 +1,5 @@
 package dev.furrow.server.loads;
 
-import dev.furrow.server.jobs.Foresight;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
@@ -13,6 +12,7 @@ import dev.furrow.registry.Command.PublishLoad;
 import dev.furrow.registry.Result;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.node.NodeContext;
 import java.util.List;
 import java.util.Objects;

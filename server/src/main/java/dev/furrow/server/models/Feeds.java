@@ -64,12 +64,22 @@ public final class Feeds {
     return new Feeds(plan.tableIds().mapToObj(catalog::table).toList());
   }
 
-  /** As it stood at {@code asOf}, which may be long ago. */
+  /** At a copy's newest instant. */
   public Lag lag(Catalog catalog, ShardStore store, @Nullable EntityKey entity, long asOf) {
+    return lag(catalog, store, entity, asOf, false);
+  }
+
+  /** As it stood at {@code asOf}, which may be long ago. It never changes. */
+  public Lag replayedLag(Catalog catalog, ShardStore store, EntityKey entity, long asOf) {
+    return lag(catalog, store, entity, asOf, catalog.cluster().isUpgraded(asOf));
+  }
+
+  private Lag lag(
+      Catalog catalog, ShardStore store, @Nullable EntityKey entity, long asOf, boolean lasting) {
     Lag worst = ofClocks(catalog, asOf);
     for (int feed = 0; feed < tableIds.length; feed++) {
       Extent extent = catalog.history(tableIds[feed]).at(asOf);
-      long age = extent.lag(watermark(catalog, feed, store, entity, asOf), asOf);
+      long age = extent.lag(watermark(catalog, feed, store, entity, asOf, lasting), asOf);
       worst = judge(worst, catalog, feed, extent, age, asOf);
     }
     return worst;
@@ -87,12 +97,13 @@ public final class Feeds {
       long time,
       long snapshot) {
     Lag worst = ofClocks(catalog, time);
+    boolean upgraded = catalog.cluster().isUpgraded(snapshot);
     for (int feed = 0; feed < tableIds.length; feed++) {
       TableHistory history = catalog.history(tableIds[feed]);
-      long watermark = watermark(catalog, feed, store, entity, time);
+      long watermark = watermark(catalog, feed, store, entity, time, upgraded);
       Extent served = history.inHindsight(time, snapshot);
       long age = served.lag(watermark, time);
-      if (!catalog.cluster().isUpgraded(snapshot)) {
+      if (!upgraded) {
         age = Math.min(age, sinceLaterImport(history, time, snapshot));
         worst = judge(worst, catalog, feed, served, age, time);
         continue;
@@ -113,12 +124,20 @@ public final class Feeds {
     return ahead == 0 ? Lag.NONE : new Lag("", Math.abs(ahead), ahead < 0, 0);
   }
 
+  /** A {@code lasting} one leaves out what a copy will forget: how small a small lag was. */
   private long watermark(
-      Catalog catalog, int feed, ShardStore store, @Nullable EntityKey entity, long asOf) {
+      Catalog catalog,
+      int feed,
+      ShardStore store,
+      @Nullable EntityKey entity,
+      long asOf,
+      boolean lasting) {
     Table table = catalog.table(tableIds[feed]);
-    return table.stream() == null
-        ? Times.BEGINNING
-        : Watermarks.of(catalog, table, store, entity, asOf);
+    if (table.stream() == null) {
+      return Times.BEGINNING;
+    }
+    long watermark = Watermarks.of(catalog, table, store, entity, asOf);
+    return lasting ? Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG) : watermark;
   }
 
   /** Adds a feed whose watermark is {@code age} behind. */

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +40,24 @@ final class Hedge<R> {
   /**
    * @param worthRacing asked of the latest node each time that {@code patience} runs out
    * @param silent asked then of each node that has yet to answer; nobody waits for those alone
+   * @param whyEnded asked then too; once it gives a reason, that is the answer
    */
   static <R> CompletableFuture<R> race(
       List<String> nodes,
       Duration patience,
       Predicate<String> worthRacing,
       Predicate<String> silent,
+      Supplier<@Nullable FurrowException> whyEnded,
       Function<String, CompletableFuture<R>> ask) {
     Hedge<R> hedge = new Hedge<>(nodes, ask);
     hedge.askNext();
     if (!hedge.result.isDone()) {
       Runnable check =
           () -> {
+            if (whyEnded.get() instanceof FurrowException ended) {
+              hedge.fail(ended);
+              return;
+            }
             if (worthRacing.test(nodes.get(Math.min(hedge.asked.get(), nodes.size()) - 1))) {
               hedge.askNext();
             }

@@ -196,6 +196,7 @@ public final class ShardCalls {
         patience,
         node -> awaited || !timeline.liveNodes().contains(node),
         node -> awaited && copies.isSilent(node),
+        whole::whyEnded,
         node -> {
           if (node.equals(self.name())) {
             Ticket ticket = whole.forAttempt();

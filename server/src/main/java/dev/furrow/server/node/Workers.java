@@ -26,7 +26,8 @@ public final class Workers implements AutoCloseable {
     // They are many so as to wait for a disk. If they all compute, they crowd the loops out.
     FairPool excess = FairPool.prompt(size, LINE, Niceness.yieldingThreads("excess"));
     interactive = FairPool.prompt(size, Math.max(2, cores / 2), readers, excess);
-    background = FairPool.patient(cores, LINE, Niceness.yieldingThreads("batch"));
+    background =
+        FairPool.patient(cores, Math.max(2, cores / 2), LINE, Niceness.yieldingThreads("batch"));
     slow = apart("slow", Math.max(4, cores / 2));
     heavy = FairPool.patient(Passes.AT_ONCE, SLOW_LINE, Niceness.yieldingThreads("heavy"));
   }

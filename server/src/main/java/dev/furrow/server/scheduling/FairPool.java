@@ -9,6 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class FairPool implements Executor, AutoCloseable {
   /** What a task counts for until it ends, so that free threads don't all go to one team. */
   private static final long ADVANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final FairQueue queue;
   private final int longestLine;
@@ -58,6 +61,37 @@ public final class FairPool implements Executor, AutoCloseable {
   /** For work that is refused only when its team's line is full. */
   public static FairPool patient(int size, int longestLine, ThreadFactory factory) {
     return new FairPool(size, new FairQueue(size, false), longestLine, factory, null);
+  }
+
+  /** The same, with threads to spare for others while one team has its {@code share} busy. */
+  public static FairPool patient(int share, int spare, int longestLine, ThreadFactory factory) {
+    return new FairPool(share + spare, new FairQueue(share, false), longestLine, factory, null);
+  }
+
+  /**
+   * Runs steps 0 to {@code count - 1} in order, a few at each turn, so that other teams get theirs
+   * and the work ends with its ticket. The steps may run on different threads.
+   */
+  public CompletableFuture<Void> runInSlices(Ticket ticket, int count, IntConsumer step) {
+    return runSlices(ticket, 0, count, step);
+  }
+
+  private CompletableFuture<Void> runSlices(Ticket ticket, int first, int count, IntConsumer step) {
+    return run(
+            ticket,
+            () -> {
+              long end = System.nanoTime() + SLICE_NANOS;
+              int next = first;
+              while (next < count && (next == first || System.nanoTime() - end < 0)) {
+                step.accept(next++);
+              }
+              return next;
+            })
+        .thenCompose(
+            next ->
+                next == count
+                    ? CompletableFuture.completedFuture(null)
+                    : runSlices(ticket, next, count, step));
   }
 
   /** Runs work, unless its ticket has ended while it waited for a thread. */

@@ -43,6 +43,7 @@ public final class Room {
     Share share = shareFor(Ticket.current().team());
     long deadline = System.nanoTime() + patience.toNanos();
     while (!share.tryGrowTo(bytes)) {
+      Ticket.current().check();
       if (System.nanoTime() - deadline > 0) {
         throw new FurrowException(ErrorCode.OVERLOADED, refusal);
       }

@@ -48,7 +48,9 @@ record Assessment(
         asOf,
         version,
         model,
-        model.feeds().lag(catalog, store, question.request().entity(), asOf));
+        question.request().isReplay()
+            ? model.feeds().replayedLag(catalog, store, question.request().entity(), asOf)
+            : model.feeds().lag(catalog, store, question.request().entity(), asOf));
   }
 
   /** Fetches what {@link #make} will read, unless that is sure to refuse. */

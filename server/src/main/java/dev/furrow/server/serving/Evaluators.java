@@ -171,7 +171,8 @@ public final class Evaluators {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private <T> CompletableFuture<T> startOver(Throwable kind, Ticket ticket, Function<Evaluator, T> work) {
+  private <T> CompletableFuture<T> startOver(
+      Throwable kind, Ticket ticket, Function<Evaluator, T> work) {
     return slowRequests.admit(
         ticket,
         () ->

@@ -10,7 +10,9 @@ import java.util.function.Function;
 public final class PlanCaches {
   private static final long BYTES = Runtime.getRuntime().maxMemory() / 32;
 
-  /** A plan keeps what it learns of summaries, checkpoints and catalogs, long after they are gone. */
+  /**
+   * A plan keeps what it learns of summaries, checkpoints and catalogs, long after they are gone.
+   */
   private static final Duration LIFE = Duration.ofMinutes(10);
 
   private PlanCaches() {}

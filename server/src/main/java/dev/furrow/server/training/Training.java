@@ -1,8 +1,6 @@
 package dev.furrow.server.training;
 
-import dev.furrow.server.serving.PlanCaches;
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.tables.GapStanding;
@@ -25,8 +23,12 @@ import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.scheduling.FairPool;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
+import dev.furrow.server.serving.PlanCaches;
 import dev.furrow.store.ShardStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -57,7 +59,8 @@ public final class Training {
     this.node = node;
     this.evaluators = evaluators;
     inShard =
-        node.calls().binary("training-columns", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
+        node.calls()
+            .cancellable("training-columns", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
   }
 
   public Plan plan(Recipe recipe) {
@@ -107,42 +110,75 @@ public final class Training {
       cluster.requireKnown(labels.eventTime(row));
       shardOfRow[row] = EntityKey.shardOf(labels.entityHash(row), node.shardCount());
     }
-    byte[] head = Json.bytes(recipe);
-    List<RowBatch> parts = labels.splitByShard(node.shardCount());
-    List<CompletableFuture<byte[]>> answers =
-        IntStream.range(0, parts.size())
-            .mapToObj(
-                shard ->
-                    parts.get(shard).size() == 0
-                        ? CompletableFuture.completedFuture(Transport.EMPTY)
-                        : inShard.on(
-                            shard,
-                            recipe.snapshot(),
-                            new Bytes.Writer()
-                                .varint(labels.size())
-                                .varint(findUnknown ? 1 : 0)
-                                .sized(head)
-                                .sized(parts.get(shard).encode())
-                                .toArray()))
-            .toList();
-    return new TrainingRows(plan(recipe), Futures.awaitAll(answers), shardOfRow);
+    byte[] head =
+        new Bytes.Writer()
+            .varint(labels.size())
+            .varint(findUnknown ? 1 : 0)
+            .sized(Json.bytes(recipe))
+            .toArray();
+    List<CompletableFuture<byte[]>> answers = new ArrayList<>();
+    Ticket call = Ticket.current().forAttempt();
+    try {
+      call.run(
+          () -> {
+            for (RowBatch part : labels.splitByShard(node.shardCount())) {
+              answers.add(ask(answers.size(), recipe, head, part));
+            }
+          });
+      return new TrainingRows(plan(recipe), Futures.awaitAll(answers), shardOfRow);
+    } finally {
+      call.cancel(); // Once one shard has refused, the others work for nobody.
+    }
   }
 
-  private byte[] evaluateHere(int shard, ShardStore store, byte[] request) {
-    Bytes.Reader in = new Bytes.Reader(request);
-    int labelsInCall = in.count();
-    boolean findUnknown = in.count() != 0;
-    Recipe recipe = Json.read(in.sized(), Recipe.class);
-    RowBatch labels = RowBatch.decode(in.sized());
-    Compiled features = compile(recipe);
-    Catalog catalog = node.catalog();
-    Evaluator evaluator = evaluators.ofWorker();
-    TrainingRows.Writer rows =
-        new TrainingRows.Writer(
-            features.plan(),
-            labels.size(),
-            MAX_TEXT_BYTES * labels.size() / labelsInCall + SPARE_TEXT_BYTES);
-    for (int row = 0; row < labels.size(); row++) {
+  private CompletableFuture<byte[]> ask(int shard, Recipe recipe, byte[] head, RowBatch part) {
+    return part.size() == 0
+        ? CompletableFuture.completedFuture(Transport.EMPTY)
+        : inShard.on(
+            shard,
+            recipe.snapshot(),
+            new Bytes.Writer().sized(head).sized(part.encode()).toArray());
+  }
+
+  private CompletableFuture<byte[]> evaluateHere(
+      int shard, ShardStore store, byte[] request, Ticket ticket) {
+    FairPool threads = node.workers().background();
+    return threads
+        .run(ticket, () -> new Part(store, new Bytes.Reader(request)))
+        .thenCompose(
+            part ->
+                threads
+                    .runInSlices(ticket, part.labels.size(), part::evaluate)
+                    .thenApply(_ -> part.rows.finish()));
+  }
+
+  /** One shard's labels of a call, and their rows so far. */
+  private final class Part {
+    private final Catalog catalog = node.catalog();
+    private final ShardStore store;
+    private final boolean findUnknown;
+    private final Recipe recipe;
+    private final RowBatch labels;
+    private final Compiled features;
+    private final TrainingRows.Writer rows;
+
+    Part(ShardStore store, Bytes.Reader request) {
+      this.store = store;
+      Bytes.Reader head = new Bytes.Reader(request.sized());
+      int labelsInCall = head.count();
+      findUnknown = head.count() != 0;
+      recipe = Json.read(head.sized(), Recipe.class);
+      labels = RowBatch.decode(request.sized());
+      features = compile(recipe);
+      rows =
+          new TrainingRows.Writer(
+              features.plan(),
+              labels.size(),
+              MAX_TEXT_BYTES * labels.size() / labelsInCall + SPARE_TEXT_BYTES);
+    }
+
+    void evaluate(int row) {
+      Evaluator evaluator = evaluators.ofWorker();
       EntityKey entity = labels.entity(row);
       long time = labels.eventTime(row);
       Values values =
@@ -172,7 +208,6 @@ public final class Training {
       boolean stale = lag.micros() > 0 && lag.micros() > recipe.toleratedLag(catalog, time);
       rows.set(row, values, stale, values.isDegraded() || lag.late() > 0, unknown);
     }
-    return rows.finish();
   }
 
   private static String whyNot(Catalog catalog, FeatureRef ref, long time, long snapshot) {

@@ -4,11 +4,13 @@ import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
 import dev.furrow.server.http.Access;
@@ -17,8 +19,12 @@ import dev.furrow.server.http.Response;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.RowBodies;
 import dev.furrow.server.node.NodeContext;
+import dev.furrow.server.scheduling.Account;
+import dev.furrow.server.scheduling.Room;
+import dev.furrow.server.scheduling.Ticket;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +35,13 @@ import tools.jackson.databind.JsonNode;
  * anything between the calls, so a set of any size takes bounded memory and survives any failure.
  */
 public final class TrainingRoutes {
+  private static final int BYTES_PER_CELL = 32;
+
   /** About what one call holds at its peak, in answers, vectors and the stream. */
-  private static final long BYTES_PER_CALL = Training.MAX_CELLS * 32L;
+  private static final long BYTES_PER_CALL = Training.MAX_CELLS * (long) BYTES_PER_CELL;
+
+  private static final int CALLS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_CALL, 1, 16);
 
   private record Order(
       @Nullable String model,
@@ -51,8 +62,13 @@ public final class TrainingRoutes {
 
   private final NodeContext node;
   private final Training training;
-  private final Semaphore memory =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_CALL, 1, 16), true);
+
+  /** A quarter more than the largest calls take, so that a small one never waits for them. */
+  private final Room memory =
+      new Room(CALLS * BYTES_PER_CALL + BYTES_PER_CALL / 4, "training calls are under way");
+
+  /** A team's further calls wait unparsed. */
+  private final Map<Account, Semaphore> turns = new ConcurrentHashMap<>();
 
   public TrainingRoutes(NodeContext node, Routes routes, Training training) {
     this.node = node;
@@ -91,23 +107,43 @@ public final class TrainingRoutes {
   }
 
   private Response rows(Request request) throws InterruptedException {
-    memory.acquire();
+    Semaphore turn =
+        turns.computeIfAbsent(request.ticket().team(), _ -> new Semaphore(CALLS, true));
+    turn.acquire();
     try {
+      request.ticket().check();
       Order order = node.parse(request, Order.class);
       if (order.snapshot() == Times.NEVER) {
         throw FurrowException.badInput(
             "field snapshot is required; POST /v1/training-sets pins one");
       }
       Recipe recipe = recipe(order, order.snapshot());
-      TrainingRows rows = training.evaluate(recipe, labels(order, recipe));
-      byte[] stream =
-          Futures.await(
-              CompletableFuture.supplyAsync(
-                  () -> ArrowRows.encode(recipe, rows), node.workers().background()));
-      return Response.of(ArrowRows.MEDIA_TYPE, stream);
+      RowBatch labels = labels(order, recipe);
+      try (var _ = memory.take(bytesFor(recipe, labels.size()), Ticket.FOREVER)) {
+        TrainingRows rows = training.evaluate(recipe, labels);
+        byte[] stream =
+            Futures.await(
+                node.workers()
+                    .background()
+                    .run(request.ticket(), () -> ArrowRows.encode(recipe, rows)));
+        return Response.of(ArrowRows.MEDIA_TYPE, stream);
+      }
     } finally {
-      memory.release();
+      turn.release();
     }
+  }
+
+  private long bytesFor(Recipe recipe, long labels) {
+    Plan plan = training.plan(recipe);
+    long row =
+        IntStream.range(0, plan.size())
+            .mapToLong(
+                i ->
+                    plan.type(i).equals(FieldType.STRING)
+                        ? 3L * RowReader.MAX_TEXT_BYTES
+                        : BYTES_PER_CELL)
+            .sum();
+    return Math.min(BYTES_PER_CALL, labels * Math.max(16 * BYTES_PER_CELL, row));
   }
 
   private Recipe recipe(Order order, long snapshot) {

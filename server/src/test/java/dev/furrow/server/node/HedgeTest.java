@@ -23,6 +23,7 @@ class HedgeTest {
             Duration.ofMillis(1),
             _ -> true,
             _ -> false,
+            () -> null,
             node -> {
               asked.add(node);
               return node.equals("slow") ? slow : CompletableFuture.completedFuture(node);
@@ -35,6 +36,25 @@ class HedgeTest {
   }
 
   @Test
+  void aCallThatNobodyWantsAnyMoreIsCancelledWhereItRuns() {
+    CompletableFuture<String> elsewhere = new CompletableFuture<>();
+    FurrowException gone = FurrowException.unavailable("the caller hung up");
+
+    CompletableFuture<String> answer =
+        Hedge.race(
+            List.of("far"),
+            Duration.ofMillis(1),
+            _ -> false,
+            _ -> false,
+            () -> gone,
+            _ -> elsewhere);
+
+    assertThat(answer).failsWithin(Duration.ofMinutes(1)).withThrowableThat().withCause(gone);
+    assertThat(elsewhere).failsWithin(Duration.ofMinutes(1));
+    assertThat(elsewhere).isCancelled();
+  }
+
+  @Test
   void aSilentNodeDoesNotHoldUpTheOthersRefusal() {
     FurrowException stale = new FurrowException(ErrorCode.STALE, "behind");
 
@@ -44,6 +64,7 @@ class HedgeTest {
             Duration.ofMillis(1),
             _ -> true,
             "frozen"::equals,
+            () -> null,
             node -> node.equals("frozen") ? new CompletableFuture<>() : Futures.refusal(stale));
 
     assertThat(answer).failsWithin(Duration.ofMinutes(1)).withThrowableThat().withCause(stale);

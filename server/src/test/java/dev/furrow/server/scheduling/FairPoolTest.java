@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.Futures;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,34 @@ class FairPoolTest {
       assertThat(Futures.awaitAll(busy)).containsExactly("first", "first", "rest", "rest");
       assertThat(Futures.awaitAll(light)).containsOnly("first");
       assertThat(Futures.awaitAll(own)).containsOnly("first");
+    }
+  }
+
+  @Test
+  void aTeamWhoseTasksNeverEndLeavesTheSpareThreadsToOthers() {
+    try (FairPool pool = FairPool.patient(2, 1, 100, Thread.ofPlatform().factory())) {
+      var stuck = start(pool, Ticket.forChange(accounts.ofTeam("busy")), 8);
+
+      assertThat(pool.run(Ticket.forChange(accounts.ofTeam("light")), () -> 1))
+          .succeedsWithin(Duration.ofMinutes(1));
+      assertThat(stuck).noneMatch(CompletableFuture::isDone);
+      gate.complete(null);
+    }
+  }
+
+  @Test
+  void slicedWorkGivesWayOnOneThreadAndEndsWithItsTicket() {
+    try (FairPool pool = FairPool.patient(1, 100, Thread.ofPlatform().factory())) {
+      Ticket ticket = Ticket.forChange(accounts.ofTeam("busy"));
+      var endless =
+          pool.runInSlices(ticket, Integer.MAX_VALUE, _ -> LockSupport.parkNanos(1_000_000));
+
+      assertThat(pool.run(ticket, () -> 1)).succeedsWithin(Duration.ofMinutes(1));
+      ticket.cancel();
+      assertThat(endless)
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withMessageContaining("given up");
     }
   }
 

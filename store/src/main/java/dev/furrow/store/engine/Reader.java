@@ -97,7 +97,12 @@ public final class Reader implements StoreReader {
       ShardStore store, Summary summary, EntityKey entity, long from, long to, Sight sight) {
     SummaryRun run = (SummaryRun) summary;
     return summarised.find(
-        ((FolderStore) store).tableAt(run.tableId(), sight), run, entity, from, to, run.adapt(sight));
+        ((FolderStore) store).tableAt(run.tableId(), sight),
+        run,
+        entity,
+        from,
+        to,
+        run.adapt(sight));
   }
 
   @Override

@@ -1,14 +1,13 @@
 package dev.furrow.store.summary;
 
-import dev.furrow.store.Summary;
-import dev.furrow.store.Sight;
-import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Block;
 import dev.furrow.store.Loads;
+import dev.furrow.store.Sight;
+import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryWriter;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.EntityWalk;
@@ -16,6 +15,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.segment.Run;
+import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import java.io.IOException;
@@ -127,7 +127,9 @@ public final class Drafts implements SummaryWriter {
       long uid = UUID.randomUUID().getLeastSignificantBits();
       long baseUid = order.base() instanceof SummaryRun base ? base.label().uid() : uid;
       for (TimeRange serves : order.serves()) {
-        var label = new SummaryFile.Label(table.id(), uid, baseUid, order.asOf(), serves, order.foreseenLoad());
+        var label =
+            new SummaryFile.Label(
+                table.id(), uid, baseUid, order.asOf(), serves, order.foreseenLoad());
         writers.add(new SummaryRunWriter(shelf, label, order.layout()));
       }
     }
@@ -157,7 +159,8 @@ public final class Drafts implements SummaryWriter {
       return false;
     }
     if (order.foreseenLoad() != 0) {
-      Summary serving = shelf.find(table.id(), earlier.serves().to() - 1, Sight.at(order.asOf(), realLoads));
+      Summary serving =
+          shelf.find(table.id(), earlier.serves().to() - 1, Sight.at(order.asOf(), realLoads));
       return earlier.equals(serving);
     }
     return table.loads(realLoads).find(earlier.foreseenLoad()) instanceof LoadState awaited

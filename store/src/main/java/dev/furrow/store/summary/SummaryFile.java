@@ -51,7 +51,8 @@ record SummaryFile(
    * @param uid random, and shared by the summaries that were written together
    * @param baseUid that of the summary that it supplements, or its own
    */
-  record Label(int tableId, long uid, long baseUid, long asOf, TimeRange serves, long foreseenLoad) {
+  record Label(
+      int tableId, long uid, long baseUid, long asOf, TimeRange serves, long foreseenLoad) {
     boolean isBase() {
       return uid == baseUid;
     }
@@ -94,7 +95,8 @@ record SummaryFile(
   static byte[] footer(
       Label label, int number, boolean isLast, long firstHash, byte[] layout, HashIndex index) {
     boolean foresees = label.foreseenLoad() != 0;
-    Bytes.Writer out = new Bytes.Writer().int8(foresees ? FORESEEING_VERSION : VERSION).varint(label.tableId());
+    Bytes.Writer out =
+        new Bytes.Writer().int8(foresees ? FORESEEING_VERSION : VERSION).varint(label.tableId());
     out.int64(label.uid()).int64(label.baseUid()).int64(label.asOf());
     out.int64(label.serves().from()).int64(label.serves().to());
     if (foresees) {

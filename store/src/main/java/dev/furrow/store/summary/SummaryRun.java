@@ -1,6 +1,5 @@
 package dev.furrow.store.summary;
 
-import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -10,6 +9,7 @@ import dev.furrow.store.Summary;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.segment.HashCuts;
 import dev.furrow.store.segment.RecordFile;
+import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.store.table.LoadIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +74,9 @@ public final class SummaryRun implements Summary {
         || (sight.acceptedBy() >= asOf && backdate(sight.loads()).standInAt(sight.acceptedBy()));
   }
 
-  /** A sight of the same rows as one that it {@link #suits}, to which a foreseen load is no news. */
+  /**
+   * A sight of the same rows as one that it {@link #suits}, to which a foreseen load is no news.
+   */
   public Sight adapt(Sight sight) {
     return foreseenLoad() == 0 ? sight : Sight.at(sight.acceptedBy(), backdate(sight.loads()));
   }

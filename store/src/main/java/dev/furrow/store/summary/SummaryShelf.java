@@ -1,7 +1,5 @@
 package dev.furrow.store.summary;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Summary;
@@ -15,11 +13,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

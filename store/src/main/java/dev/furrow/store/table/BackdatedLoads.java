@@ -1,9 +1,9 @@
 package dev.furrow.store.table;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.core.LoadState;
 import dev.furrow.store.Loads;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's loads, as if one of them had been published at an earlier time. It has an index of
@@ -44,13 +44,16 @@ public final class BackdatedLoads implements Loads {
 
   /** Whether a load may share rows with another, and is moved to before its publication. */
   private static boolean passes(LoadState load, LoadState other, long time) {
-    return other.id() != load.id() && other.publishedAt() >= time
+    return other.id() != load.id()
+        && other.publishedAt() >= time
         && other.publishedAt() <= load.publishedAt()
         && other.range().from() < load.range().to()
         && other.range().to() > load.range().from();
   }
 
-  /** Whether a read at an acceptance time sees the load, and the same rows as with the real ones. */
+  /**
+   * Whether a read at an acceptance time sees the load, and the same rows as with the real ones.
+   */
   public boolean standInAt(long acceptedBy) {
     return movable != null && movable.visibleAt(acceptedBy);
   }

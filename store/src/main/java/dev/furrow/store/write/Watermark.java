@@ -18,7 +18,6 @@ import java.util.Deque;
  * compacted and copied like any other: its time is the step's start, its fields the value and end.
  */
 final class Watermark {
-  private static final long EXACT_LAG = Times.SECOND;
   private static final int RECENT_STEPS = 16;
   private static final int VALUE = 0;
   private static final int UNTIL = 1;
@@ -47,7 +46,7 @@ final class Watermark {
       return;
     }
     if (ended.since() < acceptedAt) {
-      if (ended.value() < acceptedAt - EXACT_LAG) {
+      if (ended.value() < acceptedAt - ShardStore.LEAST_KEPT_LAG) {
         appender.append(history, key, ended.since(), acceptedAt, ended.value(), acceptedAt);
       }
       synchronized (recent) {
@@ -78,6 +77,6 @@ final class Watermark {
     }
     return time < lagging.block().value(UNTIL, lagging.from())
         ? lagging.block().value(VALUE, lagging.from())
-        : time - EXACT_LAG;
+        : time - ShardStore.LEAST_KEPT_LAG;
   }
 }

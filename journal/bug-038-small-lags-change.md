@@ -1,0 +1,13 @@
+# A committed instant's lag changes
+
+**How it showed.** A replay's `lag_ms` of 20 later became 1,000. With a `tolerate_lag` under 1 s, one snapshot gave two training sets.
+
+**Cause.** A copy keeps a watermark's last 16 steps in memory, and on disk only those that lagged by over a second. So a small lag was exact at first, and
+a second once it was forgotten.
+
+**Fix.** Replays and training rows take a stream's lag to be at least a second from the start. Instants from before the upgrade read as they did. A new manifest's
+`tolerate_lag` must be at least a second. Keeping every step was rejected: it is a row for each partition, shard and round, for ever.
+
+**Tests.** `PastLagTest`. One reproduction script registers a tolerance of 900 ms, which is now refused; a copy with 1 s passes.
+
+**Cost.** A replay's `lag_ms` is never under 1,000 for a stream with a watermark. A version that was registered with less than a second has all its new training rows `_stale`.
