@@ -37,6 +37,8 @@ final class Options {
   @Option(names = "--days", description = "For harrow: whole days of history. Default: 32.")
   private @Nullable Integer days;
 
+  // Off by default, since it saturated the machines: 59% missed at 40,000 requests a second. Turn
+  // it on to test one very busy borrower. See journal/cold-caches.md.
   @Option(
       names = "--hot",
       description = "For harrow: add a borrower with a million events and a tenth of the requests.")
@@ -86,9 +88,13 @@ final class Options {
           "Call over so many plain connections in all, with JSON. Default: 500 for harrow.")
   private @Nullable Integer connections;
 
+  // Off by default, since most of Harrow's callers are plain ones. It adds hedging and retries, so
+  // turn it on for runs with faults. Its gain alone was not measured. See journal/sick-nodes.md.
   @Option(names = "--java-client", description = "Call through it, as all shapes but harrow do.")
   private boolean javaClient;
 
+  // Off by default, since JSON costs more: 27,338 requests per CPU-second against 30,464-40,198.
+  // Turn it on to measure what other clients get. See journal/score-encoding.md.
   @Option(
       names = "--json-answers",
       description = "Have the Java client ask for scores in JSON, in place of CBOR.")
@@ -179,6 +185,8 @@ final class Options {
   @Option(names = "--shards", description = "Of that cluster. Default: the server's.")
   int shards;
 
+  // Off by default, as on any loopback cluster. It gains no speed; turn it on to count what TLS
+  // costs. See journal/cold-caches.md.
   @Option(names = "--tls", description = "Give that cluster TLS, as harrow always does.")
   private boolean tls;
 

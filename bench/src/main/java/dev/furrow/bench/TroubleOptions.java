@@ -11,6 +11,8 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code furrow bench} that bring {@link Trouble}. */
 final class TroubleOptions {
+  // All three are off by default, since trouble spoils the steady figures. They gain no speed: turn
+  // one on to see how serving holds. See journal/overload.md, restart.md and fair-shares.md.
   @Option(names = "--burst", paramLabel = "RATE", description = "Trouble: requests at this rate.")
   @Nullable Double burstRate;
 

@@ -34,6 +34,7 @@ final class InitCommand extends Subcommand implements Runnable {
   @Option(names = "--copies", paramLabel = "N", description = "Copies of each shard. Default: 3.")
   int copies;
 
+  // Off by default. The server's InitCommand, which it is passed to, says why.
   @Option(names = "--tls", description = "Use TLS on loopback too. Elsewhere it is always on.")
   boolean tls;
 

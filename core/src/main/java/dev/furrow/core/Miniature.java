@@ -6,6 +6,9 @@ package dev.furrow.core;
  */
 public final class Miniature {
   /** 1 on a real node. */
+  // Off by default. On, a small benchmark takes the shape of a large cluster; it gains no speed. It
+  // would starve a real shard, so turn it on only for `furrow bench --shape harrow`. See
+  // journal/harrow-benchmark.md.
   public static final long RATIO = Math.max(1, Long.getLong("furrow.miniature", 1));
 
   private Miniature() {}

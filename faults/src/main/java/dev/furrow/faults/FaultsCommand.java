@@ -77,6 +77,8 @@ public final class FaultsCommand {
         description = "Send about 1/N of the calls, for a small machine. Default: 1.")
     int ease = 1;
 
+    // Off by default, since it checks fewer promises. It spares CPU, by how much was not measured.
+    // Turn it on for a small machine or many nodes. See journal/history-checker.md.
     @Option(
         names = "--narrow",
         description = "Leave out the wide workload: lagging feeds, imports, other protocols.")
@@ -127,6 +129,8 @@ public final class FaultsCommand {
     if (nodes < 3) {
       throw FurrowException.badInput("a cluster needs 3 nodes to outlive one");
     }
+    // FULL_DISK is off by default, since mounting takes root. It adds a disk that fills; what that
+    // catches was not measured. As root, name it in --kinds. See journal/history-checker.md.
     Set<FaultKind> chosen =
         kinds == null
             ? EnumSet.complementOf(EnumSet.of(FaultKind.FULL_DISK))

@@ -58,6 +58,9 @@ public final class NodeJvm {
    * the whole heap is taken at the start and never given back.
    */
   private static List<String> keepingItsHeap(long memoryMib) {
+    // Off by default under 4 GiB, where the page cache needs the memory, and on a shared machine.
+    // No gain was found for huge pages alone (121 against 118 µs, and 144 against 144). Give a node
+    // 4 GiB and its own machine to turn them on. See journal/read-speed.md and journal/jvm.md.
     return memoryMib < ROOMY_MIB || !System.getProperty("os.name").equals("Linux")
         ? List.of()
         : List.of(
@@ -94,6 +97,10 @@ public final class NodeJvm {
     boolean smallest = heapMib == MIN_HEAP_MIB;
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMib + "m");
+    // Direct reads are off by default on a smaller node, which has no memory to spare for a cache.
+    // Once files outgrew memory they answered 4,503 requests a second, against 2,443 and 505; that
+    // gain was not measured under 2 GiB. Set furrow.cacheBytes there if its scores wait for the
+    // disk. See journal/direct-reads.md.
     if (memoryMib >= LEAST_MIB_FOR_CACHE) {
       // The node takes this only once its files have outgrown the page cache.
       long restMib = Math.max(0, memoryMib - heapMibAfter(overrides, heapMib));
@@ -120,6 +127,9 @@ public final class NodeJvm {
       options.addAll(
           List.of("-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1500", "-XX:MaxInlineLevel=9"));
     }
+    // Vectors are off by default on one core, where their slow start made requests time out. Their
+    // gain was measured only along with other changes. Give the node a second core to turn them on.
+    // See journal/read-speed.md.
     if (optimizes && cores >= 2) {
       // Getting the vector kernels compiled takes a core for half a second.
       options.add("--add-modules=jdk.incubator.vector");

@@ -58,6 +58,9 @@ final class InitCommand implements Callable<Integer> {
       description = "Copies of each shard. Default: 3, or one on each node if fewer.")
   @Nullable Integer copies;
 
+  // Off by default: loopback traffic stays on the machine, and callers then need no CA file. On, it
+  // is encrypted, and a local score took 0.12-0.15 ms against 0.11-0.17 (docs/figures.md). Turn it
+  // on to rehearse production, or on a shared machine. The journal has no entry for it.
   @Option(names = "--tls", description = "Use TLS on loopback too. Elsewhere it is always on.")
   boolean tls;
 

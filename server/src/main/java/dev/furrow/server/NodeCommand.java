@@ -75,6 +75,9 @@ final class NodeCommand implements Callable<Integer> {
           LoggerFactory.getLogger(Node.class).error("Thread {} died", thread.getName(), failure);
           halted.complete("a thread died");
         });
+    // Off by default. On, 32 days of 1,500 borrowers pass in under three minutes. It falsifies
+    // acceptance times, so turn it on only for benchmarks and fault tests. See
+    // journal/harrow-benchmark.md.
     SimulatedClock simulated =
         System.getProperty("furrow.simulateFrom") instanceof String ago
             ? new SimulatedClock(dataFolder, Durations.parse(ago))
@@ -135,6 +138,9 @@ final class NodeCommand implements Callable<Integer> {
     if (System.getProperty("furrow.replaceAfter") instanceof String wait) {
       settings = settings.withReplaceAfter(Durations.parse(wait));
     }
+    // Off by default, since it makes the clock wrong. It lets a fault test do that to one node of a
+    // machine, which is the only time to turn it on. There is no gain to measure. See
+    // journal/wrong-clocks.md.
     long skew = Long.getLong("furrow.clockSkewSeconds", 0) * Times.SECOND;
     return settings.withWallClock(() -> Times.wallClock() + skew);
   }

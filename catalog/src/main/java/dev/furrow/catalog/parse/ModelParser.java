@@ -55,6 +55,9 @@ public final class ModelParser {
         manifest,
         model.optional("tolerate_lag").map(ModelParser::tolerance).orElse(ModelSpec.STRICT_LAG),
         model
+            // Refusing is off by default, since a first application is a legitimate unknown key.
+            // On, a mistyped key is never scored as a spotless borrower; that gain was not
+            // measured. Turn it on for models of existing borrowers. See journal/unknown-keys.md.
             .optional("unknown_entity")
             .map(choice -> choice.oneOf(ModelSpec.UnknownEntity.class))
             .filter(choice -> choice != ModelSpec.UnknownEntity.SCORE)

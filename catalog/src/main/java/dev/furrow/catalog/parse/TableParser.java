@@ -168,6 +168,9 @@ final class TableParser {
         format,
         kafka.orNull("schema_registry", TableParser::registryUrl),
         kafka.optional("start_from").map(TableParser::startFrom).orElse("earliest"),
+        // Off by default, since only the producer knows how it partitions. On, a lagging partition
+        // holds up only its own entities; that gain was not measured. Turn it on if each entity
+        // keeps to one partition. See journal/bug-019-added-partitions-hid-lag.md.
         kafka.optional("keyed_by_entity").map(Element::flag).orElse(false),
         kafka.orNull("max_lateness", Element::positiveDuration),
         renamed,

@@ -30,7 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Prints the figures in docs/replication.md. Run it with {@code -Dfurrow.measure=true}. */
+/**
+ * Prints the figures in docs/replication.md. Off by default, since timings need an idle machine:
+ * run it with {@code -Dfurrow.measure=true} after changing replication. See
+ * journal/shard-replication.md.
+ */
 @EnabledIfSystemProperty(named = "furrow.measure", matches = "true")
 class ReplicationCostTest {
   private static final String[] NODES = {"a", "b", "c"};

@@ -16,7 +16,9 @@ import tools.jackson.databind.JsonNode;
  * The body of a scoring request.
  *
  * @param asOf {@link Times#NEVER} for a live request
- * @param durable whether the answer waits until the decision log has stored it
+ * @param durable whether the answer waits until the decision log has stored it, so that no crash
+ *     loses the record. Off by default, since the p50 is then 20.2 ms against 1.0. Turn it on where
+ *     every decision must be explainable. See journal/decision-log.md.
  * @param batch whether it is part of a job, and so no live traffic
  */
 public record ScoreRequest(
