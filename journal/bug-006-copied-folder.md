@@ -18,7 +18,21 @@ that learns of this goes back to its gate.
 Not covered, by reading: a copy and its original that pass their gates at the same moment, while different members can't reach each. Members
 also forget these ties when they restart, and then take the process at the address that they remember.
 
+## What the first fix broke
+
+A tester (a model) found that the ties could go stale in plain use, since a restarted member asks only the voters of the moment.
+
+| Steps | What happened | Now |
+|---|---|---|
+| Drain a member, restart the others, and give it a seat again | It refused the leader, so the change of seats hung. If only a follower had restarted, all looked well until the leader died, and then nobody was elected. | A node forgets its ties when it is enlisted. |
+| Start a member on `disk-is-intact` while another is paused | The two refused each other at the next election, and one went back to a gate that waited for the dead leader. | Each voter greets the others every second, so it goes back to its gate as soon as the absent one returns. |
+
+Passing the leader's ties on to a newcomer was rejected: a member that restarts while the newcomer catches up does not ask it.
+
 ## Test
+
+`SeatChangesTest.aFormerMemberIsSeatedAgainThoughTheOthersHaveRestartedSince` and
+`RecoveryTest.aMemberThatWasVouchedForMeetsTheAbsentOneWhileTheLeaderLives`, for those two.
 
 `NamesakesTest`: `aCopyAndAnEmptyTwinGetNoSayWhileTheOriginalIsUp` and `anOriginalThatWasAwayHasNoVoteBesideItsCopy`. The reproduction
 script passes.
@@ -26,4 +40,4 @@ script passes.
 ## Cost
 
 Raft's messages carry about 80 more bytes, and are copied once more at each end. A restarted node is pinged before its first heartbeat
-counts. Not measured.
+counts, and each member sends each other one a small message a second. Not measured.

@@ -1,16 +1,19 @@
 package dev.furrow.timeline;
 
 import static dev.furrow.timeline.TestCluster.PATIENCE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -185,6 +188,62 @@ class RecoveryTest {
     }
   }
 
+  /** Three members that n1 founded alone. Its file of them is as a full disk would leave it. */
+  private TestCluster grownFromOne(boolean emptiedBeforeThePurge) throws IOException {
+    var cluster = new TestCluster(root, 1, (_, s) -> s.withSnapshotEvery(20)).startAll();
+    Stream.of("n2", "n3").forEach(cluster::start);
+    cluster.awaitVoters("n1", "n2", "n3");
+    cluster.awaitOpenGates();
+    cluster.node("n1").note("kept");
+    Path members = cluster.raftFile("n1", "raft-meta.conf");
+    if (emptiedBeforeThePurge) {
+      Files.write(members, new byte[0]);
+    }
+    cluster.fillLog(cluster.node("n1"));
+    awaitPurge(cluster.folder("n1"));
+    cluster.stop("n1");
+    if (!emptiedBeforeThePurge) {
+      Files.write(members, new byte[0]);
+    }
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFounderThatLostItsFileOfMembersDoesNotLeadAlone(boolean beforeThePurge) throws Exception {
+    try (var cluster = grownFromOne(beforeThePurge)) {
+      List<Voter> before = cluster.node("n2").timeline.voters();
+      cluster.isolate("n1");
+      TestNode founder = cluster.start("n1");
+      TestCluster.assertNoneLeads(List.of(founder));
+      if (beforeThePurge) {
+        await().atMost(PATIENCE).until(() -> founder.timeline.voters().containsAll(before));
+      }
+
+      cluster.heal();
+      cluster.awaitVoters("n1", "n2", "n3");
+      assertThat(founder.awaitCurrent().notes()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void aMemberThatIsLeftAloneDropsNothingThatItConfirmed() throws Exception {
+    try (var cluster = new TestCluster(root, 1).startAll()) {
+      cluster.start("n2").awaitCurrent().drain("n1");
+      cluster.awaitVoters("n2");
+      cluster.node("n2").note("precious");
+      cluster.stopAll();
+      Path log = cluster.raftFile("n2", "log_inprogress_.*");
+      byte[] bytes = Files.readAllBytes(log);
+      bytes[new String(bytes, ISO_8859_1).indexOf("precious")] ^= 1;
+      Files.write(log, bytes);
+
+      cluster.start("n2");
+      assertStaysDown(cluster);
+      assertThat(log).hasBinaryContent(bytes);
+    }
+  }
+
   @Test
   void anOperatorCanVouchForADiskOnceAndIsAudited() throws Exception {
     try (var cluster = new TestCluster(root, 3).startAll()) {
@@ -208,6 +267,37 @@ class RecoveryTest {
                   assertThat(node.audit("trust_registry_disk"))
                       .extracting(AuditEntry::reason)
                       .containsExactly("n3 burned down"));
+    }
+  }
+
+  @Test
+  void aMemberThatWasVouchedForMeetsTheAbsentOneWhileTheLeaderLives() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      String absent = cluster.nodesBut(leader).getFirst().name;
+      String vouched = cluster.nodesBut(leader).getLast().name;
+      cluster.stop(vouched);
+      cluster.startAll().awaitOpenGates();
+      cluster.isolate(absent);
+      cluster.stop(vouched);
+      Files.writeString(cluster.folder(vouched).resolve("disk-is-intact"), "it is");
+      cluster.start(vouched).noteInTheEnd("before");
+      await().atMost(PATIENCE).until(() -> !leader.audit("trust_registry_disk").isEmpty());
+
+      // Until it has asked at the absent one's gate, that takes its earlier process for it.
+      AtomicBoolean asked = new AtomicBoolean();
+      cluster.filter(
+          (from, to, type) -> {
+            if (from.equals(vouched) && to.equals(absent) && type.equals(Messages.INQUIRE)) {
+              asked.set(true);
+            }
+            return true;
+          });
+      await().atMost(PATIENCE).untilTrue(asked);
+      cluster.awaitOpenGates();
+      cluster.stop(leader.name);
+      cluster.node(absent).noteInTheEnd("after");
     }
   }
 

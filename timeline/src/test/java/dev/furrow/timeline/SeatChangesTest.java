@@ -4,6 +4,9 @@ import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.core.Futures;
+import dev.furrow.registry.Command.DrainNode;
 import dev.furrow.timeline.gate.Voter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,6 +108,29 @@ class SeatChangesTest {
       newcomer.noteInTheEnd("after");
       assertThat(newcomer.notes()).containsExactly("before", "after");
     }
+  }
+
+  @Test
+  void aFormerMemberIsSeatedAgainThoughTheOthersHaveRestartedSince() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode former = cluster.node("n3");
+      // At their gates, it comes to know both processes.
+      restart(cluster, "n1", "n2");
+      former.drain("n3");
+      cluster.awaitVoters("n1", "n2", "n4");
+      restart(cluster, "n1", "n2");
+
+      Futures.await(former.timeline.submit(Actor.CLUSTER, null, new DrainNode("n3", false)));
+      former.drain("n4");
+      cluster.awaitVoters("n1", "n2", "n3");
+      cluster.awaitOpenGates();
+    }
+  }
+
+  private static void restart(TestCluster cluster, String... names) {
+    Stream.of(names).forEach(cluster::stop);
+    cluster.startAll().awaitOpenGates();
   }
 
   @Test

@@ -144,6 +144,14 @@ final class TestCluster implements AutoCloseable {
     return root.resolve(name);
   }
 
+  /** A file of the node's registry member, beside its log. */
+  Path raftFile(String name, String pattern) throws IOException {
+    try (Stream<Path> found = Files.find(folder(name), 4, (path, _) -> path.endsWith("current"));
+        Stream<Path> files = Files.list(found.findFirst().orElseThrow())) {
+      return files.filter(f -> f.getFileName().toString().matches(pattern)).findAny().orElseThrow();
+    }
+  }
+
   void wipe(String name) throws IOException {
     Files.move(folder(name), root.resolve(UUID.randomUUID().toString()));
   }

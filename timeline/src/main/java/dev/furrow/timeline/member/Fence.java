@@ -40,6 +40,12 @@ final class Fence {
     processes.put(voter, process);
   }
 
+  /** Nobody asks a node that has no vote, so what it knew as an earlier voter is out of date. */
+  void forgetAll() {
+    processes.clear();
+    disownedAt.clear();
+  }
+
   /** Whether one of these voters has taken another process for this member, since that time. */
   boolean isDisownedSince(long nanos, Collection<Voter> voters) {
     return voters.stream().anyMatch(voter -> disownedAt.getOrDefault(voter, nanos) - nanos > 0);

@@ -193,6 +193,7 @@ public final class Member implements AutoCloseable {
       } else if (isLeftBehind(running.group())) {
         giveUpSeat("it gets no entries, and the other members carry on");
       } else {
+        running.group().greetVoters();
         restartIfStuck(running.group());
       }
       return RESTING_STEP;
@@ -369,6 +370,7 @@ public final class Member implements AutoCloseable {
     } else if (held.history() != offered.history()) {
       throw FurrowException.refused(local.name() + " holds a seat in another history");
     }
+    fence.forgetAll();
     return self();
   }
 

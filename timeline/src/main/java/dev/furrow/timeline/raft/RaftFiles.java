@@ -1,6 +1,10 @@
 package dev.furrow.timeline.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
@@ -8,12 +12,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,27 +36,33 @@ final class RaftFiles {
   private static final Pattern VOTE = Pattern.compile("(?m)^votedFor=[\\w.-]*$");
   private static final String META = "raft-meta";
 
+  /** The highest term and the newest membership that are known. */
+  private record Log(long term, @Nullable LogEntryProto membership) {}
+
   private RaftFiles() {}
 
   /**
    * Cuts a bad end off the log, which makes it an old disk, and the gate makes that safe. A lone
    * member has nobody to recover from, so it drops only a write that never ended.
    *
+   * @param firstVoters how many there are until the files name any
    * @throws DamagedLogException if anything else is wrong
    */
-  static void check(Path group, boolean alone) throws IOException {
+  static void check(Path group, int firstVoters) throws IOException {
     Path current = group.resolve("current");
     List<String> names = namesIn(current);
-    long term = checkSnapshots(group.resolve("sm"));
-    if (names.contains(META + ".conf")) {
-      Files.readAllBytes(current.resolve(META + ".conf"));
-    }
+    long snapshotTerm = checkSnapshots(group.resolve("sm"));
+    MembershipFile members = new MembershipFile(current);
     List<MatchResult> segments =
         names.stream()
             .flatMap(name -> SEGMENT.matcher(name).results())
             .sorted(comparingLong(name -> Long.parseLong(name.group(1))))
             .toList();
-    term = Math.max(term, checkLog(current, segments, alone));
+    Log log = checkLog(current, segments, members.read(), firstVoters);
+    if (snapshotTerm > 0 && log.membership() == null) {
+      throw new DamagedLogException(members.path() + " is damaged");
+    }
+    long term = Math.max(snapshotTerm, log.term());
     String meta = names.contains(META) ? Files.readString(current.resolve(META), ISO_8859_1) : "";
     if (!names.isEmpty() && !(TERM.matcher(meta).find() && VOTE.matcher(meta).find())) {
       // Ratis empties this file if it changes terms on a full disk. The gate covers a lost vote.
@@ -73,9 +85,10 @@ final class RaftFiles {
     return term;
   }
 
-  /** Returns the highest term. */
-  private static long checkLog(Path folder, List<MatchResult> names, boolean alone)
+  private static Log checkLog(
+      Path folder, List<MatchResult> names, @Nullable LogEntryProto applied, int firstVoters)
       throws IOException {
+    LogEntryProto membership = applied;
     long term = 0;
     long next = -1;
     for (MatchResult name : names) {
@@ -87,21 +100,39 @@ final class RaftFiles {
       }
       next = first + segment.entries();
       term = Math.max(term, segment.lastTerm());
+      if (segment.lastMembership() instanceof LogEntryProto logged
+          && (membership == null || logged.getIndex() > membership.getIndex())) {
+        membership = logged;
+      }
       boolean open = name.group(2) == null;
       if (segment.isSound() && (open || next - 1 == Long.parseLong(name.group(2)))) {
         continue;
       }
       boolean last = name.equals(names.getLast());
+      boolean alone =
+          (membership == null ? firstVoters : membership.getConfigurationEntry().getPeersCount())
+              == 1;
       if (!last || (alone && !(open && segment.isTorn()))) {
         throw new DamagedLogException(file + " is damaged");
       }
       LOG.warn("{} is torn or damaged from entry {}, and is cut off there", file, next);
-      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
         channel.truncate(segment.soundBytes()).force(true);
       }
       Files.move(file, folder.resolve("log_inprogress_" + first));
     }
-    return term;
+    return new Log(term, membership);
+  }
+
+  /** Ratis's AtomicFileOutputStream would put in place what a full disk has cut short. */
+  static void replace(Path file, byte[] bytes) throws IOException {
+    Path draft = file.resolveSibling("draft");
+    try {
+      Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 
   private static List<String> namesIn(Path folder) throws IOException {

@@ -92,6 +92,7 @@ public final class RaftGroup implements Closeable {
     division = dropLogBehindSnapshot(first) ? start(state) : first;
     server = division.getRaftServer();
     machine = (StateAdapter) division.getStateMachine();
+    machine.belongTo(division);
     requireNoGap();
     gate = new RecoveryGate(settings.self(), standing());
     rpc.guardWith(gate, new Ballots(division), () -> machine.hasCommitted(server.getId()));
@@ -102,7 +103,7 @@ public final class RaftGroup implements Closeable {
     boolean founder = settings.firstVoters().contains(settings.self());
     List<RaftPeer> peers = founder ? peers(settings.firstVoters()) : List.of();
     boolean alone = peers.size() == 1;
-    RaftFiles.check(settings.directory().resolve(id.getUuid().toString()), alone);
+    RaftFiles.check(settings.directory().resolve(id.getUuid().toString()), peers.size());
     RaftServer started =
         RaftServer.newBuilder()
             .setServerId(peer(settings.self()).getId())
@@ -282,6 +283,17 @@ public final class RaftGroup implements Closeable {
                   long turn = others.stream().filter(CompletableFuture::join).count();
                   requests.after(turn * TURN_NANOS, () -> standFor(contact.leader()));
                 });
+  }
+
+  /**
+   * Sends each other voter a message. Followers otherwise have none for each other until the leader
+   * dies, which is too late to find out that one refuses the other.
+   */
+  public void greetVoters() {
+    List<Voter> voters = voters();
+    if (voters.contains(self())) {
+      voters.stream().filter(other -> !other.equals(self())).forEach(rpc::lastEntryOf);
+    }
   }
 
   /** One that is down can't win, and one that is slow to answer may be about to. */

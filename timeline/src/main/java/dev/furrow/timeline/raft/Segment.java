@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of one file of Ratis's log: a header, records, and zeros. A record is a length, an
@@ -22,9 +25,8 @@ final class Segment {
 
   private final byte[] bytes;
   private final int written;
+  private final List<Integer> starts = new ArrayList<>();
   private int sound;
-  private int entries;
-  private int lastAt = -1;
 
   Segment(byte[] bytes) {
     this.bytes = bytes;
@@ -35,8 +37,7 @@ final class Segment {
     written = end;
     if (Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length))) {
       for (sound = HEADER.length; isRecord(sound); sound = (int) endOfRecord(sound)) {
-        entries++;
-        lastAt = sound;
+        starts.add(sound);
       }
     }
   }
@@ -47,16 +48,28 @@ final class Segment {
   }
 
   int entries() {
-    return entries;
+    return starts.size();
   }
 
   /** Of its last sound entry, or 0. */
   long lastTerm() throws IOException {
-    if (lastAt < 0) {
-      return 0;
+    return starts.isEmpty() ? 0 : entryAt(starts.getLast()).getTerm();
+  }
+
+  /** The last sound entry that names the members. */
+  @Nullable LogEntryProto lastMembership() throws IOException {
+    for (int at : starts.reversed()) {
+      LogEntryProto entry = entryAt(at);
+      if (entry.hasConfigurationEntry()) {
+        return entry;
+      }
     }
-    var in = CodedInputStream.newInstance(bytes, lastAt, sound - lastAt);
-    return LogEntryProto.parseFrom(in.readByteArray()).getTerm();
+    return null;
+  }
+
+  private LogEntryProto entryAt(int at) throws IOException {
+    var in = CodedInputStream.newInstance(bytes, at, sound - at);
+    return LogEntryProto.parseFrom(in.readByteArray());
   }
 
   boolean isSound() {

@@ -1,8 +1,5 @@
 package dev.furrow.timeline.raft;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.furrow.core.FurrowException;
@@ -10,8 +7,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,17 +28,26 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedState} as a Ratis state machine with one-file snapshots. */
 final class StateAdapter extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
+  private volatile RaftServer.@Nullable Division member;
   private volatile boolean logFailed;
   private volatile boolean working;
   private volatile List<RaftPeerId> committedVoters = List.of();
 
   StateAdapter(ReplicatedState state) {
     this.state = state;
+  }
+
+  /**
+   * Ratis's own way to its member takes a lock that it holds while it waits for a last snapshot.
+   */
+  void belongTo(RaftServer.Division member) {
+    this.member = member;
   }
 
   boolean logFailed() {
@@ -131,14 +135,11 @@ final class StateAdapter extends BaseStateMachine {
 
   private void writeSnapshot(TermIndex last) throws IOException {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    // Ratis's AtomicFileOutputStream would put in place what a full disk has cut short.
-    Path draft = file.toPath().resolveSibling("draft");
-    try {
-      Files.write(draft, state.snapshot(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-      Files.move(draft, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(draft);
+    if (member instanceof RaftServer.Division running) {
+      new MembershipFile(running.getRaftStorage().getStorageDir().getCurrentDir().toPath())
+          .keep(running.getRaftConf(), last.getIndex());
     }
+    RaftFiles.replace(file.toPath(), state.snapshot());
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
