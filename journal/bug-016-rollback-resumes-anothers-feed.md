@@ -10,3 +10,7 @@
 **Tests.** `StoppedFeedsTest`, `UnseenRefusalsTest`.
 
 **Cost.** After a forced rollback onto another team's stopped view, scores are refused until that team resumes it, or the model has an override. `ready` now asks every live node.
+
+**A flaw in that fix.** A tester (a model) had the view's own team roll back, without force, between two versions that both pin it. That resumed the view, and another team's
+scores were fresh from a feed that nobody fed. Now only `--force` resumes a stored view; a plain rollback goes through, and warns that it stays stopped.
+`StoppedFeedsTest.itsOwnTeamsResumesItOnlyByForce` shows it. A forced rollback, like `view resume`, remains its caller's word that the view is fed.

@@ -7,9 +7,24 @@ rollback's warning. After a handover, the former team's failure did not stand. A
 **Cause.** The scorer's refusal escaped the check. Unknown keys were left out only of the holdout's size. Promotion and rollback each had their own idea of a failure, and
 "another team" was judged by the version's team, not the model's.
 
-**Fix.** A row that a model fails on is a NaN, and a model that does not load is a failed check. Rows of unknown keys are left out of every measure and sample.
+**Fix.** A row that a model fails on is a NaN, and a model that does not load is a failed check. Rows of unknown keys were left out of every measure and sample, which was wrong (see below).
 `StandingFailures` decides for promotions and rollbacks, by who owned the model when the result was recorded. Setting `by` to the owner's team weakens a gate. Entries of earlier editions keep the former rules.
 
 **Tests.** `FailingRowsTest`, `GateOwnershipTest`.
 
 **Cost.** A holdout with unknown keys gives other figures than before. Over 5,000 rows, the sample for drift is now 2,500 to 5,000 of the known ones.
+
+## A flaw in that fix
+
+**Who found it.** A tester (a model), who ran a gate on a holdout with first applicants.
+
+**How it showed.** A model that was right on 400 known borrowers and backwards on 3,600 first applicants passed with an AUC of 1, for 0.1. A group of newcomers
+that was always declined passed `adverse_impact`. The same 600 borrowers in the holdout and in live traffic failed `drift`. Release 0.2.0 had all three right.
+
+**Cause.** Serving scores unknown keys by default, yet they were left out of the holdout, and not out of live traffic.
+
+**Fix.** A check is judged on every key that the version would score. If it passes and the holdout had unknown keys, it is judged again without them, on both sides.
+
+**Tests.** `FailingRowsTest.firstApplicantsCountUnlessTheVersionRefusesThem` and `firstApplicantsOnBothSidesAreNoDrift`.
+
+**Cost.** A second sample of up to 5,000 rows, and a look-up for each replayed request that meets no row. No row is scored twice. A pass has the whole holdout's figures again.

@@ -139,7 +139,7 @@ final class AliasRules {
             target,
             decision.time,
             decision.edition(),
-            !decision.since(Edition.THIRD) || (command.force() && decision.actor.administrator()));
+            RollbackReadiness.Force.of(command, decision.actor));
     List<String> risks = new ArrayList<>(readiness.missingFeeds());
     // A preview has no check yet: it is how the server learns which artifact to have loaded.
     if (command.artifact() != null) {
@@ -196,7 +196,6 @@ final class AliasRules {
   }
 
   private static List<String> unfitTarget(Alias alias, int target) {
-
     if (alias.moves().stream().noneMatch(move -> move.version() == target)) {
       return List.of(
           "version %d has never held the alias (promote it through the gate instead)"

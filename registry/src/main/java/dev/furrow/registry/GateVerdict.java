@@ -51,8 +51,9 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
         passed.add(result);
       }
     }
+    boolean hasChampion = model.alias(Alias.CHAMPION).version() != Alias.NONE;
     if (edition.compareTo(Edition.THIRD) >= 0
-        && gate.definition().checks().stream().noneMatch(Check::screens)) {
+        && gate.definition().checks().stream().noneMatch(check -> check.screens(hasChampion))) {
       objections.add(
           "the gate has no check whose result could stop a bad model (add a recorded check, or a limit such as `auc: {min: 0.7}`)");
     }

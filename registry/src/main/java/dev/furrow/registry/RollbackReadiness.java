@@ -1,6 +1,7 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
@@ -43,6 +44,20 @@ public record RollbackReadiness(
     List<String> refusals,
     List<String> warnings,
     List<String> holderRefusals) {
+  /** Who forces a rollback. */
+  enum Force {
+    NONE,
+    OWNERS,
+    ADMINISTRATORS;
+
+    static Force of(Command.Rollback command, Actor actor) {
+      if (!command.force()) {
+        return NONE;
+      }
+      return actor.administrator() ? ADMINISTRATORS : OWNERS;
+    }
+  }
+
   /** As far as the catalog can tell. */
   private RollbackReadiness(
       Model model,
@@ -100,12 +115,9 @@ public record RollbackReadiness(
 
   public static RollbackReadiness of(
       Catalog catalog, Model model, String alias, int target, long time) {
-    return of(catalog, model, alias, target, time, Edition.CURRENT, false);
+    return of(catalog, model, alias, target, time, Edition.CURRENT, Force.NONE);
   }
 
-  /**
-   * @param overTeams whether it resumes other teams' stored views too
-   */
   static RollbackReadiness of(
       Catalog catalog,
       Model model,
@@ -113,7 +125,7 @@ public record RollbackReadiness(
       int target,
       long time,
       Edition edition,
-      boolean overTeams) {
+      Force force) {
     int holder = model.alias(alias).version();
     List<Feature> pinned = catalog.pinned(model.version(target).spec().refs());
     FeatureHealth health = new FeatureHealth(catalog, time);
@@ -123,14 +135,18 @@ public record RollbackReadiness(
     List<String> warnings =
         new ArrayList<>(health.degradations(model.version(target).spec().refs()));
     List<ViewId> resumes = new ArrayList<>();
+    // With a feed missing, the rollback will be forced or not happen.
+    boolean forced = force != Force.NONE || !missing.isEmpty();
     for (View view : stoppedViews(pinned)) {
-      // Only its team knows whether it is fed again, and once resumed it is fresh for everyone.
+      // Once resumed it is fresh for everyone, so that takes the word of one who knows it is fed.
+      boolean ownView = view.definition().team().equals(model.team());
       if (view.definition() instanceof StoredView
-          && !view.definition().team().equals(model.team())
-          && !overTeams) {
+          && edition.compareTo(Edition.THIRD) >= 0
+          && !(ownView ? forced : force == Force.ADMINISTRATORS)) {
         warnings.add(
-            "%s stays stopped until team %s resumes it (or an administrator forces the rollback)"
-                .formatted(view.id(), view.definition().team()));
+            "%s stays stopped until team %s resumes it (or %s forces the rollback)"
+                .formatted(
+                    view.id(), view.definition().team(), ownView ? "it" : "an administrator"));
       } else {
         resumes.add(view.id());
       }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.parse.ModelParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.ErrorCode;
@@ -79,6 +80,9 @@ class GateOwnershipTest {
         "auc: {min: 0.4}",
         "auc: {max: 0.99}",
         "auc: {max_drop: 1}",
+        "auc: {max_drop: 0.01}",
+        "rmse: {max_drop: 0.01}",
+        "shadow: {max_error_rate: 1, max_shift: 0.1}",
         "ks: {min: 0}",
         "brier: {max: 1}",
         "rmse: {min: 0}",
@@ -99,6 +103,19 @@ class GateOwnershipTest {
         .asString()
         .contains("could stop a bad model");
     assertThat(replayPromotion().version()).isOne();
+  }
+
+  @Test
+  void aComparisonAloneIsEnoughOnceThereIsAChampion() {
+    cluster.apply(gate(AUC));
+    register(owner, "cards", 1);
+    measure(owner, 1, true, "own");
+    cluster.run(cluster.promoting(1));
+    cluster.apply(gate("auc: {max_drop: 0.01}"));
+    register(owner, "cards", 2);
+    measure(owner, 2, true, "own");
+
+    assertThat(cluster.run(cluster.promoting(2)).as(Result.Moved.class).version()).isEqualTo(2);
   }
 
   @Test
@@ -145,6 +162,8 @@ class GateOwnershipTest {
     var finding =
         new Command.RecordGateRun.Finding(
             check, passed, "", Map.of(), List.of(), holdout, Map.of());
-    cluster.run(who, new Command.RecordGateRun("risk", version, 1, 0, List.of(finding)));
+    int gate = cluster.catalog().gates().getFirst().version();
+    int champion = cluster.catalog().model("risk").alias(Alias.CHAMPION).version();
+    cluster.run(who, new Command.RecordGateRun("risk", version, gate, champion, List.of(finding)));
   }
 }

@@ -47,6 +47,22 @@ class StoppedFeedsTest {
     assertThat(cluster.catalog().view(BUREAU).computing()).isEqualTo(force);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsOwnTeamsResumesItOnlyByForce(boolean force) {
+    ViewId own = ViewId.parse("limits@v1");
+    cluster.apply(
+        "views: [{name: limits, version: 1, team: cards, entity: borrower_id, time: at, features: {most: long}}]");
+    cluster.load("limits@v1", LoadState.Kind.IMPORT, daysAgo(60), daysAgo(0));
+    cluster.promoteNew("limits@v1:most");
+    cluster.promoteNew("limits@v1:most");
+    cluster.run(new Command.StopView(own, true, "its feed has ended"));
+
+    cluster.run(owner, rollingBack(null, force));
+
+    assertThat(cluster.catalog().view(own).computing()).isEqualTo(force);
+  }
+
   @Test
   void anEarlierEditionsRollbackStillResumesIt() {
     Proposal entry =

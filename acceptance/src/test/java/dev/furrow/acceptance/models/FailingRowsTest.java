@@ -3,10 +3,14 @@ package dev.furrow.acceptance.models;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Owner;
 import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Request;
 import dev.furrow.client.Promotion;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
@@ -15,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -103,6 +108,41 @@ class FailingRowsTest {
       assertThat(padded.get("metrics")).isNotEmpty().isEqualTo(known.get("metrics"));
       assertThat(padded.get("passed").asBoolean()).isFalse();
     }
+  }
+
+  /** The model is right on those whom a table knows, and backwards on nine times as many. */
+  @Test
+  void firstApplicantsCountUnlessTheVersionRefusesThem() {
+    gate("applicants", AUC);
+    int scoring = register("applicants", LINEAR);
+    int refusing = register("applicants", LINEAR + "\nunknown_entity: refuse");
+    List<?> holdout = rows(10 * BORROWERS, id -> id < BORROWERS ? id % 2 : 1 - id % 2);
+
+    JsonNode failed = run(risk, "applicants", scoring, holdout);
+    assertThat(failed.get("passed").asBoolean()).isFalse();
+    assertThat(failed.at("/metrics/auc").asDouble()).isCloseTo(0.1, within(1e-9));
+    assertThat(run(risk, "applicants", refusing, holdout).at("/metrics/auc").asDouble()).isOne();
+  }
+
+  @Test
+  void firstApplicantsOnBothSidesAreNoDrift() {
+    gate("steady", "drift: {max_psi: 0.01}");
+    int version = register("steady", LINEAR);
+    try (FurrowClient caller = FurrowClient.connect(url(), token("app", "cards", "scorer"))) {
+      for (int id = 0; id < 2 * BORROWERS; id++) {
+        Object request = Map.of("entity", id, "inputs", Map.of("x", 1));
+        caller.send(Request.post("/v1/models/steady/score", Body.json(request)));
+      }
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              JsonNode result = run(risk, "steady", version, rows(2 * BORROWERS, _ -> 1));
+              assertThat(result.get("evidence").asString()).contains("800 recent requests");
+              assertThat(result.get("passed").asBoolean()).isTrue();
+            });
   }
 
   /** The slow run would take an hour. */

@@ -23,7 +23,7 @@ public sealed interface Check {
   }
 
   /** Whether it takes a result, and its limits leave room for a bad model to fail. */
-  default boolean screens() {
+  default boolean screens(boolean hasChampion) {
     return true;
   }
 
@@ -63,12 +63,13 @@ public sealed interface Check {
 
     /** A model that ranks backwards has an AUC under 0.5, and a KS of 0. */
     @Override
-    public boolean screens() {
+    public boolean screens(boolean hasChampion) {
+      Double drop = hasChampion ? maxDrop : null;
       return switch (metric) {
-        case AUC -> (min != null && min >= 0.5) || isUnder(maxDrop, 0.5);
-        case KS -> (min != null && min > 0) || isUnder(maxDrop, 1);
-        case BRIER -> isUnder(max, 1) || isUnder(maxDrop, 1);
-        case LOG_LOSS, RMSE -> max != null || maxDrop != null;
+        case AUC -> (min != null && min >= 0.5) || isUnder(drop, 0.5);
+        case KS -> (min != null && min > 0) || isUnder(drop, 1);
+        case BRIER -> isUnder(max, 1) || isUnder(drop, 1);
+        case LOG_LOSS, RMSE -> max != null || drop != null;
       };
     }
 
@@ -115,7 +116,7 @@ public sealed interface Check {
     }
 
     @Override
-    public boolean screens() {
+    public boolean screens(boolean hasChampion) {
       return isUnder(max, 1) || isUnder(maxIncrease, 1);
     }
 
@@ -136,7 +137,7 @@ public sealed interface Check {
     }
 
     @Override
-    public boolean screens() {
+    public boolean screens(boolean hasChampion) {
       return max < 1;
     }
 
@@ -162,8 +163,8 @@ public sealed interface Check {
     }
 
     @Override
-    public boolean screens() {
-      return maxErrorRate < 1 || maxP99 != null || maxShift != null;
+    public boolean screens(boolean hasChampion) {
+      return maxErrorRate < 1 || maxP99 != null || (hasChampion && maxShift != null);
     }
 
     @Override
@@ -203,7 +204,7 @@ public sealed interface Check {
     }
 
     @Override
-    public boolean screens() {
+    public boolean screens(boolean hasChampion) {
       return minRatio > 0;
     }
 
@@ -230,7 +231,7 @@ public sealed interface Check {
     }
 
     @Override
-    public boolean screens() {
+    public boolean screens(boolean hasChampion) {
       return false;
     }
 

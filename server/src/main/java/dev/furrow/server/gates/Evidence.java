@@ -1,6 +1,7 @@
 package dev.furrow.server.gates;
 
 import dev.furrow.catalog.gates.Check;
+import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.Durations;
@@ -62,13 +63,29 @@ final class Evidence {
   private final Gathered run;
   private final Contest contest;
   private final Check check;
+  private final boolean knownOnly;
+  private boolean metUnknown;
   private @Nullable Holdout usedHoldout;
   private Map<String, Integer> callers = Map.of();
 
+  /** Of every key that the new version would score. */
   Evidence(Gathered run, Check check) {
+    this(
+        run,
+        check,
+        run.contest.candidate().spec().unknownEntity() == ModelSpec.UnknownEntity.REFUSE);
+  }
+
+  private Evidence(Gathered run, Check check, boolean knownOnly) {
+    this.knownOnly = knownOnly;
     this.run = run;
     this.contest = run.contest;
     this.check = check;
+  }
+
+  /** The same without keys that no table knows; null unless the check met some in the holdout. */
+  @Nullable Evidence ofKnownKeys() {
+    return metUnknown && !knownOnly ? new Evidence(run, check, true) : null;
   }
 
   @Nullable String holdoutDigest() {
@@ -97,12 +114,13 @@ final class Evidence {
 
   /** What a version made of the {@link #rows}. */
   Observations onHoldout(ModelVersion version) {
-    return scored(version).everyRow().of(rows());
+    return knownOnly ? scored(version).knownRows() : scored(version).everyRow();
   }
 
-  /** The holdout's rows that count: those whose keys the new version's tables know. */
+  /** The holdout's rows that count. */
   int[] rows() {
-    return scored(contest.candidate()).known(holdout().size());
+    BitSet leftOut = knownOnly ? scored(contest.candidate()).unknown() : new BitSet();
+    return HoldoutScorer.rowsBut(leftOut, holdout());
   }
 
   double[] labels() {
@@ -116,6 +134,7 @@ final class Evidence {
             version.version(),
             _ -> run.scorer.score(version, rows, contest.snapshot(), run.ticket));
     if (!scored.unknown().isEmpty()) {
+      metUnknown = true;
       requireSize(rows, scored.unknown());
     }
     return scored;
@@ -153,13 +172,17 @@ final class Evidence {
   /** The new version on live traffic, without the requests that it could not answer. */
   Observations live() {
     List<Trial> all = trials(contest.candidate(), LEAST_LIVE_REQUESTS);
-    List<Trial> answered = all.stream().filter(trial -> trial.error() == null).toList();
+    List<Trial> answered = all.stream().filter(trial -> trial.error() == null && (trial.known() || !knownOnly)).toList();
     List<double[]> sample =
         answered.stream().map(Trial::features).filter(Objects::nonNull).toList();
     if (sample.size() < LEAST_LIVE_REQUESTS) {
       throw new Unmeasurable(
-          "it could answer only %d of %d recent requests: %s"
-              .formatted(answered.size(), all.size(), Trial.commonestError(all)));
+          "it could answer only %d of %d recent requests%s: %s"
+              .formatted(
+                  answered.size(),
+                  all.size(),
+                  knownOnly ? " for keys that a table knows" : "",
+                  Trial.commonestError(all)));
     }
     boolean external = contest.candidate().spec().model() instanceof Predictor.External;
     return new Observations(

@@ -102,7 +102,20 @@ public final class GateRoutes {
         verdict.objections());
   }
 
+  /**
+   * A key that no table knows may be a first applicant, whom the model will score, or padding that
+   * hides a failure. So a check must hold with such keys and without.
+   */
   private static Finding judge(Check.Measured measured, Evidence evidence) {
+    Finding whole = find(measured, evidence);
+    if (whole.passed() && evidence.ofKnownKeys() instanceof Evidence known) {
+      Finding part = find(measured, known);
+      return part.passed() ? whole : part;
+    }
+    return whole;
+  }
+
+  private static Finding find(Check.Measured measured, Evidence evidence) {
     Report report = new Report(measured.name());
     try {
       switch (measured) {

@@ -16,10 +16,8 @@ import dev.furrow.server.training.Recipe;
 import dev.furrow.server.training.Training;
 import dev.furrow.server.training.TrainingRows;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** Scores a holdout from the rows that a training set of it would have. */
@@ -28,16 +26,11 @@ public final class HoldoutScorer {
   private static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
   /**
-   * @param everyRow with a score for each row of the holdout, NaN where the model failed, and a
-   *     sample of the known
+   * @param everyRow with NaN for a row that the model failed on
+   * @param knownRows the same without the unknown
    * @param unknown the rows whose keys no table knows
    */
-  record Scored(Observations everyRow, BitSet unknown) {
-    /** The rows that count. Those of unknown keys all look alike, and would dilute any measure. */
-    int[] known(int rows) {
-      return IntStream.range(0, rows).filter(row -> !unknown.get(row)).toArray();
-    }
-  }
+  record Scored(Observations everyRow, Observations knownRows, BitSet unknown) {}
 
   private final NodeContext node;
   private final Models models;
@@ -53,9 +46,8 @@ public final class HoldoutScorer {
     Recipe recipe =
         Recipe.ofModel(node.catalog(), version.spec().name(), version.version(), snapshot);
     double[] scores = new double[holdout.size()];
-    List<double[]> sample = new ArrayList<>();
-    int known = 0;
-    int stride = 1;
+    Sample ofAll = new Sample();
+    Sample ofKnown = new Sample();
     int stale = 0;
     int degraded = 0;
     BitSet unknown = new BitSet();
@@ -71,35 +63,36 @@ public final class HoldoutScorer {
         stale += rows.isStale(row) ? 1 : 0;
         degraded += rows.isDegraded(row) ? 1 : 0;
         unknown.set(from + row, rows.isUnknown(row));
-        if (!rows.isUnknown(row) && known++ % stride == 0) {
-          sample.add(numbers(model.plan(), rows, row));
-        }
-        if (sample.size() > Observations.SAMPLE_ROWS) {
-          sample = everyOther(sample);
-          stride *= 2;
+        double[] numbers = numbers(model.plan(), rows, row);
+        ofAll.offer(numbers);
+        if (!rows.isUnknown(row)) {
+          ofKnown.offer(numbers);
         }
       }
     }
 
-    Observations seen =
+    String origin =
+        "%s at the snapshot %s%s%s%s"
+            .formatted(
+                holdout,
+                Times.format(snapshot),
+                stale == 0 ? "" : ", " + stale + " of them stale",
+                degraded == 0 ? "" : ", " + degraded + " across a gap",
+                unknown.isEmpty()
+                    ? ""
+                    : ", " + unknown.cardinality() + " of keys that no table knows");
+    boolean external = version.spec().model() instanceof Predictor.External;
+    return new Scored(
+        new Observations(external ? null : scores, ofAll.rows(), origin),
         new Observations(
-            version.spec().model() instanceof Predictor.External ? null : scores,
-            sample,
-            "%s at the snapshot %s%s%s%s"
-                .formatted(
-                    holdout,
-                    Times.format(snapshot),
-                    stale == 0 ? "" : ", " + stale + " of them stale",
-                    degraded == 0 ? "" : ", " + degraded + " across a gap",
-                    unknown.isEmpty()
-                        ? ""
-                        : ", " + unknown.cardinality() + " of keys that no table knows left out"));
-    return new Scored(seen, unknown);
+            external ? null : Observations.pick(scores, rowsBut(unknown, holdout)),
+            ofKnown.rows(),
+            origin + (unknown.isEmpty() ? "" : " left out")),
+        unknown);
   }
 
-  private static List<double[]> everyOther(List<double[]> rows) {
-    return new ArrayList<>(
-        IntStream.range(0, (rows.size() + 1) / 2).mapToObj(i -> rows.get(2 * i)).toList());
+  static int[] rowsBut(BitSet leftOut, Holdout holdout) {
+    return IntStream.range(0, holdout.size()).filter(row -> !leftOut.get(row)).toArray();
   }
 
   private double[] scores(ModelVersion version, TrainingRows rows, Ticket ticket) {

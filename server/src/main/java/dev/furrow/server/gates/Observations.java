@@ -20,11 +20,6 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
     return Arrays.hashCode(utf8);
   }
 
-  /** With the scores of these rows only. */
-  Observations of(int[] rows) {
-    return new Observations(scores == null ? null : pick(scores, rows), sample, origin);
-  }
-
   static double[] pick(double[] values, int[] rows) {
     return Arrays.stream(rows).mapToDouble(row -> values[row]).toArray();
   }

@@ -58,8 +58,9 @@ public final class ShadowReplay {
    *
    * @param features null if it failed, or lies beyond the sample
    * @param score NaN if it failed, or the model is external
+   * @param known whether a table has a row of its entity at the snapshot, as for a holdout's rows
    */
-  record Trial(double @Nullable [] features, double score, long nanos, @Nullable String error) {
+  record Trial(double @Nullable [] features, double score, boolean known, long nanos, @Nullable String error) {
     static String commonestError(List<Trial> trials) {
       Map<String, Long> counts =
           trials.stream()
@@ -207,13 +208,14 @@ public final class ShadowReplay {
       }
       double score = model.scorer() == null ? Double.NaN : model.scorer().score(values);
       long nanos = System.nanoTime() - start;
+      boolean known = evaluator.knows(plan, catalog, store, asked.entity(), order.snapshot());
       return new Trial(
-          asked.index() < Observations.SAMPLE_ROWS ? numbers(values) : null, score, nanos, null);
+          asked.index() < Observations.SAMPLE_ROWS ? numbers(values) : null, score, known, nanos, null);
     } catch (FurrowException e) {
       if (e.code().retryable()) {
         throw e; // The cluster's trouble is not the model's.
       }
-      return new Trial(null, Double.NaN, 0, Refusals.withoutValues(e));
+      return new Trial(null, Double.NaN, false, 0, Refusals.withoutValues(e));
     }
   }
 
