@@ -6,6 +6,7 @@ import static dev.furrow.client.Request.modelPath;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,12 +26,14 @@ public final class FurrowClient implements AutoCloseable {
 
   private final Dispatcher dispatcher;
   private final Scores scores;
+  private final Duration timeout;
   private final Map<String, WriteOrder> writeOrders = new ConcurrentHashMap<>();
 
   /** Connects on first use. */
   public FurrowClient(ClientConfig config) {
     this.dispatcher = new Dispatcher(config);
     this.scores = new Scores(dispatcher);
+    this.timeout = config.timeout();
   }
 
   /** Takes one URL, or several with commas between them. */
@@ -78,7 +81,9 @@ public final class FurrowClient implements AutoCloseable {
     Request ask = Request.get("/v1/tables/" + escape(target));
     return writeOrders.computeIfAbsent(
         target,
-        name -> new WriteOrder(new RowKeys(() -> call(ask, Table.class).thenApply(Table::schema))));
+        name ->
+            new WriteOrder(
+                new RowKeys(() -> call(ask, Table.class).thenApply(Table::schema)), timeout));
   }
 
   private CompletableFuture<Receipt> sendRows(String target, Body rows) {

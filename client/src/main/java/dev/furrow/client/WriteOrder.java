@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ final class WriteOrder {
   private static final long[] NO_KEYS = {};
 
   private final RowKeys rowKeys;
+  private final Duration timeout;
   private final Set<Write> underWay = new LinkedHashSet<>();
   private final Set<Write> unread = new LinkedHashSet<>();
   private final Map<Long, Write> lastOfKey = new HashMap<>();
@@ -43,6 +45,7 @@ final class WriteOrder {
     final Supplier<CompletableFuture<Receipt>> send;
     final CompletableFuture<Receipt> result = new CompletableFuture<>();
     final List<Write> followers = new ArrayList<>();
+    final long calledAt = System.nanoTime();
     long[] keys = NO_KEYS;
     int awaited;
     boolean started;
@@ -53,7 +56,8 @@ final class WriteOrder {
     }
   }
 
-  WriteOrder(RowKeys rowKeys) {
+  WriteOrder(RowKeys rowKeys, Duration timeout) {
+    this.timeout = timeout;
     this.rowKeys = rowKeys;
   }
 
@@ -84,7 +88,7 @@ final class WriteOrder {
       }
       write.started = true;
     }
-    send(write);
+    send(write, write.send);
     return write.result;
   }
 
@@ -123,23 +127,31 @@ final class WriteOrder {
     earlier.forEach(other -> other.followers.add(write));
     write.awaited = earlier.size();
     if (write.awaited == 0) {
-      start(write);
+      start(write, false);
     }
   }
 
   /** Async, since each of a long line that fails at once would otherwise deepen the stack. */
-  private void start(Write write) {
+  private void start(Write write, boolean inOutage) {
     if (!write.started) {
       write.started = true;
-      CompletableFuture.runAsync(() -> send(write));
+      // Each of a line would otherwise add a whole timeout to the wait of the rest.
+      boolean isHopeless =
+          inOutage && write.rows != null && System.nanoTime() - write.calledAt > timeout.toNanos();
+      CompletableFuture.runAsync(() -> send(write, isHopeless ? WriteOrder::giveUp : write.send));
     }
   }
 
-  private void send(Write write) {
-    Futures.attempt(write.send)
+  private static CompletableFuture<Receipt> giveUp() {
+    return CompletableFuture.failedFuture(
+        FurrowException.unavailable("the time ran out behind an earlier write, which failed"));
+  }
+
+  private void send(Write write, Supplier<CompletableFuture<Receipt>> how) {
+    Futures.attempt(how)
         .whenComplete(
             (receipt, failure) -> {
-              end(write);
+              end(write, failure != null && FurrowException.of(failure).code().retryable());
               if (failure == null) {
                 write.result.complete(receipt);
               } else {
@@ -149,7 +161,7 @@ final class WriteOrder {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private synchronized void end(Write write) {
+  private synchronized void end(Write write, boolean inOutage) {
     underWay.remove(write);
     unread.remove(write);
     for (long key : write.keys) {
@@ -160,11 +172,11 @@ final class WriteOrder {
     }
     for (Write follower : write.followers) {
       if (--follower.awaited == 0) {
-        start(follower);
+        start(follower, inOutage);
       }
     }
     if (!underWay.isEmpty()) {
-      start(underWay.iterator().next());
+      start(underWay.iterator().next(), inOutage);
     }
   }
 }

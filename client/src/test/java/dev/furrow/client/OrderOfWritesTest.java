@@ -9,10 +9,13 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -109,6 +112,28 @@ class OrderOfWritesTest {
     for (CompletableFuture<Receipt> write : line) {
       assertThat(write.handle((receipt, failure) -> failure).get(1, MINUTES)).isNotNull();
     }
+  }
+
+  @Test
+  void inAnOutageWritesThatHaveWaitedOutTheirTimeoutAreNotTriedInTurn() throws Exception {
+    Set<String> tried = ConcurrentHashMap.newKeySet();
+    node.answers =
+        request -> {
+          tried.add(request.body());
+          return Reply.error(503, "unavailable");
+        };
+    ClientConfig config =
+        ClientConfig.of(node.url().toString(), "secret").withTimeout(Duration.ofMillis(500));
+
+    try (FurrowClient hurried = new FurrowClient(config)) {
+      List<CompletableFuture<Receipt>> line =
+          IntStream.range(0, 40).mapToObj(i -> hurried.writeAsync("events", row("r" + i))).toList();
+      for (CompletableFuture<Receipt> write : line) {
+        assertThat(write.handle((receipt, failure) -> failure).get(1, MINUTES)).isNotNull();
+      }
+    }
+
+    assertThat(tried).hasSizeLessThan(20);
   }
 
   private static CompletableFuture<Void> onAThread(Runnable work) {

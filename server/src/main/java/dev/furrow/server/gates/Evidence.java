@@ -172,7 +172,10 @@ final class Evidence {
   /** The new version on live traffic, without the requests that it could not answer. */
   Observations live() {
     List<Trial> all = trials(contest.candidate(), LEAST_LIVE_REQUESTS);
-    List<Trial> answered = all.stream().filter(trial -> trial.error() == null && (trial.known() || !knownOnly)).toList();
+    List<Trial> answered =
+        all.stream()
+            .filter(trial -> trial.error() == null && (trial.known() || !knownOnly))
+            .toList();
     List<double[]> sample =
         answered.stream().map(Trial::features).filter(Objects::nonNull).toList();
     if (sample.size() < LEAST_LIVE_REQUESTS) {

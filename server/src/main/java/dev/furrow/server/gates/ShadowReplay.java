@@ -60,7 +60,12 @@ public final class ShadowReplay {
    * @param score NaN if it failed, or the model is external
    * @param known whether a table has a row of its entity at the snapshot, as for a holdout's rows
    */
-  record Trial(double @Nullable [] features, double score, boolean known, long nanos, @Nullable String error) {
+  record Trial(
+      double @Nullable [] features,
+      double score,
+      boolean known,
+      long nanos,
+      @Nullable String error) {
     static String commonestError(List<Trial> trials) {
       Map<String, Long> counts =
           trials.stream()
@@ -210,7 +215,11 @@ public final class ShadowReplay {
       long nanos = System.nanoTime() - start;
       boolean known = evaluator.knows(plan, catalog, store, asked.entity(), order.snapshot());
       return new Trial(
-          asked.index() < Observations.SAMPLE_ROWS ? numbers(values) : null, score, known, nanos, null);
+          asked.index() < Observations.SAMPLE_ROWS ? numbers(values) : null,
+          score,
+          known,
+          nanos,
+          null);
     } catch (FurrowException e) {
       if (e.code().retryable()) {
         throw e; // The cluster's trouble is not the model's.
