@@ -12,3 +12,7 @@ check for erasures looks at the entity's newest row up to the new one's time, fo
 
 **Cost:** one rejected deletion marks the whole table's older values `degraded` until its gap is closed. A writer to a view must send `null` to
 blank a value.
+
+**Attempt to break it.** A tester (a model) restarted a reader between Debezium's deleted row and its tombstone. The tombstone was rejected, which
+now marked the whole table. A reader that starts at a tombstone looks at the record before it. A tombstone in a new view's backlog left its value
+plain; see [old bad records](bug-099-old-bad-records.md). `DeletionsTest` has both.

@@ -12,4 +12,11 @@ that keys were not entities.
 
 **Test:** `DeletionsTest`.
 
-**Cost:** each deletion in a view waits for one call to its shard, so a mass deletion is read more slowly; not measured. A bad record is parsed twice.
+**Cost:** a round with deletions in a view waits for one call to their shards. A bad record is parsed twice.
+
+**Attempt to break it.** A tester (a model) let a reader fall behind, and deleted in bulk. Both broke the first fix:
+
+- A tombstone that was read late nulled whatever had come since: a load in which the entity was back, or a row sent over HTTP. A deletion now
+  acts only on what can't have known of it, going by when its record was written. Where the order is unknown it is rejected, and so marked.
+- 30,000 tombstones held their partition up for 10 s, against 1.3 s before the fix. A round's deletions now take one call to each shard
+  (`PendingDeletions`). `DeletionsTest` shows their order, but not the time.

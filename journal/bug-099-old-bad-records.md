@@ -10,3 +10,6 @@ not passed the table's definition. The last two keep a producer with a wrong clo
 **Test:** `HarmlessRecordsTest.badRecordsFromBeforeATableAreNoGapButNewOnesWithAWrongClockAre`.
 
 **Cost:** none known.
+
+**Attempt to break it.** A tester (a model) put a row and an unusable tombstone in a new view's backlog. The deleted value was served plainly, since a
+view serves a row from before its `complete_from`. So a view's rejected deletion opens its gap whatever its age. `DeletionsTest` shows it.

@@ -60,6 +60,98 @@ class DeletionsTest {
   }
 
   @Test
+  void aTombstoneThatIsReadLateUndoesNoLaterLoad() {
+    long dayAgo = hourAgo - Times.DAY;
+    try (TestTopic topic = KAFKA.topic("behind", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, dayAgo, "watermark: caught_up")) {
+      String again = Limits.row(0, dayAgo + 2 * Times.HOUR, "'note':'','amount':500");
+      topic.sendKeyed("0", dayAgo + Times.HOUR, null);
+      topic.sendKeyed("0", dayAgo + 2 * Times.HOUR, again);
+      Load load =
+          limits.client.begin(LoadRequest.load(limits.target, new TimeRange(dayAgo, hourAgo)));
+      load.stage(lines(again));
+      load.publish();
+
+      limits.define(topic.stream("caught_up", KEYED));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 500);
+    }
+  }
+
+  @Test
+  void norARowThatCameOverHttpSinceAndOneThatMayBeOlderIsMarked() {
+    try (TestTopic topic = KAFKA.topic("mixed", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      topic.sendKeyed("0", hourAgo - Times.DAY, null);
+      limits.client.write(limits.target, lines(Limits.row(0, hourAgo, "'note':'','amount':500")));
+      limits.define(topic.stream("event_time", KEYED));
+      topic.sendKeyed("1", Limits.row(1, Times.wallClock(), "'note':'','amount':1"));
+      eventually().until(() -> limits.amount(1).status() == Reading.Status.PRESENT);
+      assertIsPlain(limits.amount(), 500);
+
+      long before = Times.wallClock() - Times.MILLISECOND;
+      limits.client.write(
+          limits.target, lines(Limits.row(0, before + Times.MINUTE, "'note':'','amount':600")));
+      topic.sendKeyed("0", before, null);
+      eventually()
+          .until(
+              () -> !limits.client.get("/v1/gaps?target=" + limits.target).path("gaps").isEmpty());
+      Reading.Value value = limits.amountAt(before + Times.MINUTE);
+      assertThat(value.value().asLong()).isEqualTo(600);
+      assertThat(value.degraded()).isTrue();
+    }
+  }
+
+  @Test
+  void manyDeletionsInOnePollKeepTheirOrderWithTheRowsBetween() {
+    try (TestTopic topic = KAFKA.topic("many", 1)) {
+      for (int borrower = 0; borrower < 20; borrower++) {
+        String key = Integer.toString(borrower);
+        String row = Limits.row(borrower, hourAgo, "'note':'','amount':7");
+        topic.sendKeyed(key, row);
+        topic.sendKeyed(key, row.replace("}", ",\"__deleted\":\"true\"}"));
+        if (borrower % 5 == 0) {
+          topic.sendKeyed(key, row);
+        }
+      }
+      try (Limits limits = reading(topic, KEYED)) {
+        limits.awaitCaughtUp();
+        for (int borrower = 0; borrower < 20; borrower++) {
+          assertThat(limits.amount(borrower).status())
+              .isEqualTo(borrower % 5 == 0 ? Reading.Status.PRESENT : Reading.Status.MISSING);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aNewReaderSkipsTheTombstoneOfADeletionThatTheLastOneApplied() {
+    try (TestTopic topic = KAFKA.topic("paired", 1);
+        Limits limits = reading(topic, "")) {
+      topic.sendKeyed("Struct{borrower=0}", Limits.row(0, hourAgo, "'__deleted':'true'"));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "properties: {client.id: another}"));
+      limits.awaitCaughtUp();
+      topic.sendKeyed("Struct{borrower=0}", null);
+      limits.awaitCaughtUp();
+      assertIsGone(limits.amount());
+    }
+  }
+
+  @Test
+  void aTombstoneFromBeforeTheViewThatIsNotAppliedMarksTheValueToo() {
+    long dayAgo = hourAgo - Times.DAY;
+    try (TestTopic topic = KAFKA.topic("backlog", 1)) {
+      topic.sendKeyed("0", dayAgo, Limits.row(0, dayAgo, "'amount':5000"));
+      topic.sendKeyed("0", dayAgo + Times.HOUR, null);
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().degraded()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void aDeletionIsAppliedThoughAnotherOfItsFieldsIsRefused() {
     try (TestTopic topic = KAFKA.topic("toasted", 1);
         Limits limits = reading(topic, "")) {
@@ -126,6 +218,11 @@ class DeletionsTest {
 
   private Limits reading(TestTopic topic, String more) {
     return new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", more));
+  }
+
+  private static void assertIsPlain(Reading.Value value, long amount) {
+    assertThat(value.value().asLong(-1)).isEqualTo(amount);
+    assertThat(value.degraded()).isFalse();
   }
 
   private static void assertIsGone(Reading.Value value) {

@@ -45,11 +45,15 @@ final class Limits implements AutoCloseable {
   }
 
   Reading.Value amount() {
-    return client.read(reading()).values().getFirst();
+    return amount(0);
+  }
+
+  Reading.Value amount(int borrower) {
+    return client.read(reading(borrower)).values().getFirst();
   }
 
   Reading.Value amountAt(long eventTime) {
-    return client.read(reading().withEventTime(eventTime)).values().getFirst();
+    return client.read(reading(0).withEventTime(eventTime)).values().getFirst();
   }
 
   JsonNode table() {
@@ -61,8 +65,8 @@ final class Limits implements AutoCloseable {
     eventually().until(() -> Times.parse(table().path("watermark").asString("")) > moment);
   }
 
-  private ReadRequest reading() {
-    return ReadRequest.of(EntityKey.of(0), List.of(target + ":amount"));
+  private ReadRequest reading(int borrower) {
+    return ReadRequest.of(EntityKey.of(borrower), List.of(target + ":amount"));
   }
 
   @Override

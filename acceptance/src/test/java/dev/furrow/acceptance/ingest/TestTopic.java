@@ -68,8 +68,14 @@ final class TestTopic implements AutoCloseable {
 
   /** A null value is a tombstone. */
   void sendKeyed(String key, String value) {
+    sendKeyed(key, Times.wallClock(), value);
+  }
+
+  void sendKeyed(String key, long writtenAt, String value) {
     byte[] bytes = value == null ? null : value.getBytes(UTF_8);
-    Futures.await(producer.send(new ProducerRecord<>(name, key.getBytes(UTF_8), bytes)));
+    long millis = writtenAt / Times.MILLISECOND;
+    Futures.await(
+        producer.send(new ProducerRecord<>(name, null, millis, key.getBytes(UTF_8), bytes)));
   }
 
   void heartbeat(int partition, long time, String from) {

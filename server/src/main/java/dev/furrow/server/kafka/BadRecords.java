@@ -50,16 +50,29 @@ final class BadRecords {
     Reject reject = Reject.of(record, reason);
     rejects.add(reject);
     bytes += reject.value().length + reject.reason().length();
-    if (context.decoder().isHeartbeat(record.value()) || isBeforeTheTable(record)) {
+    if (context.decoder().isHeartbeat(record.value())) {
       return;
     }
-    lacksRows = true;
-    tally.count(
-        record.partition(), record.offset(), Math.min(now, LogSampler.timeOf(record)), true);
-    if (reject.isDeletion() && (record.key() != null || reject.size() > 0)) {
+    boolean isClaimed = !isBeforeTheTable(record);
+    if (isClaimed) {
+      lacksRows = true;
+      tally.count(
+          record.partition(), record.offset(), Math.min(now, LogSampler.timeOf(record)), true);
+    }
+    // A view serves a row of any age, so a deletion of any age matters.
+    if (reject.isDeletion()
+        && (record.key() != null || reject.size() > 0)
+        && (isClaimed || context.assignment().table().kind() == Table.Kind.STORED_VIEW)) {
       lacksDeletion = true;
       latestEvent = Math.max(latestEvent, now);
     }
+  }
+
+  /** For a valid deletion that leaves a row of this event time standing. */
+  void addDeletion(
+      ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason, long eventTime, long now) {
+    latestEvent = Math.max(latestEvent, eventTime);
+    add(record, Reject.DELETION + reason, now);
   }
 
   /** Completes once the records that were {@linkplain #file filed} are durable and in any gap. */

@@ -11,6 +11,7 @@ import dev.furrow.server.ingest.Watermarks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,9 +47,13 @@ final class Cursor implements AutoCloseable {
   private final long[] watermarks;
   private final BadRecords bad;
   private final FieldWatch fields;
+  private final PendingDeletions deletions;
 
   /** By partition, the last row's key if Debezium had deleted that row. */
   private final @Nullable ByteBuffer[] deletedKeys;
+
+  /** By partition, the offset of the last record that was taken. */
+  private final long[] lastRead;
 
   /** The partitions whose last row had a key other than its entity, such as a wrapped one. */
   private final BitSet otherKeys = new BitSet();
@@ -66,7 +71,10 @@ final class Cursor implements AutoCloseable {
     byShard = new ShardFeed[shards];
     watermarks = new long[topic.partitionCount()];
     deletedKeys = new ByteBuffer[topic.partitionCount()];
+    lastRead = new long[topic.partitionCount()];
+    Arrays.fill(lastRead, Long.MAX_VALUE);
     bad = new BadRecords(context, place);
+    deletions = new PendingDeletions(context, bad);
     fields = new FieldWatch(context.decoder().names(), context.destination(), context.status());
   }
 
@@ -147,6 +155,11 @@ final class Cursor implements AutoCloseable {
 
   private boolean take(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
     place.reach(record, now);
+    if (record.offset() <= lastRead[record.partition()]) {
+      deletedKeys[record.partition()] =
+          record.value() == null ? deletedKeyBefore(record, now) : null;
+    }
+    lastRead[record.partition()] = record.offset();
     Row row = decode(record, now);
     place.pass(record);
     if (row == null) {
@@ -166,9 +179,10 @@ final class Cursor implements AutoCloseable {
     if (feed == null || !feed.lacks(record.partition(), record.offset())) {
       return false;
     }
+    deletions.makeWayFor(row);
     if (context.assignment().table().kind() == Table.Kind.STORED_VIEW
         && (record.value() == null || context.decoder().saidDeleted())) {
-      addNulls(row, record.value() == null || isKeyedBy(row, record), feed);
+      deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
     } else {
       feed.add(row);
     }
@@ -178,19 +192,9 @@ final class Cursor implements AutoCloseable {
     return true;
   }
 
-  private void addNulls(Row deletion, boolean wholeEntity, ShardFeed feed) {
-    try {
-      for (long time : context.destination().datesOf(deletion, wholeEntity, feed)) {
-        feed.add(deletion.time(time));
-      }
-    } catch (FurrowException e) {
-      // The shard does not answer, and must not hold up the others.
-      feed.abandon();
-    }
-  }
-
   /** Turns what was taken into one write for each shard. */
   void endRound() {
+    deletions.settle();
     fields.settle();
     bad.file();
     boolean sameTopic = context.watch().isSameTopic();
@@ -250,6 +254,15 @@ final class Cursor implements AutoCloseable {
   /** Debezium sends a tombstone after each deletion, only for compaction's sake. */
   private boolean followsDeletion(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     return record.key() != null && record.key().equals(deletedKeys[record.partition()]);
+  }
+
+  /** Reading may start between Debezium's two records. */
+  private @Nullable ByteBuffer deletedKeyBefore(ConsumerRecord<?, ?> tombstone, long now) {
+    ConsumerRecord<ByteBuffer, ByteBuffer> before =
+        context.sampler().recordBefore(tombstone.partition(), tombstone.offset());
+    return before != null && context.decoder().saysDeleted(before.value(), now)
+        ? before.key()
+        : null;
   }
 
   private boolean hasOtherKeys(int partition) {

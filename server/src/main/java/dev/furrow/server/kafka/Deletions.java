@@ -3,11 +3,9 @@ package dev.furrow.server.kafka;
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.Row;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -15,73 +13,160 @@ import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
  * Works out where a stored view needs rows of nulls for a deletion to show. One at the deletion's
- * own time does nothing if the entity has a later row, or if a load or patch has that time.
+ * own time does nothing if the entity has a later row, or if a load or patch has that time. A
+ * deletion may be read long after it was written, and must spare what has come since.
  */
 final class Deletions {
-  private record Query(int tableId, String entity, long from) {}
+  /**
+   * @param time the event time that its record gives it
+   * @param writtenAt the earliest that its record can have been written
+   * @param wholeEntity whether later rows are meant too
+   * @param inOrder whether all of the entity's streamed rows so far came before it
+   */
+  record Deletion(String entity, long time, long writtenAt, boolean wholeEntity, boolean inOrder) {
+    long entityHash() {
+      return EntityKey.of(entity).hash();
+    }
+  }
 
   /**
-   * @param loaded those of the times at which the row is a load's or a patch's
+   * @param sparedInDoubt the time of the latest row that it spares, though that may have been
+   *     written before it and dated ahead; or {@link Times#BEGINNING}
    */
-  private record Found(List<Long> times, Set<Long> loaded) {}
+  record Nulls(long[] times, long sparedInDoubt) {
+    static Nulls at(long time) {
+      return new Nulls(new long[] {time}, Times.BEGINNING);
+    }
+  }
+
+  /**
+   * @param unconfirmed by entity's hash, the event times of rows that the shard may yet get
+   */
+  private record Query(int tableId, List<Deletion> deletions, Map<Long, List<Long>> unconfirmed) {}
+
+  private record Answer(List<Nulls> all) {}
+
+  /** One of an entity's rows that stand, or are on their way. */
+  private record Held(long time, long acceptedAt, long loadId, boolean hasValues) {}
 
   private final NodeContext node;
-  private final ShardCall<Query, Found> rowsFrom;
+  private final ShardCall<Query, Answer> call;
 
   Deletions(NodeContext node) {
     this.node = node;
-    rowsFrom =
+    call =
         node.calls()
             .json(
                 "rows-to-delete",
                 ShardCalls.Pace.INTERACTIVE,
                 Query.class,
-                Found.class,
-                (_, store, query) -> find(store, query));
+                Answer.class,
+                (_, store, query) -> answer(store, query));
   }
 
-  /**
-   * Waits for the shard, and throws if it does not answer.
-   *
-   * @param wholeEntity whether later rows are meant too
-   */
-  long[] datesOf(Table table, Row deletion, boolean wholeEntity, ShardFeed feed) {
-    long time = deletion.eventTime();
-    long asOf = Math.max(node.timeline().time(), feed.confirmedAt());
-    Found found =
-        Futures.await(
-            rowsFrom.on(
-                feed.shard(), asOf, new Query(table.id(), deletion.entityKey().toString(), time)));
-    long[] later =
-        LongStream.concat(
-                found.times().stream().mapToLong(Long::longValue),
-                feed.unconfirmedTimes(deletion.entityHash()))
-            .filter(other -> other > time)
-            .toArray();
-    if (later.length > 0 && !wholeEntity) {
-      return new long[] {time};
+  /** The feed must have taken none of their entities' rows since these deletions. */
+  CompletableFuture<List<Nulls>> nullsFor(Table table, List<Deletion> deletions, ShardFeed feed) {
+    Set<Long> entities = deletions.stream().map(Deletion::entityHash).collect(Collectors.toSet());
+    return call.on(
+            feed.shard(),
+            Math.max(node.timeline().time(), feed.confirmedAt()),
+            new Query(table.id(), deletions, feed.unconfirmedTimes(entities)))
+        .thenApply(Answer::all);
+  }
+
+  private Answer answer(ShardStore store, Query query) {
+    long asOf = store.readableAt();
+    long maxFuture = Times.of(node.catalog().table(query.tableId()).schema().maxFuture());
+    List<LoadState> loads =
+        node.catalog().loadStates(query.tableId()).stream()
+            .filter(load -> load.visibleAt(asOf))
+            .toList();
+    List<Nulls> all = new ArrayList<>();
+    for (Deletion deletion : query.deletions()) {
+      List<Held> rows = stored(store, query.tableId(), deletion, asOf);
+      for (long time : query.unconfirmed().getOrDefault(deletion.entityHash(), List.of())) {
+        rows.add(new Held(time, Times.NEVER, LoadState.STREAMED, true));
+      }
+      all.add(nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture));
     }
+    return new Answer(all);
+  }
+
+  private List<Held> stored(ShardStore store, int tableId, Deletion deletion, long asOf) {
+    List<Held> rows = new ArrayList<>();
+    store.history(
+        tableId,
+        EntityKey.of(deletion.entity()),
+        new TimeRange(deletion.time(), Times.NEVER),
+        Sight.at(asOf, node.catalog()::loadStates),
+        row -> {
+          if (row.standing() == RowVersion.Standing.CURRENT) {
+            boolean hasValues = row.values().stream().anyMatch(Objects::nonNull);
+            rows.add(new Held(row.eventTime(), row.acceptedAt(), row.loadId(), hasValues));
+          }
+          return true;
+        });
+    return rows;
+  }
+
+  /** Those that can't have known of the deletion. Any other has the last word. */
+  private static List<LoadState> loadsBefore(Deletion deletion, List<LoadState> loads) {
+    return loads.stream()
+        .filter(load -> load.range().to() > deletion.time())
+        .filter(load -> Math.min(load.publishedAt(), load.range().to()) <= deletion.writtenAt())
+        .toList();
+  }
+
+  private static Nulls nulls(
+      Deletion deletion, List<Held> rows, List<LoadState> loads, long maxFuture) {
     Coverage owned = Coverage.NONE;
-    for (LoadState load : node.catalog().loadStates(table.id())) {
-      if (load.ownsRange() && load.visibleAt(asOf) && load.range().to() > time) {
-        owned = owned.plus(load.range());
+    Set<Long> loadIds = new HashSet<>();
+    for (LoadState load : loads) {
+      owned = load.ownsRange() ? owned.plus(load.range()) : owned;
+      loadIds.add(load.id());
+    }
+    Set<Long> loaded = new HashSet<>();
+    LongStream.Builder times = LongStream.builder().add(deletion.time());
+    long sparedInDoubt = Times.BEGINNING;
+    for (Held row : rows) {
+      boolean isStreamed = row.loadId() == LoadState.STREAMED;
+      boolean isEarlier =
+          isStreamed
+              ? deletion.inOrder() || Math.min(row.time(), row.acceptedAt()) <= deletion.writtenAt()
+              : loadIds.contains(row.loadId());
+      if (isEarlier && !isStreamed) {
+        loaded.add(row.time());
+      }
+      if (row.hasValues() && row.time() > deletion.time()) {
+        if (!deletion.wholeEntity()) {
+          return Nulls.at(deletion.time());
+        } else if (isEarlier) {
+          times.add(row.time());
+        } else if (isStreamed && row.time() - deletion.writtenAt() <= maxFuture) {
+          sparedInDoubt = Math.max(sparedInDoubt, row.time());
+        }
       }
     }
     List<TimeRange> ranges = owned.ranges();
     // Each row is also nulled at its own time, for when its load is reverted.
-    return LongStream.concat(LongStream.of(time), Arrays.stream(later))
-        .flatMap(at -> LongStream.of(at, firstFree(at, ranges, found.loaded())))
-        .distinct()
-        .toArray();
+    return new Nulls(
+        times
+            .build()
+            .flatMap(at -> LongStream.of(at, firstFree(at, ranges, loaded)))
+            .distinct()
+            .toArray(),
+        sparedInDoubt);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */
@@ -95,26 +180,5 @@ final class Deletions {
       time += loaded.contains(time) ? 1 : 0;
     }
     return time;
-  }
-
-  private Found find(ShardStore store, Query query) {
-    Found found = new Found(new ArrayList<>(), new HashSet<>());
-    store.history(
-        query.tableId(),
-        EntityKey.of(query.entity()),
-        new TimeRange(query.from(), Times.NEVER),
-        Sight.at(store.readableAt(), node.catalog()::loadStates),
-        row -> {
-          if (row.standing() == RowVersion.Standing.CURRENT) {
-            if (row.values().stream().anyMatch(Objects::nonNull)) {
-              found.times().add(row.eventTime());
-            }
-            if (row.loadId() != LoadState.STREAMED) {
-              found.loaded().add(row.eventTime());
-            }
-          }
-          return true;
-        });
-    return found;
   }
 }

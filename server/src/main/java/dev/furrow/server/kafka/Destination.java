@@ -2,7 +2,8 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.TimeRange;
-import dev.furrow.core.rows.Row;
+import dev.furrow.server.kafka.Deletions.Deletion;
+import dev.furrow.server.kafka.Deletions.Nulls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,11 +45,10 @@ interface Destination {
   /** Returns once a gap covers a deletion that was not applied, of a row no later than this. */
   default void doubtDeletion(long latestEvent) {}
 
-  /**
-   * The event times of the null rows that it takes to delete a view's row; see {@link Deletions}.
-   */
-  default long[] datesOf(Row deletion, boolean wholeEntity, ShardFeed feed) {
-    return new long[] {deletion.eventTime()};
+  /** The rows of nulls that each of a view's deletions takes; see {@link Deletions}. */
+  default CompletableFuture<List<Nulls>> nullsFor(List<Deletion> deletions, ShardFeed feed) {
+    return CompletableFuture.completedFuture(
+        deletions.stream().map(deletion -> Nulls.at(deletion.time())).toList());
   }
 
   /** Returns once every later reader will know. */

@@ -35,7 +35,8 @@ final class LogSampler implements AutoCloseable {
   /**
    * @param firstRecord null for a transaction's marker, and for a batch that was emptied
    */
-  private record Batch(@Nullable ConsumerRecord<?, ?> firstRecord, int records, long nextOffset) {}
+  private record Batch(
+      @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> firstRecord, int records, long nextOffset) {}
 
   LogSampler(Assignment assignment, Topic topic, Clients clients) {
     this.topic = topic;
@@ -68,11 +69,12 @@ final class LogSampler implements AutoCloseable {
 
   /** The timestamp of the record just before an offset, or {@link Times#BEGINNING}. */
   long timeBefore(int partition, long offset) {
-    if (offset <= oldestOffset(partition)) {
-      return Times.BEGINNING;
-    }
-    ConsumerRecord<?, ?> record = recordAt(partition, offset - 1);
+    ConsumerRecord<?, ?> record = recordBefore(partition, offset);
     return record == null ? Times.BEGINNING : timeOf(record);
+  }
+
+  @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> recordBefore(int partition, long offset) {
+    return offset <= oldestOffset(partition) ? null : recordAt(partition, offset - 1);
   }
 
   /** Goes back from an offset over those that give no record, but not far. */
@@ -85,8 +87,8 @@ final class LogSampler implements AutoCloseable {
     return from;
   }
 
-  private @Nullable ConsumerRecord<?, ?> recordAt(int partition, long offset) {
-    ConsumerRecord<?, ?> record = batchAt(partition, offset).firstRecord();
+  private @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> recordAt(int partition, long offset) {
+    ConsumerRecord<ByteBuffer, ByteBuffer> record = batchAt(partition, offset).firstRecord();
     return record == null || record.offset() > offset ? null : record;
   }
 

@@ -164,6 +164,19 @@ final class RecordDecoder implements AutoCloseable {
     return last.reader().isDeletedUpstream();
   }
 
+  /** Whether the value is a valid row of that kind. */
+  boolean saysDeleted(@Nullable ByteBuffer value, long now) {
+    try {
+      var _ = row(value, now);
+      return saidDeleted();
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** A deletion needs no fields. */
   boolean deletes(Row row) {
     return row.isRetraction() || saidDeleted();

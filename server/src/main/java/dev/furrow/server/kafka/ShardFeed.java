@@ -12,12 +12,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * The pipeline of writes from one reader to one shard.
@@ -180,10 +181,17 @@ final class ShardFeed {
     return lanes.confirmedAt;
   }
 
-  LongStream unconfirmedTimes(long entityHash) {
-    return IntStream.range(0, unconfirmed.size() / 2)
-        .filter(row -> unconfirmed.getLong(2 * row) == entityHash)
-        .mapToLong(row -> unconfirmed.getLong(2 * row + 1));
+  /** By entity's hash. */
+  Map<Long, List<Long>> unconfirmedTimes(Set<Long> entityHashes) {
+    Map<Long, List<Long>> times = new HashMap<>();
+    for (int i = 0; i < unconfirmed.size(); i += 2) {
+      if (entityHashes.contains(unconfirmed.getLong(i))) {
+        times
+            .computeIfAbsent(unconfirmed.getLong(i), _ -> new ArrayList<>())
+            .add(unconfirmed.getLong(i + 1));
+      }
+    }
+    return times;
   }
 
   /** Gives the feed up, so that a new one starts from what the shard has. */

@@ -6,9 +6,10 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.Doubts;
+import dev.furrow.server.kafka.Deletions.Deletion;
+import dev.furrow.server.kafka.Deletions.Nulls;
 import dev.furrow.server.node.NodeContext;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
@@ -87,8 +88,8 @@ final class Storing implements Destination {
   }
 
   @Override
-  public long[] datesOf(Row deletion, boolean wholeEntity, ShardFeed feed) {
-    return opener.deletions().datesOf(table, deletion, wholeEntity, feed);
+  public CompletableFuture<List<Nulls>> nullsFor(List<Deletion> deletions, ShardFeed feed) {
+    return opener.deletions().nullsFor(table, deletions, feed);
   }
 
   @Override
