@@ -88,7 +88,7 @@ final class Options {
           "Call over so many plain connections in all, with JSON. Default: 500 for harrow.")
   private @Nullable Integer connections;
 
-  // Off by default, since most of Harrow's callers are plain ones. It adds hedging and retries, so
+  // Off by default, since the main figures are for plain callers. It adds hedging and retries, so
   // turn it on for runs with faults. Its gain alone was not measured. See journal/sick-nodes.md.
   @Option(names = "--java-client", description = "Call through it, as all shapes but harrow do.")
   private boolean javaClient;

@@ -58,7 +58,7 @@ public final class NodeJvm {
    * the whole heap is taken at the start and never given back.
    */
   private static List<String> keepingItsHeap(long memoryMib) {
-    // Off by default under 4 GiB, where the page cache needs the memory, and on a shared machine.
+    // Off by default under 4 GiB and on a shared machine, since it takes the whole heap.
     // No gain was found for huge pages alone (121 against 118 µs, and 144 against 144). Give a node
     // 4 GiB and its own machine to turn them on. See journal/read-speed.md and journal/jvm.md.
     return memoryMib < ROOMY_MIB || !System.getProperty("os.name").equals("Linux")
