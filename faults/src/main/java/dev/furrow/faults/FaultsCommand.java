@@ -122,19 +122,13 @@ public final class FaultsCommand {
               names = "--kinds",
               split = ",",
               paramLabel = "KIND",
-              description =
-                  "Of ${COMPLETION-CANDIDATES}. Default: all but the last, which needs root.")
+              description = "Of ${COMPLETION-CANDIDATES}. Default: all up to BACKUP.")
           @Nullable List<FaultKind> kinds)
       throws IOException {
     if (nodes < 3) {
       throw FurrowException.badInput("a cluster needs 3 nodes to outlive one");
     }
-    // FULL_DISK is off by default, since mounting takes root. It adds a disk that fills; what that
-    // catches was not measured. As root, name it in --kinds. See journal/history-checker.md.
-    Set<FaultKind> chosen =
-        kinds == null
-            ? EnumSet.complementOf(EnumSet.of(FaultKind.FULL_DISK))
-            : EnumSet.copyOf(kinds);
+    Set<FaultKind> chosen = kinds == null ? FaultKind.usual() : EnumSet.copyOf(kinds);
     if (nodes < NODES_FOR_MOVES && kinds == null) {
       chosen.removeAll(Set.of(FaultKind.KILL_DURING_MOVE, FaultKind.LONG_OUTAGE));
     }

@@ -7,14 +7,17 @@ import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.nemesis.Backups;
+import dev.furrow.faults.nemesis.Brokers;
 import dev.furrow.faults.nemesis.Eviction;
 import dev.furrow.faults.nemesis.FaultKind;
 import dev.furrow.faults.nemesis.Nemesis;
 import dev.furrow.faults.nemesis.SmallDisk;
 import dev.furrow.faults.workload.Intensity;
 import dev.furrow.faults.workload.Workload;
+import dev.furrow.local.Cables;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalCluster;
+import dev.furrow.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,17 +49,19 @@ record LocalRun(
     boolean small = kinds.contains(FaultKind.FULL_DISK);
     var options = LocalCluster.Options.defaults().nodes(nodes).port(port).jvmOptions(nodeJvm());
     try (SmallDisk _ = small ? SmallDisk.mount(home.resolve(Nemesis.ON_SMALL_DISK)) : null;
-        KafkaBroker broker = startBroker()) {
-      LocalCluster cluster = LocalCluster.start(home, options);
+        Cables cables = new Cables();
+        Brokers brokers = startBrokers()) {
+      LocalCluster cluster =
+          LocalCluster.start(home, options, kinds.contains(FaultKind.CUT_LINK) ? cables : null);
       Runnable killAll =
           () -> {
             cluster.nodes().forEach(node -> cluster.kill(node.name()));
-            broker.process().kill();
+            brokers.kill();
           };
       Thread onExit = new Thread(killAll);
       Runtime.getRuntime().addShutdownHook(onExit);
       try {
-        strike(cluster, broker, history, log);
+        strike(cluster, cables, brokers, history, log);
       } finally {
         killAll.run();
         Runtime.getRuntime().removeShutdownHook(onExit);
@@ -82,24 +87,26 @@ record LocalRun(
     return options;
   }
 
-  private KafkaBroker startBroker() {
+  private Brokers startBrokers() throws IOException {
     Path home = dir.resolve("broker");
-    return port == 0
-        ? KafkaBroker.start(home)
-        : KafkaBroker.start(home, port + nodes * PORTS_PER_NODE);
+    int first = port == 0 ? Ports.freeRange(KafkaBroker.PORTS) : port + nodes * PORTS_PER_NODE;
+    return kinds.contains(FaultKind.DEPOSED_BROKER)
+        ? Brokers.two(home, first)
+        : Brokers.one(home, first);
   }
 
-  private void strike(LocalCluster cluster, KafkaBroker broker, Path history, Consumer<String> log)
+  private void strike(
+      LocalCluster cluster, Cables cables, Brokers brokers, Path history, Consumer<String> log)
       throws IOException {
     ClientConfig config = ClientConfig.of(String.join(",", cluster.urls()), cluster.token());
     try (Recorder recorder = new Recorder(history, RUN, seed, true, intensity.wide());
         FurrowClient operator = new FurrowClient(config);
         Workload workload =
-            new Workload(RUN, config, broker.address(), seed, intensity, recorder)) {
+            new Workload(RUN, config, brokers.first().address(), seed, intensity, recorder)) {
       workload.start();
       Backups backups = new Backups(cluster, dir.resolve("backups"));
       try (Eviction _ = intensity.wide() ? new Eviction(cluster.dir(), recorder) : null) {
-        new Nemesis(cluster, broker, operator, backups, recorder, workload, seed, log)
+        new Nemesis(cluster, cables, brokers, operator, backups, recorder, workload, seed, log)
             .run(kinds, faults);
       }
       workload.finish();

@@ -28,6 +28,9 @@ public final class KafkaBroker implements AutoCloseable {
   /** A broker takes its own port and the next, for the controller. */
   public static final int PORTS = 2;
 
+  /** The first broker has the id 1. */
+  public static final int SECOND_ID = 2;
+
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final String QUIET = "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn";
 
@@ -66,6 +69,28 @@ public final class KafkaBroker implements AutoCloseable {
       format(home);
     }
     return new KafkaBroker(home, port);
+  }
+
+  /**
+   * Starts another broker of this cluster, which finds the controller at {@code controllerPort}.
+   */
+  public KafkaBroker addSecond(
+      Path home, int ownPort, int controllerPort, Map<String, String> overrides)
+      throws IOException {
+    try (Admin admin = admin()) {
+      Files.writeString(
+          Files.createDirectories(home.resolve("data")).resolve("meta.properties"),
+          "version=1\nnode.id=%d\ncluster.id=%s"
+              .formatted(SECOND_ID, Futures.await(admin.describeCluster().clusterId())));
+      Map<String, String> settings = new HashMap<>(overrides);
+      settings.putIfAbsent("listeners", "PLAINTEXT://127.0.0.1:" + ownPort);
+      settings.put("process.roles", "broker");
+      settings.put("node.id", String.valueOf(SECOND_ID));
+      settings.put("controller.quorum.voters", "1@127.0.0.1:" + controllerPort);
+      KafkaBroker second = start(home, ownPort, settings);
+      Waiting.until(() -> Futures.await(admin.describeCluster().nodes()).size() == 2, START_LIMIT);
+      return second;
+    }
   }
 
   /** What a definition's {@code brokers} takes. */

@@ -42,6 +42,7 @@ public final class LocalCluster {
   private static final Object FOLDER_LOCK = new Object();
 
   private final Path dir;
+  private final @Nullable Cables cables;
   private final Map<String, Daemon> childrenByTag = new ConcurrentHashMap<>();
 
   /**
@@ -94,7 +95,8 @@ public final class LocalCluster {
     }
   }
 
-  private LocalCluster(Path dir) {
+  private LocalCluster(Path dir, @Nullable Cables cables) {
+    this.cables = cables;
     this.dir = dir.toAbsolutePath().normalize();
   }
 
@@ -103,7 +105,12 @@ public final class LocalCluster {
    * returns when all are ready. If a new cluster does not get ready, its nodes are stopped again.
    */
   public static LocalCluster start(Path dir, Options options) {
-    LocalCluster cluster = new LocalCluster(dir);
+    return start(dir, options, null);
+  }
+
+  /** The same, with any node that this object starts behind {@code cables}. */
+  public static LocalCluster start(Path dir, Options options, @Nullable Cables cables) {
+    LocalCluster cluster = new LocalCluster(dir, cables);
     boolean isNew = !exists(dir);
     if (!isNew && options.restore() != null) {
       throw FurrowException.refused(dir + " holds a cluster already; restore into a new folder");
@@ -127,7 +134,7 @@ public final class LocalCluster {
 
   /** The cluster in {@code dir}, running or not. */
   public static LocalCluster open(Path dir) {
-    LocalCluster cluster = new LocalCluster(dir);
+    LocalCluster cluster = new LocalCluster(dir, null);
     ClusterFile.read(cluster.dir);
     return cluster;
   }
@@ -263,7 +270,9 @@ public final class LocalCluster {
 
   private Daemon spawn(ClusterFile file, LocalNode node, String... jvmOptions) {
     int port = node.port();
-    if (!Waiting.until(
+    if (cables != null) {
+      cables.lay(port);
+    } else if (!Waiting.until(
         () -> Ports.areFree(port, ClusterFounder.PORTS_IN_USE), PORT_RELEASE_LIMIT)) {
       throw ClusterFounder.portsTaken(port, "stop it so that " + node.name() + " can start");
     }
@@ -280,6 +289,9 @@ public final class LocalCluster {
                 node.name(),
                 "--advertise",
                 URI.create(node.url()).getAuthority()));
+    if (cables != null) {
+      arguments.add("--listen=" + Cables.BEHIND.getHostAddress());
+    }
     // The first founder is always among those that a new node asks by itself.
     if (file.nodes().stream().noneMatch(other -> other.name().equals("n1"))) {
       file.nodes().stream()

@@ -16,6 +16,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.backup.BackupPlan;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.files.Folders;
+import dev.furrow.local.Cable;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -18,6 +18,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.Ports;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.furrow.acceptance.ingest;
 
+import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
 import java.io.IOException;
 import java.util.Map;

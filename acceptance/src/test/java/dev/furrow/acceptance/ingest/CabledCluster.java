@@ -4,15 +4,15 @@ import static dev.furrow.acceptance.ingest.Accounts.eventually;
 
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
+import dev.furrow.local.Cable;
+import dev.furrow.local.Cables;
 import dev.furrow.local.ClusterInit;
 import dev.furrow.local.Daemon;
 import dev.furrow.local.Ports;
 import dev.furrow.local.Program;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -22,15 +22,13 @@ import java.util.stream.Collectors;
 /** Nodes, three unless they are named, each of whose advertised ports is a cable. */
 final class CabledCluster implements AutoCloseable {
   static final List<String> NAMES = List.of("north", "south", "west");
-  private static final InetAddress BEHIND_CABLES = InetAddress.ofLiteral("127.0.0.2");
 
   final String token;
   final FurrowClient client;
   private final List<String> names;
   private final int firstPort;
   private final Map<String, Daemon> nodes = new HashMap<>();
-  private final Map<String, Cable> peerCables = new HashMap<>();
-  private final List<Cable> clientCables = new ArrayList<>();
+  private final Cables cables = new Cables();
 
   CabledCluster(Path dir) throws IOException {
     this(dir, NAMES);
@@ -48,16 +46,14 @@ final class CabledCluster implements AutoCloseable {
         ClusterInit.run(
             List.of("--dir=" + identity, "--nodes=" + founders, "--shards=" + 2 * names.size()));
     for (String name : names) {
-      int port = url(name).getPort();
-      clientCables.add(new Cable(port, BEHIND_CABLES, port));
-      peerCables.put(name, new Cable(port + 1, BEHIND_CABLES, port + 1));
+      cables.lay(url(name).getPort());
       List<String> arguments =
           List.of(
               "node",
               "--identity=" + identity,
               "--data=" + dir.resolve(name),
               "--name=" + name,
-              "--listen=" + BEHIND_CABLES.getHostAddress());
+              "--listen=" + Cables.BEHIND.getHostAddress());
       nodes.put(
           name,
           Daemon.start(
@@ -86,7 +82,7 @@ final class CabledCluster implements AutoCloseable {
 
   /** Makes the spare port lead to the first node. */
   Cable detour() throws IOException {
-    return new Cable(sparePort(), BEHIND_CABLES, firstPort);
+    return new Cable(sparePort(), Cables.BEHIND, firstPort);
   }
 
   Daemon node(String name) {
@@ -95,19 +91,19 @@ final class CabledCluster implements AutoCloseable {
 
   /** Carries the connections that other nodes open to this one. */
   Cable peerCable(String name) {
-    return peerCables.get(name);
+    return cables.ofPeers(url(name).getPort());
   }
 
   Collection<Cable> peerCables() {
-    return peerCables.values();
+    return names.stream().map(this::peerCable).toList();
   }
 
   Cable clientCable(String name) {
-    return clientCables.get(names.indexOf(name));
+    return cables.ofClients(url(name).getPort());
   }
 
   Collection<Cable> clientCables() {
-    return clientCables;
+    return names.stream().map(this::clientCable).toList();
   }
 
   void awaitHealth() {
@@ -139,12 +135,7 @@ final class CabledCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     nodes.values().forEach(Daemon::kill);
-    for (Cable cable : clientCables) {
-      cable.close();
-    }
-    for (Cable cable : peerCables()) {
-      cable.close();
-    }
+    cables.close();
     client.close();
   }
 }

@@ -14,6 +14,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
 import dev.furrow.local.Daemon;
 import java.io.IOException;
 import java.nio.file.Path;

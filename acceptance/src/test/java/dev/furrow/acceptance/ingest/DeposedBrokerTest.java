@@ -8,11 +8,10 @@ import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.Ports;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ class DeposedBrokerTest {
 
   private static final String TOPIC = "events";
   private static final int HEIR = 1;
-  private static final int LEADER = 2;
+  private static final int LEADER = KafkaBroker.SECOND_ID;
 
   private final int heirPort = Ports.freeRange(2 * CabledBroker.PORTS + 1);
   private final int leaderPort = heirPort + CabledBroker.PORTS;
@@ -44,8 +43,7 @@ class DeposedBrokerTest {
         Cable toController = new Cable(controllerCablePort, heirPort + 1);
         KafkaBroker heir = found();
         Admin admin = heir.admin();
-        KafkaBroker leader = join(admin)) {
-      eventually().until(() -> Futures.await(admin.describeCluster().nodes()).size() == 2);
+        KafkaBroker leader = join(heir)) {
       Futures.await(
           admin.createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(LEADER, HEIR))))).all());
       try (Accounts accounts =
@@ -92,18 +90,11 @@ class DeposedBrokerTest {
     return KafkaBroker.start(CLUSTER.dir().resolve("heir"), heirPort, settings);
   }
 
-  private KafkaBroker join(Admin admin) throws IOException {
-    Path dir = CLUSTER.dir().resolve("leader");
-    Files.writeString(
-        Files.createDirectories(dir.resolve("data")).resolve("meta.properties"),
-        "version=1\nnode.id=%d\ncluster.id=%s"
-            .formatted(LEADER, Futures.await(admin.describeCluster().clusterId())));
+  private KafkaBroker join(KafkaBroker heir) throws IOException {
     Map<String, String> settings = new HashMap<>(CabledBroker.settings(leaderPort));
     settings.replaceAll((_, value) -> value.replaceFirst(",CONTROLLER://[^,]+", ""));
-    settings.put("process.roles", "broker");
-    settings.put("node.id", String.valueOf(LEADER));
-    settings.put("controller.quorum.voters", HEIR + "@127.0.0.1:" + controllerCablePort);
-    return KafkaBroker.start(dir, leaderPort, settings);
+    return heir.addSecond(
+        CLUSTER.dir().resolve("leader"), leaderPort, controllerCablePort, settings);
   }
 
   private static TopicPartitionInfo partition(Admin admin) {

@@ -19,6 +19,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.Ports;
 import java.io.IOException;

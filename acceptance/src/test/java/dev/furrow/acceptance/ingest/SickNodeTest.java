@@ -12,6 +12,7 @@ import dev.furrow.client.ScoreRequest;
 import dev.furrow.client.Topology;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
+import dev.furrow.local.Cable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -11,6 +11,7 @@ import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.Ports;
 import java.io.IOException;

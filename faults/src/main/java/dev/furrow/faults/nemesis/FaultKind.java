@@ -1,5 +1,8 @@
 package dev.furrow.faults.nemesis;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** What the {@link Nemesis} can do to a local cluster. */
 public enum FaultKind {
   KILL,
@@ -38,5 +41,18 @@ public enum FaultKind {
   /** A node is killed or frozen under a backup. The run ends by restoring its last backup. */
   BACKUP,
   /** Needs the right to mount a small file system. */
-  FULL_DISK
+  FULL_DISK,
+  /** Two nodes lose each other, and nobody else. All of the run's traffic goes through proxies. */
+  CUT_LINK,
+  /** A second broker loses its controller, and still answers as the leader that it was. */
+  DEPOSED_BROKER,
+  /** Each sync of one node takes a second. Needs {@code strace}, and the right to trace. */
+  SLOW_DISK;
+
+  // The rest are off by default, since they need root, or put proxies or a second broker into the
+  // whole run. They gain the faults of journal/bug-072, -073 and -079, and a disk that fills; how
+  // much more they catch was not measured. Name them in --kinds before a release.
+  public static Set<FaultKind> usual() {
+    return EnumSet.range(KILL, BACKUP);
+  }
 }

@@ -69,7 +69,7 @@ record Health(LocalCluster cluster, FurrowClient client) {
     return Times.parse(status().required("time").asString()) - Times.wallClock();
   }
 
-  private static boolean isKnown(BooleanSupplier question) {
+  static boolean isKnown(BooleanSupplier question) {
     try {
       return question.getAsBoolean();
     } catch (FurrowException noAnswer) {

@@ -7,6 +7,7 @@ import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.workload.Cues;
 import dev.furrow.faults.workload.Pace;
 import dev.furrow.faults.workload.Workload;
+import dev.furrow.local.Cables;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.LocalNode;
@@ -52,6 +53,7 @@ public final class Nemesis {
 
   private final LocalCluster cluster;
   private final KafkaBroker broker;
+  private final LastingFaults lasting;
   private final Health health;
   private final Clocks clocks;
   private final Backups backups;
@@ -69,7 +71,8 @@ public final class Nemesis {
 
   public Nemesis(
       LocalCluster cluster,
-      KafkaBroker broker,
+      Cables cables,
+      Brokers brokers,
       FurrowClient client,
       Backups backups,
       Recorder recorder,
@@ -77,7 +80,8 @@ public final class Nemesis {
       long seed,
       Consumer<String> log) {
     this.cluster = cluster;
-    this.broker = broker;
+    this.broker = brokers.first();
+    lasting = new LastingFaults(cluster, cables, brokers, workload, this::await);
     this.health = new Health(cluster, client);
     this.clocks = new Clocks(cluster);
     this.backups = backups;
@@ -275,6 +279,13 @@ public final class Nemesis {
             backups.take(fault, this::incident) || backups.take(() -> {}, this::incident);
         return (kill ? ", killed" : ", frozen") + (finished ? "" : "; the backup failed twice");
       }
+      case CUT_LINK -> {
+        String other = anyNodeBut(victim);
+        lasting.cutLink(victim, other);
+        return " and " + other;
+      }
+      case DEPOSED_BROKER -> lasting.deposeBroker();
+      case SLOW_DISK -> lasting.slowDisk(victim);
       case FULL_DISK -> {
         for (int i = random.nextInt(10, 40); i > 0; i--) {
           Disks.fill(data(victim));

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -38,7 +39,10 @@ final class Topic implements AutoCloseable {
 
   static void create(String brokers, String name, int partitions) {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
-      Futures.await(admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all());
+      Futures.await(
+          admin
+              .createTopics(List.of(new NewTopic(name, Optional.of(partitions), Optional.empty())))
+              .all());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.furrow.faults.workload;
 
 import dev.furrow.client.ClientConfig;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Recorder;
@@ -114,6 +115,12 @@ public final class Workload implements AutoCloseable {
   /** Tells the clients that go straight to a node which nodes there are now. */
   public void useNodes(List<String> urls) {
     session.nodes = urls.stream().map(URI::create).toList();
+  }
+
+  /** How far all shards have read the main Kafka topic. */
+  public long topicWatermark() {
+    String path = "/v1/tables/" + Table.TOPIC.nameIn(session.run);
+    return Times.parse(session.client.get(path).required("watermark").asString());
   }
 
   /** Sends one more write to all entities, and returns whether it succeeded. */

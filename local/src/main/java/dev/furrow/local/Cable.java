@@ -1,4 +1,4 @@
-package dev.furrow.acceptance.ingest;
+package dev.furrow.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Joins two loopback ports. While it is cut, bytes vanish and no connection is told. */
-final class Cable implements AutoCloseable {
+public final class Cable implements AutoCloseable {
   private final ServerSocket entrance;
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private volatile Predicate<String> cut = _ -> false;
@@ -23,11 +23,11 @@ final class Cable implements AutoCloseable {
   private volatile Function<String, Duration> delay = _ -> Duration.ZERO;
   private volatile CompletableFuture<?> released = CompletableFuture.completedFuture(null);
 
-  Cable(int from, int to) throws IOException {
+  public Cable(int from, int to) throws IOException {
     this(from, InetAddress.getLoopbackAddress(), to);
   }
 
-  Cable(int from, InetAddress host, int to) throws IOException {
+  public Cable(int from, InetAddress host, int to) throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     entrance = new ServerSocket(from, 128, loopback);
     Thread.startVirtualThread(
@@ -56,35 +56,35 @@ final class Cable implements AutoCloseable {
     }
   }
 
-  void cut() {
+  public void cut() {
     cut = _ -> true;
   }
 
   /**
    * Loses only what these nodes send. Each end of a connection between nodes opens with its name.
    */
-  void cutFrom(String... nodes) {
+  public void cutFrom(String... nodes) {
     cut = opening -> Arrays.stream(nodes).anyMatch(opening::contains);
   }
 
   /** Delays the bytes that match, and all behind them, until {@link #release}. None is lost. */
-  void hold(Predicate<String> bytes) {
+  public void hold(Predicate<String> bytes) {
     released = new CompletableFuture<>();
     held = bytes;
   }
 
   /** Holds up the bytes of each read, and all behind them, for as long as this says. */
-  void delay(Function<String, Duration> ofBytes) {
+  public void delay(Function<String, Duration> ofBytes) {
     delay = ofBytes;
   }
 
-  void release() {
+  public void release() {
     held = _ -> false;
     released.complete(null);
   }
 
   /** The old connections have lost bytes, so they are reset. */
-  void mend() throws IOException {
+  public void mend() throws IOException {
     for (Socket socket = sockets.poll(); socket != null; socket = sockets.poll()) {
       socket.close();
     }
