@@ -12,3 +12,8 @@ whatever size a packed record claims, so `BoundedBatches` unpacks for it, and sk
 **Test:** `HarmlessRecordsTest`.
 
 **Cost:** a valid record over 8 MiB is now rejected. Unpacking depends on two private fields of Kafka's client; its speed was not measured.
+
+**Attempt to break it.** A tester (a model) sent huge and tiny exponents, 900 digits and deep nesting in every column, and large records under all four
+codecs. Those held. But on a busy machine `HarmlessRecordsTest` itself ended its node: a reject of 8 MiB became a row of 11 MB, which was copied many
+times, and again for each shard that the quarantine tried after a slow second. A reject over 1 MiB is now packed, and cut if it stays over 2 MiB, so that
+it can't be replayed. `StoredValueTest` shows the sizes.

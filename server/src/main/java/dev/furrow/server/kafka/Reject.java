@@ -12,7 +12,6 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.RowVersion;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -60,14 +59,14 @@ record Reject(
               new Field("value_base64", FieldType.STRING),
               new Field("size", FieldType.LONG)));
 
-  private static final int KEPT_OF_LARGER = 1 << 10;
   private static final int LONGEST_REASON = 2_000;
   private static final long LATEST_MILLIS = Times.parse("9000-01-01T00:00:00Z") / Times.MILLISECOND;
 
   static Reject of(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason) {
     ByteBuffer source = record.value();
     int size = source == null ? 0 : source.remaining();
-    byte[] value = new byte[size > RecordDecoder.LARGEST_RECORD ? KEPT_OF_LARGER : size];
+    byte[] value =
+        new byte[size > RecordDecoder.LARGEST_RECORD ? StoredValue.KEPT_OF_LARGER : size];
     if (source != null) {
       source.get(source.position(), value);
     }
@@ -107,7 +106,7 @@ record Reject(
         Long.parseLong(String.valueOf(row.value(2))),
         String.valueOf(row.value(3)),
         Integer.parseInt(String.valueOf(row.value(5))),
-        Base64.getDecoder().decode(String.valueOf(row.value(4))),
+        StoredValue.decode(String.valueOf(row.value(4))),
         firstFiledAt,
         row.acceptedAt());
   }
@@ -162,7 +161,7 @@ record Reject(
         .set(1, partition)
         .set(2, offset)
         .setString(3, reason)
-        .setString(4, Base64.getEncoder().encodeToString(value))
+        .setString(4, StoredValue.encode(value))
         .set(5, size);
   }
 }
