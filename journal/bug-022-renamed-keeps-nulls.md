@@ -12,3 +12,6 @@ usual fields from the catalog at each poll, so there is no verdict left to remem
 stored with nulls, and now expects rejects.
 
 **Cost:** a new kind of record that rightly lacks a usual field, and has an undeclared name, needs `optional`.
+
+**Attempt to break it.** A tester (a model) replayed a rename by a few producers, before and after `renamed`. The replay was exact. But until then too few
+rejects opened no gap; [the dropped field](bug-021-dropped-field.md) has that fix.

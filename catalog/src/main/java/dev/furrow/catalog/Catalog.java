@@ -4,6 +4,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.AggregatedView;
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.shards.NodeRecord;
@@ -191,7 +192,12 @@ public final class Catalog {
 
   public UsualFields usualFields(int tableId) {
     Partitions topic = findPartitions(tableId);
-    return topic == null ? UsualFields.UNKNOWN : topic.usual();
+    if (topic != null) {
+      return topic.usual();
+    }
+    return table(tableId).stream() instanceof StreamSettings stream && stream.usual() != null
+        ? stream.usual()
+        : UsualFields.UNKNOWN;
   }
 
   /**

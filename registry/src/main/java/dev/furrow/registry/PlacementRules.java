@@ -14,9 +14,7 @@ import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -159,9 +157,10 @@ final class PlacementRules {
           decision.since(Edition.THIRD) ? before.usual().plus(command.usual()) : command.usual();
       decision.change(new Change.PutPartitions(before.withUsual(usual)));
     } else if (table.stream() instanceof StreamSettings stream && stream.kafka() == null) {
-      Set<String> all = new TreeSet<>(stream.usual());
-      if (all.addAll(command.usual().fields())) {
-        decision.change(new Change.PutTable(table.withStream(stream.withUsual(List.copyOf(all)))));
+      UsualFields known = decision.catalog.usualFields(table.id());
+      UsualFields usual = known.plus(command.usual());
+      if (!usual.equals(known)) {
+        decision.change(new Change.PutTable(table.withStream(stream.withUsual(usual))));
       }
     }
     return decision.done();

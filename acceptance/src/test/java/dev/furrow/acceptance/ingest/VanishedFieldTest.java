@@ -111,6 +111,58 @@ class VanishedFieldTest {
   }
 
   @Test
+  void aRenameByAFewProducersMarksAnswersUntilItsReplayAndStopsNone() {
+    try (TestTopic topic = KAFKA.topic("few", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      send(topic, 0, 30, identity());
+      send(topic, 30, 31, this::renamed);
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isTrue();
+      for (int id = 31; id < 151; id += 4) {
+        send(topic, id, id + 3, identity());
+        send(topic, id + 3, id + 4, this::renamed);
+      }
+      accounts.awaitCaughtUp();
+      accounts.replay();
+      assertThat(accounts.totals(0).count()).isEqualTo(120);
+      assertThat(isDegraded(accounts)).isTrue();
+
+      accounts.define(topic.stream("caught_up", "renamed: {sum: amount}"));
+      accounts.replay();
+      assertThat(accounts.totals(0)).isEqualTo(Totals.of(events(0, 151)));
+      assertThat(isDegraded(accounts)).isFalse();
+    }
+  }
+
+  @Test
+  void aReplayedRowThatLacksAUsualFieldMarksAnswers() {
+    try (TestTopic topic = KAFKA.topic("zoneless", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      send(topic, 0, 30, identity());
+      send(topic, 30, 31, json -> dropped(json).replace("Z", ""));
+      accounts.awaitCaughtUp();
+      accounts.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      assertThat(accounts.replay().path("replayed").asInt()).isOne();
+      assertThat(isDegraded(accounts)).isTrue();
+    }
+  }
+
+  @Test
+  void aSparseFieldThatANewReadersFirstRecordsHaveStaysSparse() {
+    try (TestTopic topic = KAFKA.topic("lucky", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      send(topic, 0, 5, this::dropped);
+      send(topic, 5, 30, identity());
+      accounts.awaitCaughtUp();
+      accounts.define(topic.stream("caught_up", "properties: {client.id: another}"));
+      send(topic, 30, 60, identity());
+      send(topic, 60, 70, this::dropped);
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isFalse();
+    }
+  }
+
+  @Test
   void aDroppedFieldIsReportedUntilItReturns() {
     try (TestTopic topic = KAFKA.topic("quiet", 1);
         Accounts accounts = KAFKA.reading(topic)) {

@@ -3,6 +3,7 @@ package dev.furrow.catalog.definitions;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import java.util.List;
@@ -26,7 +27,7 @@ public record StreamSettings(
     @Micros long completeFrom,
     Watermark watermark,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> optional,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> usual,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UsualFields usual,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sparse,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lanes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> restarts) {
@@ -34,14 +35,13 @@ public record StreamSettings(
   private static final long OLD_RULE_LASTS = Times.SECOND;
 
   public StreamSettings {
-    usual = List.copyOf(requireNonNullElse(usual, List.of()));
     sparse = List.copyOf(requireNonNullElse(sparse, List.of()));
     lanes = List.copyOf(requireNonNullElse(lanes, List.of()));
     restarts = List.copyOf(requireNonNullElse(restarts, List.of()));
   }
 
   public StreamSettings(@Nullable KafkaSettings kafka, long completeFrom, Watermark watermark) {
-    this(kafka, completeFrom, watermark, null, List.of(), List.of(), List.of(), List.of());
+    this(kafka, completeFrom, watermark, null, null, List.of(), List.of(), List.of());
   }
 
   public StreamSettings withCompleteFrom(long time) {
@@ -53,7 +53,7 @@ public record StreamSettings(
         kafka, completeFrom, watermark, fields, usual, sparse, lanes, restarts);
   }
 
-  public StreamSettings withUsual(List<String> fields) {
+  public StreamSettings withUsual(UsualFields fields) {
     return new StreamSettings(
         kafka, completeFrom, watermark, optional, fields, sparse, lanes, restarts);
   }

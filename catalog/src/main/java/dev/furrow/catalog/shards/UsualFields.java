@@ -1,34 +1,46 @@
 package dev.furrow.catalog.shards;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * What a topic's records are known to look like, so that a reader can tell when they change.
+ * What a stream's rows have looked like, so that any node can tell when a field has vanished.
  *
- * @param fields the table's fields that nearly every record has named
- * @param strangers the undeclared names and Avro schemas that the first records came with
+ * @param fields the table's fields that nearly every row has named
+ * @param strangers the undeclared names and Avro schemas that a topic's first records came with
+ * @param lacked the fields that some rows lacked before they were usual
  * @param otherKeys whether a record's key has been something else than its entity
  */
 public record UsualFields(
     Set<String> fields,
     Set<String> strangers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> lacked,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean otherKeys) {
-  public static final UsualFields UNKNOWN = new UsualFields(Set.of(), Set.of(), false);
-  public static final UsualFields OTHER_KEYS = new UsualFields(Set.of(), Set.of(), true);
+  public static final UsualFields UNKNOWN = new UsualFields(Set.of(), Set.of(), Set.of(), false);
+  public static final UsualFields OTHER_KEYS = new UsualFields(Set.of(), Set.of(), Set.of(), true);
 
   public UsualFields {
     fields = Collections.unmodifiableSet(new TreeSet<>(fields));
     strangers = Collections.unmodifiableSet(new TreeSet<>(strangers));
+    lacked = Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(lacked, Set.of())));
   }
 
-  /** Readers learn side by side, and none may undo what another has found. */
+  /** Nodes learn side by side, and none may undo what another has found. */
   public UsualFields plus(UsualFields later) {
-    Set<String> all = new TreeSet<>(fields);
-    all.addAll(later.fields);
     return new UsualFields(
-        all, fields.isEmpty() ? later.strangers : strangers, otherKeys || later.otherKeys);
+        union(fields, later.fields),
+        fields.isEmpty() ? later.strangers : strangers,
+        union(lacked, later.lacked),
+        otherKeys || later.otherKeys);
+  }
+
+  private static Set<String> union(Set<String> some, Set<String> others) {
+    Set<String> all = new TreeSet<>(some);
+    all.addAll(others);
+    return all;
   }
 }

@@ -31,6 +31,7 @@ public record Gap(
     RESTORE("the cluster was restored from a backup that lacks what was written after it"),
     UNLOADED("its loads leave that range out"),
     DROPPED("rows lack a field that the earlier ones had"),
+    RENAMED("rows that lack a usual field and have a new name were rejected"),
     DELETION("deletions in the topic were not applied");
 
     private final String words;
@@ -43,9 +44,9 @@ public record Gap(
       return words;
     }
 
-    /** Whether the rows may well be right as they are, so that no score stops for the gap. */
+    /** Whether the values may well be right or nearly so, so that no score stops for the gap. */
     public boolean isDoubt() {
-      return this == DROPPED || this == DELETION;
+      return this == DROPPED || this == RENAMED || this == DELETION;
     }
 
     public String code() {

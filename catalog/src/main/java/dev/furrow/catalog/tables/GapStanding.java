@@ -72,6 +72,9 @@ public record GapStanding(
           case DROPPED ->
               "list the field as `optional` if null is right; or else send those rows again and run `furrow gaps close %d`"
                   .formatted(gap.id());
+          case RENAMED ->
+              "list the field as `renamed` or `optional`, and run `furrow rejects replay %s`"
+                  .formatted(table.name());
           case DELETION ->
               "find them with `furrow rejects %s`, retract their rows with `furrow patch`, and run `furrow gaps close %d`"
                   .formatted(table.name(), gap.id());

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Records the gaps that start accepted, for rows that are stored but may be wrong. Every node grows
- * the same gap, in ever longer steps, so one that lasts has few versions and nobody has to end it.
+ * Records the gaps that start accepted, for rows that may be wrong or missing. Every node grows the
+ * same gap, in ever longer steps, so one that lasts has few versions and nobody has to end it.
  */
 public final class Doubts {
   private static final long LEAST_STEP = 10 * Times.SECOND;
@@ -34,6 +34,11 @@ public final class Doubts {
     cover(tableId, Gap.Cause.DROPPED, Gap.droppedKey(field), times, detail);
   }
 
+  /** Call this before any watermark passes rows of these event times that were set aside. */
+  public void renamed(Table table, TimeRange times) {
+    cover(table.id(), Gap.Cause.RENAMED, "renamed ", times, "see: furrow rejects " + table.name());
+  }
+
   /** Takes back the doubts about a field, for good. */
   public void sparse(int tableId, String field) {
     Futures.await(
@@ -46,9 +51,15 @@ public final class Doubts {
     cover(table.id(), Gap.Cause.DELETION, "deletion ", times, detail);
   }
 
-  private void cover(int tableId, Gap.Cause cause, String keyStart, TimeRange rows, String detail) {
+  private void cover(
+      int tableId, Gap.Cause cause, String keyStart, TimeRange times, String detail) {
     TableHistory history = node.catalog().history(tableId);
     long completeFrom = Objects.requireNonNull(history.table().stream()).completeFrom();
+    // A view serves a row from before `complete_from` too.
+    TimeRange rows =
+        history.table().kind() == Table.Kind.STORED_VIEW
+            ? new TimeRange(times.from(), Math.max(times.to(), completeFrom + 1))
+            : times;
     long from = Math.max(rows.from(), Math.max(completeFrom, history.table().origin()));
     if (from >= rows.to()) {
       return;

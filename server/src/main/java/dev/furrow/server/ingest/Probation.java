@@ -4,7 +4,7 @@ package dev.furrow.server.ingest;
  * Watches a field that has just become usual, since a sparse one may be in 20 rows by chance. It is
  * sparse if only a few scattered ones of the next rows lack it. Not thread-safe.
  */
-public final class Probation {
+final class Probation {
   private static final int ROWS = 1_000;
   private static final int MOST_LACKING = 50;
   private static final int LONGEST_RUN = 4;
@@ -15,7 +15,7 @@ public final class Probation {
   private boolean over;
 
   /** Counts the next row. True at most once, when the field has turned out sparse. */
-  public boolean endsSparse(boolean lacks) {
+  boolean endsSparse(boolean lacks) {
     if (over) {
       return false;
     }
@@ -24,9 +24,5 @@ public final class Probation {
     boolean failed = lacking > MOST_LACKING || run > LONGEST_RUN;
     over = failed || ++rows == ROWS;
     return over && !failed && lacking > 0;
-  }
-
-  public boolean isOver() {
-    return over;
   }
 }

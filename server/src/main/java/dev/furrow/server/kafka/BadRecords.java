@@ -2,12 +2,14 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Takes one cursor's bad records to the quarantine, and opens the gaps that they call for. */
 final class BadRecords {
+  /** Suspects stop scores only once they are this far ahead of the good records. */
+  private static final int MOST_SUSPECTS = 20;
+
   private final Cursor.Context context;
   private final Bookmarks place;
   private final RejectTally tally;
@@ -26,6 +31,10 @@ final class BadRecords {
   /** Whether any of {@link #rejects} was meant to be a row of the table. */
   private boolean lacksRows;
 
+  /** The event times of the suspects among {@link #rejects}. */
+  private LongSummaryStatistics suspects = new LongSummaryStatistics();
+
+  private int suspectsAhead;
   private boolean lacksDeletion;
   private long latestEvent = Times.BEGINNING;
 
@@ -42,14 +51,13 @@ final class BadRecords {
 
   void countGood(ConsumerRecord<?, ?> record, Row row, long now) {
     latestEvent = Math.max(latestEvent, row.eventTime());
+    suspectsAhead = Math.max(0, suspectsAhead - 1);
     tally.count(
         record.partition(), record.offset(), Math.min(now, LogSampler.timeOf(record)), false);
   }
 
   void add(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason, long now) {
-    Reject reject = Reject.of(record, reason);
-    rejects.add(reject);
-    bytes += reject.value().length + reject.reason().length();
+    Reject reject = keep(record, reason);
     if (context.decoder().isHeartbeat(record.value())) {
       return;
     }
@@ -66,6 +74,28 @@ final class BadRecords {
       lacksDeletion = true;
       latestEvent = Math.max(latestEvent, now);
     }
+  }
+
+  /**
+   * For a valid row that lacks a usual field and has a new name. It may be only another kind of
+   * event, so a minority of those marks answers, and does not stop them.
+   */
+  void addSuspect(
+      ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason, long eventTime, long now) {
+    suspects.accept(eventTime);
+    suspectsAhead = Math.min(suspectsAhead + 1, MOST_SUSPECTS);
+    if (suspectsAhead == MOST_SUSPECTS) {
+      add(record, reason, now);
+    } else {
+      var _ = keep(record, reason);
+    }
+  }
+
+  private Reject keep(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason) {
+    Reject reject = Reject.of(record, reason);
+    rejects.add(reject);
+    bytes += reject.value().length + reject.reason().length();
+    return reject;
   }
 
   /** For a valid deletion that leaves a row of this event time standing. */
@@ -97,6 +127,14 @@ final class BadRecords {
       context.destination().doubtDeletion(latestEvent);
     }
     stored = CompletableFuture.allOf(stored, quarantine(List.copyOf(rejects)));
+    if (suspects.getCount() > 0) {
+      // Only afterwards, so that a replay that knows the gap meets its rejects.
+      TimeRange times = new TimeRange(suspects.getMin(), suspects.getMax() + 1);
+      stored =
+          stored.thenRunAsync(
+              () -> context.destination().doubtSuspects(times), Thread::startVirtualThread);
+      suspects = new LongSummaryStatistics();
+    }
     rejects.clear();
     lacksRows = false;
     lacksDeletion = false;

@@ -239,7 +239,11 @@ final class Cursor implements AutoCloseable {
         checkKeying(row, record);
       }
       if (!context.decoder().deletes(row)) {
-        fields.judge(row.eventTime(), Math.min(now, LogSampler.timeOf(record)));
+        if (fields.suspicion() instanceof String reason) {
+          bad.addSuspect(record, reason, row.eventTime(), now);
+          return null;
+        }
+        fields.count(row.eventTime(), Math.min(now, LogSampler.timeOf(record)));
       }
       return row;
     } catch (FurrowException e) {

@@ -39,6 +39,9 @@ interface Destination {
   /** Returns once a gap covers rows of these event times, which lack a usual field. */
   default void doubtField(String field, TimeRange times) {}
 
+  /** Returns once a gap covers rejects of these event times, whose field may be renamed. */
+  default void doubtSuspects(TimeRange times) {}
+
   /** Returns once the catalog says that rows may lack the field. */
   default void allowLacking(String field) {}
 

@@ -1,18 +1,9 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
-import dev.furrow.core.FurrowException;
-import dev.furrow.core.TimeRange;
-import dev.furrow.core.Times;
-import dev.furrow.server.ingest.Probation;
-import java.util.Arrays;
-import java.util.HashMap;
+import dev.furrow.server.ingest.FieldCensus;
 import java.util.HashSet;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * otherwise pass for data. What it learns is in the catalog, and so outlives a reader.
  */
 final class FieldWatch {
-  /** This many records make a field usual, and this many in a row without it are a problem. */
+  /** This many records in a row without a usual field are a problem. */
   private static final int RUN = 20;
 
   private static final int MOST_STRANGERS = 256;
@@ -29,29 +20,21 @@ final class FieldWatch {
   private final Destination destination;
   private final ReaderStatus status;
   private UsualFields usual;
-  private final long[] namedIn;
+  private final FieldCensus census;
 
   /** By field, how many records in a row have lacked it. */
   private final long[] lackedBy;
 
-  /** By usual field, the event times of the rows that have lacked it since {@link #settle}. */
-  private final Map<String, LongSummaryStatistics> dropped = new HashMap<>();
-
-  /** By field, if this reader made it usual. */
-  private final @Nullable Probation[] probations;
-
+  private final DroppedFields dropped = new DroppedFields();
   private final Set<String> strangers = new HashSet<>();
-  private long records;
-  private long periodEnd = Times.BEGINNING;
 
   FieldWatch(RecordNames names, Destination destination, ReaderStatus status) {
     this.names = names;
     this.destination = destination;
     this.status = status;
     usual = destination.usualFields();
-    namedIn = new long[names.fields().size()];
-    probations = new Probation[namedIn.length];
-    lackedBy = new long[namedIn.length];
+    census = new FieldCensus(names.fields());
+    lackedBy = new long[names.fields().size()];
     names.fields().forEach(field -> status.solved(subject(field)));
   }
 
@@ -63,32 +46,26 @@ final class FieldWatch {
     }
   }
 
-  /** Judges the row that was decoded last, and throws BAD_INPUT unless it may be stored. */
-  void judge(long eventTime, long writtenAt) {
-    String suspicion = names.suspicion(usual);
-    if (suspicion != null) {
-      throw FurrowException.badInput(suspicion);
-    }
-    for (int field = 0; field < namedIn.length; field++) {
-      count(field, eventTime);
+  /** Why the row that was decoded last may not be stored, if so. */
+  @Nullable String suspicion() {
+    return names.suspicion(usual);
+  }
+
+  /** Takes the row that was decoded last, which will be stored. */
+  void count(long eventTime, long writtenAt) {
+    dropped.note(names, usual, eventTime);
+    for (int field = 0; field < lackedBy.length; field++) {
+      count(field);
     }
     if (usual.fields().isEmpty() && strangers.size() + names.strangers().size() <= MOST_STRANGERS) {
       strangers.addAll(names.strangers());
     }
-    if (++records >= RUN && writtenAt >= periodEnd) {
-      review();
-      Arrays.fill(namedIn, 0);
-      records = 0;
-      periodEnd = writtenAt + Times.HOUR;
-    }
+    learn(census.after(1, writtenAt, usual, strangers));
   }
 
-  /** Call this before the rows that were judged are written. */
+  /** Call this before the rows that were counted are written. */
   void settle() {
-    dropped.forEach(
-        (field, times) ->
-            destination.doubtField(field, new TimeRange(times.getMin(), times.getMax() + 1)));
-    dropped.clear();
+    dropped.settle(destination::doubtField);
   }
 
   boolean hasOtherKeys() {
@@ -96,24 +73,21 @@ final class FieldWatch {
   }
 
   void noteOtherKey() {
-    learn(UsualFields.OTHER_KEYS);
+    learn(usual.plus(UsualFields.OTHER_KEYS));
   }
 
   /** A dropped field looks just like another kind of event, so its row is stored. */
-  private void count(int field, long eventTime) {
+  private void count(int field) {
     String name = names.fields().get(field);
-    if (probations[field] instanceof Probation probation
-        && probation.endsSparse(!names.has(field))) {
+    if (census.endsSparse(field, names.has(field), !names.has(field))) {
       destination.allowLacking(name);
     }
     if (names.has(field)) {
       if (lackedBy[field] >= RUN) {
         status.solved(subject(name));
       }
-      namedIn[field]++;
       lackedBy[field] = 0;
     } else if (names.expects(field, usual)) {
-      dropped.computeIfAbsent(name, _ -> new LongSummaryStatistics()).accept(eventTime);
       if (++lackedBy[field] == RUN) {
         status.problem(
             subject(name),
@@ -127,24 +101,7 @@ final class FieldWatch {
     return "field " + field;
   }
 
-  private void review() {
-    Set<String> fields =
-        IntStream.range(0, namedIn.length)
-            .filter(field -> namedIn[field] == records)
-            .mapToObj(names.fields()::get)
-            .collect(Collectors.toSet());
-    for (int field = 0; field < namedIn.length; field++) {
-      if (namedIn[field] == records && !usual.fields().contains(names.fields().get(field))) {
-        probations[field] = new Probation();
-      }
-    }
-    if (!fields.isEmpty()) {
-      learn(new UsualFields(fields, strangers, false));
-    }
-  }
-
-  private void learn(UsualFields found) {
-    UsualFields next = usual.plus(found);
+  private void learn(UsualFields next) {
     if (!next.equals(usual)) {
       destination.learn(next);
       usual = next;

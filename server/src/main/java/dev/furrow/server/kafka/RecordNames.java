@@ -109,7 +109,8 @@ final class RecordNames {
   }
 
   private static String describe(String field, String stranger) {
-    return "a field has vanished: the records used to have '%s', and now come with '%s'. In `kafka`, say `renamed: {NEW_NAME: %s}`, or `optional: [%s]` if null is right; then replay"
-        .formatted(field, stranger, field, field);
+    return Reject.VANISHED
+        + "the records used to have '%s', and now come with '%s'. In `kafka`, say `renamed: {NEW_NAME: %s}`, or `optional: [%s]` if null is right; then replay"
+            .formatted(field, stranger, field, field);
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.ErrorCode;
@@ -9,9 +10,11 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
+import dev.furrow.server.ingest.Doubts;
 import dev.furrow.server.kafka.ReplayTally.Fate;
 import dev.furrow.server.node.NodeContext;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +43,13 @@ final class RejectReplay {
   private final NodeContext node;
   private final Quarantine quarantine;
   private final ReplayLookup lookup;
+  private final Doubts doubts;
 
   RejectReplay(NodeContext node, Quarantine quarantine) {
     this.node = node;
     this.quarantine = quarantine;
     lookup = new ReplayLookup(node);
+    doubts = new Doubts(node);
   }
 
   /** Holds one page at a time. What a run that fails has done stays done. */
@@ -54,14 +59,19 @@ final class RejectReplay {
     List<ReplayTally> tallies = ended.stream().map(gap -> new ReplayTally(gap, known)).toList();
     long start = Futures.await(node.timeline().barrier());
     Drawers drawers = new Drawers(quarantine, table.id(), node.shardCount(), start);
+    boolean leavesSuspects = false;
     Map<Fate, Long> counts = new EnumMap<>(Fate.class);
     for (List<Reject> page = drawers.nextPage(); !page.isEmpty(); page = drawers.nextPage()) {
       ReplayPage valid = new ReplayPage(node, lookup, table, onConflict);
       Map<Reject, Fate> fates = new TreeMap<>(Reject.AS_FILED);
-      page.forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid)));
+      DroppedFields dropped = new DroppedFields();
+      page.forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid, dropped)));
+      dropped.settle((field, times) -> doubts.dropped(table.id(), field, times));
       List<Reject> stored = valid.store();
       drawers.remove(stored);
       stored.forEach(reject -> fates.put(reject, Fate.STORED));
+      leavesSuspects |=
+          page.stream().anyMatch(reject -> reject.isSuspect() && fates.get(reject) != Fate.STORED);
       fates.forEach(
           (reject, fate) -> {
             counts.merge(fate, 1L, Long::sum);
@@ -69,7 +79,13 @@ final class RejectReplay {
           });
     }
     List<Gap> madeUp =
-        tallies.stream().filter(ReplayTally::isMadeUp).map(ReplayTally::gap).toList();
+        new ArrayList<>(
+            tallies.stream().filter(ReplayTally::isMadeUp).map(ReplayTally::gap).toList());
+    if (!leavesSuspects) {
+      known.stream()
+          .filter(gap -> gap.cause() == Gap.Cause.RENAMED && !gap.closed())
+          .forEach(madeUp::add);
+    }
     madeUp.forEach(gap -> close(gap, actor));
     long replayed = counts.getOrDefault(Fate.STORED, 0L);
     return new Outcome(
@@ -97,7 +113,8 @@ final class RejectReplay {
   }
 
   /** Gives the reject's fate unless {@code valid} goes on to store it. */
-  private Fate decode(Table table, RecordDecoder decoder, Reject reject, ReplayPage valid) {
+  private Fate decode(
+      Table table, RecordDecoder decoder, Reject reject, ReplayPage valid, DroppedFields dropped) {
     ByteBuffer value = ByteBuffer.wrap(reject.value());
     if (decoder.isHeartbeat(value)) {
       return Fate.NO_ROW;
@@ -107,9 +124,12 @@ final class RejectReplay {
     }
     try {
       Row row = decoder.row(value, node.timeline().now());
-      if (!decoder.deletes(row)
-          && decoder.names().suspicion(node.catalog().usualFields(table.id())) != null) {
-        return Fate.UNREADABLE;
+      if (!decoder.deletes(row)) {
+        UsualFields usual = node.catalog().usualFields(table.id());
+        if (decoder.names().suspicion(usual) != null) {
+          return Fate.UNREADABLE;
+        }
+        dropped.note(decoder.names(), usual, row.eventTime());
       }
       valid.add(reject, row);
       return Fate.CONFLICTING;

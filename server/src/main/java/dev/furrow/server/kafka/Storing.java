@@ -77,6 +77,11 @@ final class Storing implements Destination {
   }
 
   @Override
+  public void doubtSuspects(TimeRange times) {
+    doubts.renamed(table, times);
+  }
+
+  @Override
   public void allowLacking(String field) {
     doubts.sparse(table.id(), field);
   }
