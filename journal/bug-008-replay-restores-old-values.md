@@ -14,3 +14,8 @@ meanwhile; no test forces that race. Going in offset order was not tried, since 
 **Test:** `ReplayOrderTest`.
 
 **Cost:** one more small row on disk for each replayed row, in the new system table 4, and three lookups for it where there was one.
+
+**Attempt to break it.** A tester (a model) replayed Debezium's records, and rejects from before the upgrade. No old value came back. But the tombstone after
+each rejected deletion was a reject too, which no replay could store, so the gap stayed open; it is now skipped. And a replayed deletion of a view's loaded
+row did nothing, yet left the quarantine; it now stays. `ReplayOrderTest` has both. Rows that the last release stored with a null before it believed in a
+rename now conflict with their rejects, and need `--overwrite`.

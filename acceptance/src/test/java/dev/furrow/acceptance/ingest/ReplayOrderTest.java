@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Reading records again, by a replay or a new start, brings back no old value and hides no loss.
@@ -70,6 +74,41 @@ class ReplayOrderTest {
       limits.define(topic.stream("caught_up", "renamed: {gross: amount}"));
       limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
       assertThat(limits.amount().status()).isNotEqualTo(Reading.Status.PRESENT);
+    }
+  }
+
+  @Test
+  void theTombstoneAfterARejectedDeletionDoesNotKeepItsGapOpen() {
+    try (TestTopic topic = KAFKA.topic("captured", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      List<String> rows = zoneless(events(0, 30, 100));
+      topic.sendDated(0, Times.wallClock(), rows);
+      topic.sendKeyed("Struct{id=29}", rows.getLast().replace("}", ",\"__deleted\":\"true\"}"));
+      topic.sendKeyed("Struct{id=29}", null);
+      accounts.assertGapOnceCaughtUp();
+
+      accounts.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      assertThat(accounts.replay().path("remaining").asInt()).isZero();
+      assertThat(accounts.totals(0)).isEqualTo(Totals.of(events(0, 29, 100)));
+    }
+  }
+
+  @Test
+  void aDeletionThatALoadWouldHideStaysAmongTheRejects() {
+    try (TestTopic topic = KAFKA.topic("shadowed", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+      Load load =
+          limits.client.begin(
+              LoadRequest.load(limits.target, new TimeRange(hourAgo, hourAgo + Times.MINUTE)));
+      load.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':5000")));
+      load.publish();
+      topic.send(0, Limits.row(0, hourAgo, "'__deleted':'true'").replace("Z", ""));
+      limits.awaitCaughtUp();
+
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      JsonNode outcome = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      assertThat(outcome.path("remaining").asInt()).isOne();
     }
   }
 

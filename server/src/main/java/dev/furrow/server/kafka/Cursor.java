@@ -52,6 +52,9 @@ final class Cursor implements AutoCloseable {
   /** By partition, the last row's key if Debezium had deleted that row. */
   private final @Nullable ByteBuffer[] deletedKeys;
 
+  /** The same if that row was rejected. */
+  private final @Nullable ByteBuffer[] rejectedKeys;
+
   /** By partition, the offset of the last record that was taken. */
   private final long[] lastRead;
 
@@ -71,6 +74,7 @@ final class Cursor implements AutoCloseable {
     byShard = new ShardFeed[shards];
     watermarks = new long[topic.partitionCount()];
     deletedKeys = new ByteBuffer[topic.partitionCount()];
+    rejectedKeys = new ByteBuffer[topic.partitionCount()];
     lastRead = new long[topic.partitionCount()];
     Arrays.fill(lastRead, Long.MAX_VALUE);
     bad = new BadRecords(context, place);
@@ -156,6 +160,7 @@ final class Cursor implements AutoCloseable {
   private boolean take(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
     place.reach(record, now);
     if (record.offset() <= lastRead[record.partition()]) {
+      rejectedKeys[record.partition()] = null;
       deletedKeys[record.partition()] =
           record.value() == null ? deletedKeyBefore(record, now) : null;
     }
@@ -229,10 +234,12 @@ final class Cursor implements AutoCloseable {
         return null;
       }
       if (value == null) {
-        return followsDeletion(record)
+        // Debezium sends a tombstone after each deletion, only for compaction's sake.
+        return isKeyOf(record, deletedKeys)
             ? null
             : context.decoder().tombstone(record, hasOtherKeys(record.partition()), now);
       }
+      rejectedKeys[record.partition()] = null;
       Row row = context.decoder().row(value, now);
       deletedKeys[record.partition()] = context.decoder().saidDeleted() ? record.key() : null;
       if (context.assignment().kafka().keyedByEntity()) {
@@ -250,14 +257,19 @@ final class Cursor implements AutoCloseable {
       if (e.code() != ErrorCode.BAD_INPUT) {
         throw e;
       }
+      if (value == null && isKeyOf(record, rejectedKeys)) {
+        return null; // The deletion before it is a reject already, which a replay can apply.
+      }
+      boolean isDeletion = value != null && e.getMessage().startsWith(Reject.DELETION);
+      rejectedKeys[record.partition()] = isDeletion ? record.key() : null;
       bad.add(record, e.getMessage(), now);
       return null;
     }
   }
 
-  /** Debezium sends a tombstone after each deletion, only for compaction's sake. */
-  private boolean followsDeletion(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    return record.key() != null && record.key().equals(deletedKeys[record.partition()]);
+  private static boolean isKeyOf(
+      ConsumerRecord<ByteBuffer, ByteBuffer> record, @Nullable ByteBuffer[] byPartition) {
+    return record.key() != null && record.key().equals(byPartition[record.partition()]);
   }
 
   /** Reading may start between Debezium's two records. */

@@ -112,6 +112,18 @@ final class RejectReplay {
     Futures.await(node.timeline().submit(actor, null, close));
   }
 
+  /** A view's row of nulls would be hidden there, and its reject is all that shows the deletion. */
+  private boolean isUnderALoad(Table table, Row row) {
+    long time = node.timeline().time();
+    return table.kind() == Table.Kind.STORED_VIEW
+        && node.catalog().loadStates(table.id()).stream()
+            .anyMatch(
+                load ->
+                    load.ownsRange()
+                        && load.visibleAt(time)
+                        && load.range().contains(row.eventTime()));
+  }
+
   /** Gives the reject's fate unless {@code valid} goes on to store it. */
   private Fate decode(
       Table table, RecordDecoder decoder, Reject reject, ReplayPage valid, DroppedFields dropped) {
@@ -130,6 +142,9 @@ final class RejectReplay {
           return Fate.UNREADABLE;
         }
         dropped.note(decoder.names(), usual, row.eventTime());
+      }
+      if (decoder.saidDeleted() && isUnderALoad(table, row)) {
+        return Fate.UNREADABLE;
       }
       valid.add(reject, row);
       return Fate.CONFLICTING;
