@@ -55,7 +55,7 @@ final class GatedRpc implements RaftServerRpc {
   private static final int APPEND = 2;
   private static final int SNAPSHOT = 3;
   private static final int TAKE_OVER = 4;
-  private static final int LAST_ENTRY = 5;
+  static final int LAST_ENTRY = 5;
 
   /** The shortest election time-out, within which a follower stays true to its leader. */
   private static final long LOYALTY_NANOS = MILLISECONDS.toNanos(400);

@@ -55,7 +55,7 @@ public final class RaftGroup implements Closeable {
   private static final Duration ABSTENTION = Duration.ofSeconds(3);
 
   private static final long FOLLOWS_WITHIN_NANOS = Duration.ofMillis(1_500).toNanos();
-  private static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
+  static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
    * Which member of which group this is.

@@ -9,6 +9,7 @@ import dev.furrow.timeline.gate.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftGroupTest {
+  private static final RaftLink NOBODY = (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
   private static final long HISTORY = 7;
   private static final Voter FOLLOWER = new Voter("n1", 1);
   private static final Voter DEPOSED = new Voter("n2", 2);
@@ -73,13 +75,40 @@ class RaftGroupTest {
     }
   }
 
+  /** By their names it would go first, be turned down, and cost the other a whole time-out. */
+  @Test
+  void aFollowerWithTheShorterLogLetsTheOtherStandFirst(@TempDir Path folder) throws IOException {
+    byte[] longer = TermIndex.valueOf(1, 5).toProto().toByteArray();
+    RaftLink toSuccessor =
+        (to, message) ->
+            to.equals(SUCCESSOR) && message[1] == GatedRpc.LAST_ENTRY
+                ? CompletableFuture.completedFuture(longer)
+                : NOBODY.call(to, message);
+    try (RaftGroup follower = follower(folder, toSuccessor)) {
+      append(follower, DEPOSED, null, new LogPosition(1, 0), 1);
+      long start = System.nanoTime();
+
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                follower.replaceLeader(DEPOSED.node());
+                return follower.standing().term() >= 2;
+              });
+      assertThat(System.nanoTime() - start).isGreaterThanOrEqualTo(RaftGroup.TURN_NANOS);
+    }
+  }
+
   /** A member whose own calls reach nobody. */
   private static RaftGroup follower(Path folder) throws IOException {
+    return follower(folder, NOBODY);
+  }
+
+  private static RaftGroup follower(Path folder, RaftLink link) throws IOException {
     var settings =
         new RaftGroup.Settings(
             folder, HISTORY, FOLLOWER, List.of(FOLLOWER, DEPOSED, SUCCESSOR), 1_000);
-    RaftLink nobody = (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
-    RaftGroup follower = new RaftGroup(settings, new NoState(), nobody);
+    RaftGroup follower = new RaftGroup(settings, new NoState(), link);
     follower.gate().trustDisk();
     return follower;
   }
