@@ -19,7 +19,21 @@ A node that had been fed later entries stops, because its copies could disagree 
 the feed stalls, so that a restart does not hide this. The survivor of three is let back in after a restart, since it has the only copies.
 In a larger cluster such a survivor can't go on, and a backup must be restored.
 
+## Disks that come back
+
+A tester (a model) brought the two lost disks back after a recovery. If they had been through more elections than the survivor, their logs
+counted as later than its own. They led, and answered without what had been acknowledged since. Two that had only been cut off went on
+leading after the link was mended.
+
+The survivor now skips a million terms, so the gate holds such disks to its log. It also refuses the lost voters' processes, which sends them
+to their gates. It forgets that refusal when it restarts. They then can't disturb it, since they address its earlier process, but nothing
+stops them either. Nor can anything while they are cut off: that is what the operator's word rules out.
+
+Losing two disks under six writers, with the leader or a follower surviving, lost no acknowledged row in one run of each, and the values were marked.
+
 ## Test
+
+`LostDisksTest.membersThatWereCalledLostAndComeBackUndoNothing` fails without either half of that.
 
 `LostDisksTest`: `theLastDiskOfThreeCarriesOnAtAnOperatorsWord` and the two after it; `RestoreTest`. The reproduction script passes. So did
 a variant whose survivor had an older registry folder than its shards: all three nodes gave the same sums, before and after a new write. The

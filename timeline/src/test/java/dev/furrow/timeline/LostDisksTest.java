@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -145,6 +146,38 @@ class LostDisksTest {
       cluster.stop(name);
       ClusterRecord recovered = cluster.start(name).awaitCurrent().timeline.catalog().cluster();
       assertThatThrownBy(() -> recovered.requireKnown(lost)).hasMessageContaining("history");
+    }
+  }
+
+  @Test
+  void membersThatWereCalledLostAndComeBackUndoNothing() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode survivor = cluster.leader();
+      List<TestNode> away = cluster.nodesBut(survivor);
+      List<String> names = away.stream().map(node -> node.name).toList();
+      // They go through more terms than the survivor will.
+      for (int election = 0; election < 4; election++) {
+        cluster.filter((from, to, _) -> from.equals(to));
+        await().atMost(PATIENCE).until(() -> away.stream().noneMatch(n -> n.timeline.isLeader()));
+        cluster.filter((from, to, _) -> names.contains(from) == names.contains(to));
+        await().atMost(PATIENCE).until(() -> away.stream().anyMatch(n -> n.timeline.isLeader()));
+      }
+      names.forEach(name -> cluster.start("new-" + name, name));
+      Files.writeString(cluster.folder(survivor.name).resolve("disk-is-intact"), "I think so");
+      survivor.noteInTheEnd("after");
+
+      cluster.heal();
+      await().atMost(PATIENCE).until(() -> away.stream().noneMatch(n -> n.timeline.isLeader()));
+      TestCluster.assertNoneLeads(away);
+      assertThat(survivor.notes()).containsExactly("after");
+
+      // They now get their names back, and pass their gates.
+      names.forEach(name -> cluster.stop("new-" + name));
+      await()
+          .during(Duration.ofSeconds(8))
+          .atMost(PATIENCE)
+          .until(() -> away.stream().noneMatch(n -> n.timeline.isLeader()));
     }
   }
 

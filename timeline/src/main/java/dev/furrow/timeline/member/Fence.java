@@ -40,6 +40,11 @@ final class Fence {
     processes.put(voter, process);
   }
 
+  /** Sends whichever process speaks for the voter back to its gate. */
+  void shutOut(Voter voter) {
+    processes.put(voter, UNKNOWN);
+  }
+
   /** Nobody asks a node that has no vote, so what it knew as an earlier voter is out of date. */
   void forgetAll() {
     processes.clear();
@@ -80,6 +85,9 @@ final class Fence {
     long process = in.int64();
     if (!Voter.parse(in.string()).equals(self)) {
       throw FurrowException.unavailable("the message is for another disk");
+    }
+    if (processes.containsKey(from)) {
+      requireBound(from, process);
     }
     long expected = in.int64();
     if (expected != UNKNOWN && expected != node.process()) {

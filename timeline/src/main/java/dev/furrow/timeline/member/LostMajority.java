@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * those disks are gone. Silence proves nothing.
  *
  * @param heir the survivor that has the most, on which all survivors agree
- * @param term the highest that any has seen
+ * @param term for the heir to go on in
+ * @param gone the voters whose disks are said to be lost
  */
-record LostMajority(Voter heir, long term) {
+record LostMajority(Voter heir, long term, List<Voter> gone) {
+  /** Beyond any elections among the lost, so that a disk which turns up never has the later log. */
+  private static final long UNSEEN_TERMS = 1_000_000;
+
   static @Nullable LostMajority among(
       List<Voter> voters, Map<String, DiskReport> reports, long history) {
     Map<Voter, Standing> survivors = new HashMap<>();
@@ -39,6 +43,7 @@ record LostMajority(Voter heir, long term) {
             comparing((Map.Entry<Voter, Standing> each) -> each.getValue().last())
                 .thenComparing(each -> each.getKey().node()));
     long term = survivors.values().stream().mapToLong(Standing::term).max().orElseThrow();
-    return new LostMajority(heir.getKey(), term);
+    List<Voter> gone = voters.stream().filter(voter -> !survivors.containsKey(voter)).toList();
+    return new LostMajority(heir.getKey(), term + UNSEEN_TERMS, gone);
   }
 }

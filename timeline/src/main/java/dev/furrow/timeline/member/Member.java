@@ -333,7 +333,8 @@ public final class Member implements AutoCloseable {
     }
     if (loss.heir().equals(self()) && override.useToCarryOnAlone()) {
       LOG.warn("Carrying the registry on from this disk alone, on an operator's word");
-      group.carryOnAlone(loss.term() + 1);
+      loss.gone().forEach(fence::shutOut);
+      group.carryOnAlone(loss.term());
     } else {
       complain(
           ("Most of the registry's disks are gone. If they can't come back, write your name and"

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftGroupTest {
-  private static final RaftLink NOBODY = (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
+  private static final RaftLink NOBODY =
+      (_, _) -> CompletableFuture.failedFuture(FurrowException.unavailable("down"));
   private static final long HISTORY = 7;
   private static final Voter FOLLOWER = new Voter("n1", 1);
   private static final Voter DEPOSED = new Voter("n2", 2);
