@@ -1,15 +1,20 @@
 package dev.furrow.server.scheduling;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a team's slow requests few once they have to wait. Each holds one of its caller's
@@ -21,38 +26,76 @@ public final class SlowRequests {
   /** Of the time that a caller says it waits. */
   private static final int PART_OF_TIMEOUT = 10;
 
+  private static final Duration STAYS_SLOW = Duration.ofSeconds(1);
+
   private final LongSupplier nanoTime;
+  private final Cache<Object, Boolean> slowSubjects;
+
+  /** Of all teams. While they are few, a request needs no lock and no look-up. */
+  private final AtomicInteger count = new AtomicInteger();
 
   /** When each began, oldest first. */
   private final Map<Account, Deque<Long>> underWay = new HashMap<>();
 
   public SlowRequests(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
+    slowSubjects =
+        Caffeine.newBuilder()
+            .maximumSize(1_000)
+            .expireAfterWrite(STAYS_SLOW)
+            .ticker(nanoTime::getAsLong)
+            .build();
+  }
+
+  /** Says what a request that has proved slow was about. */
+  public void note(Object subject) {
+    slowSubjects.put(subject, true);
+  }
+
+  /**
+   * The refusal that a request would get after proving slow, if one like it just has. Finding that
+   * out again would take milliseconds of a thread that quick requests need.
+   */
+  public @Nullable FurrowException foreseenRefusal(Ticket ticket, Supplier<Object> subject) {
+    return count.get() >= FEW
+            && slowSubjects.getIfPresent(subject.get()) != null
+            && isFull(ticket, nanoTime.getAsLong())
+        ? refusal(ticket)
+        : null;
   }
 
   /** Starts work, or refuses it as OVERLOADED. */
   public <T> CompletableFuture<T> admit(Ticket ticket, Supplier<CompletableFuture<T>> work) {
     long now = nanoTime.getAsLong();
     if (!enter(ticket, now)) {
-      return Futures.refusal(
-          new FurrowException(
-              ErrorCode.OVERLOADED,
-              "team %s has too many slow requests waiting; try again shortly"
-                  .formatted(ticket.team().name())));
+      return Futures.refusal(refusal(ticket));
     }
     return Futures.attempt(work).whenComplete((_, _) -> leave(ticket, now));
   }
 
-  private synchronized boolean enter(Ticket ticket, long now) {
+  private static FurrowException refusal(Ticket ticket) {
+    return new FurrowException(
+        ErrorCode.OVERLOADED,
+        "team %s has too many slow requests waiting; try again shortly"
+            .formatted(ticket.team().name()));
+  }
+
+  private synchronized boolean isFull(Ticket ticket, long now) {
     Deque<Long> line = lineOf(ticket);
     long timeout = ticket.statedTimeoutAt(now);
-    if (timeout > 0 && line.size() >= FEW && now - line.getFirst() > timeout / PART_OF_TIMEOUT) {
+    return timeout > 0 && line.size() >= FEW && now - line.getFirst() > timeout / PART_OF_TIMEOUT;
+  }
+
+  private synchronized boolean enter(Ticket ticket, long now) {
+    if (isFull(ticket, now)) {
       return false;
     }
-    return line.add(now);
+    count.incrementAndGet();
+    return lineOf(ticket).add(now);
   }
 
   private synchronized void leave(Ticket ticket, long beganAt) {
+    count.decrementAndGet();
     lineOf(ticket).removeFirstOccurrence(beganAt);
   }
 

@@ -1,5 +1,8 @@
 package dev.furrow.server.serving;
 
+import java.util.List;
+import dev.furrow.core.Futures;
+import dev.furrow.core.FurrowException;
 import dev.furrow.features.Evaluator;
 import dev.furrow.server.node.HeavyWork;
 import dev.furrow.server.node.Workers;
@@ -85,12 +88,16 @@ public final class Evaluators {
     if (assessment.model().threads() instanceof FairPool own) {
       return patiently(own, ticket, assessment::make);
     }
+    if (slowRequests.foreseenRefusal(ticket, () -> subjectOf(assessment))
+        instanceof FurrowException refusal) {
+      return Futures.refusal(refusal);
+    }
     Fetch fetch = fetchers.lend();
     if (fetch == null) {
-      return attempt(assessment::make, ticket, null, 0);
+      return attempt(evaluator -> make(assessment, evaluator), ticket, null, 0);
     }
     Function<Evaluator, Assessment.Answer> work =
-        evaluator -> fetch.using(() -> assessment.make(evaluator));
+        evaluator -> fetch.using(() -> make(assessment, evaluator));
     return CompletableFuture.completedFuture(fetch)
         .thenCompose(
             _ ->
@@ -98,6 +105,19 @@ public final class Evaluators {
                     ? readAndAttempt(work, ticket, fetch, 0)
                     : attempt(work, ticket, fetch, 0))
         .whenComplete((_, _) -> fetch.release());
+  }
+
+  private Assessment.Answer make(Assessment assessment, Evaluator evaluator) {
+    try {
+      return assessment.make(evaluator);
+    } catch (LongWork | HeavyWork kind) {
+      slowRequests.note(subjectOf(assessment));
+      throw kind;
+    }
+  }
+
+  private static Object subjectOf(Assessment assessment) {
+    return List.of(assessment.version().digest(), assessment.question().request().entity());
   }
 
   private boolean lacksBytes(Assessment assessment, Fetch fetch) {

@@ -33,6 +33,28 @@ class SlowRequestsTest {
     assertThat(ask("busy", TIMEOUT)).isCompletedWithValue(true);
   }
 
+  @Test
+  void whatHasJustProvedSlowIsRefusedUntriedWhileTheLineIsFull() {
+    slow.note("giant");
+    assertThat(isForeseen("busy", "giant")).isFalse();
+    for (int i = 0; i < SlowRequests.FEW; i++) {
+      assertThat(ask("busy", TIMEOUT)).isNotDone();
+    }
+    now += Duration.ofMillis(600).toNanos();
+
+    assertThat(isForeseen("busy", "giant")).isTrue();
+    assertThat(isForeseen("busy", "ordinary")).isFalse();
+    assertThat(isForeseen("other", "giant")).isFalse();
+
+    now += Duration.ofMillis(600).toNanos();
+    assertThat(isForeseen("busy", "giant")).isFalse();
+  }
+
+  private boolean isForeseen(String team, String subject) {
+    Ticket ticket = Ticket.forRead(accounts.ofTeam(team), now + TIMEOUT.toNanos());
+    return slow.foreseenRefusal(ticket, () -> subject) != null;
+  }
+
   private CompletableFuture<Boolean> ask(String team, Duration timeout) {
     return slow.admit(Ticket.forRead(accounts.ofTeam(team), now + timeout.toNanos()), () -> work);
   }
