@@ -2,8 +2,10 @@ package dev.furrow.catalog.models;
 
 import dev.furrow.catalog.SortedTimes;
 import dev.furrow.core.Times;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Every move of one alias of a model. */
@@ -14,9 +16,6 @@ public final class Alias {
   public static final int NONE = 0;
 
   static final Alias UNSET = new Alias(List.of());
-
-  /** A version's time as the holder. One that was jumped over still marks its place. */
-  private record Spell(int version, boolean jumpedOver) {}
 
   private final List<AliasMove> moves;
   private final long[] times;
@@ -53,24 +52,22 @@ public final class Alias {
    * rolled back from, or over, and not promoted again.
    */
   public List<Integer> rollbackTargets() {
-    List<Spell> spells = new ArrayList<>();
-    for (AliasMove move : moves) {
-      boolean back = move.kind() == AliasMove.Kind.ROLLBACK;
-      int forgotten = back ? move.previous() : move.version();
-      spells.removeIf(spell -> spell.version() == forgotten);
-      for (int i = spells.size() - 1;
-          back && i >= 0 && spells.get(i).version() != move.version();
-          i--) {
-        spells.set(i, new Spell(spells.get(i).version(), true));
+    Set<Integer> targets = new LinkedHashSet<>();
+    Set<Integer> forgotten = new HashSet<>();
+    // A rollback jumps over every turn as holder since its target's last one.
+    Set<Integer> jumpsTo = new HashSet<>();
+    for (AliasMove move : moves.reversed()) {
+      jumpsTo.remove(move.version());
+      if (jumpsTo.isEmpty() && !forgotten.contains(move.version())) {
+        targets.add(move.version());
       }
-      spells.add(new Spell(move.version(), false));
+      if (move.kind() == AliasMove.Kind.ROLLBACK) {
+        jumpsTo.add(move.version());
+        forgotten.add(move.previous());
+      } else {
+        forgotten.add(move.version());
+      }
     }
-
-    return spells.reversed().stream()
-        .filter(spell -> !spell.jumpedOver())
-        .map(Spell::version)
-        .distinct()
-        .skip(1)
-        .toList();
+    return targets.stream().skip(1).toList();
   }
 }
