@@ -24,6 +24,7 @@ import dev.furrow.core.ViewId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the registry. Each yields a {@link Result.Done} unless it names another result. */
@@ -131,6 +132,16 @@ public sealed interface Command {
 
   /** Says that clocks which have leapt are right, so that the cluster's time may follow them. */
   record ConfirmTime(@Nullable String reason) implements Command {}
+
+  /**
+   * Yields what an earlier command under the same idempotency key did, and else a refusal. It
+   * stands in for a command that a node has refused, which may be the retry of one that was made.
+   */
+  record Recall(String fingerprint) implements Command {
+    public static Recall of(Command refused) {
+      return new Recall(RememberedResults.Request.hash(Objects.requireNonNull(refused.request())));
+    }
+  }
 
   /** Starts, or calls off, moving everything away from a node. */
   record DrainNode(String name, boolean draining) implements Command {}

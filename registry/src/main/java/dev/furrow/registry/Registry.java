@@ -53,7 +53,7 @@ public final class Registry {
     } catch (RuntimeException e) {
       outcome = Rules.undecidable(decision, command, e);
     }
-    if (request != null) {
+    if (request != null && !(command instanceof Command.Recall)) {
       remembered.add(request, outcome.result());
     }
     return outcome;

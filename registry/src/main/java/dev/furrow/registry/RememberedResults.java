@@ -35,10 +35,15 @@ final class RememberedResults {
   record Request(String key, String fingerprint) {
     static @Nullable Request of(Actor actor, @Nullable String key, Command command) {
       Object request = key == null ? null : command.request();
-      return request == null ? null : new Request(hash(actor.name() + " " + key), hash(request));
+      if (request == null) {
+        return null;
+      }
+      String fingerprint =
+          command instanceof Command.Recall recall ? recall.fingerprint() : hash(request);
+      return new Request(hash(actor.name() + " " + key), fingerprint);
     }
 
-    private static String hash(Object value) {
+    static String hash(Object value) {
       return Sha256.hex(Json.bytes(value)).substring(0, 32);
     }
   }

@@ -40,7 +40,9 @@ public final class DefinitionRoutes {
 
   private record Apply(@Nullable List<SourceFile> files, boolean dryRun, @Nullable String reason) {}
 
-  private record Plan(Apply body, Definitions definitions, Result.Applied preview, Catalog after) {}
+  private record Order(Command.Apply command, boolean dryRun) {}
+
+  private record Plan(Result.Applied preview, Catalog after) {}
 
   private record Stop(boolean force, @Nullable String reason) {}
 
@@ -71,12 +73,22 @@ public final class DefinitionRoutes {
 
   private Object apply(Request request) throws InterruptedException {
     Catalog catalog = node.currentCatalog();
-    Plan plan = node.compute(request, () -> plan(request, catalog));
-    if (plan.body().dryRun()) {
+    Order order = node.compute(request, () -> parse(request));
+    Command.Apply asked = order.command();
+    Plan plan;
+    try {
+      plan = node.compute(request, () -> plan(request, catalog, asked));
+    } catch (FurrowException refusal) {
+      if (order.dryRun()) {
+        throw refusal;
+      }
+      return node.recall(request, asked, Result.Applied.class, refusal);
+    }
+    if (order.dryRun()) {
       return plan.preview();
     }
     Map<Integer, Long> gainingFields = newestEvents(catalog, plan.after());
-    Command command = new Command.Apply(plan.definitions(), plan.body().reason(), gainingFields);
+    Command command = new Command.Apply(asked.definitions(), asked.reason(), gainingFields);
     Result.Applied applied = node.submit(request, command, Result.Applied.class);
     lease.supersede(node.timeline().time());
     if (!gainingFields.isEmpty()) {
@@ -86,7 +98,7 @@ public final class DefinitionRoutes {
     return applied;
   }
 
-  private Plan plan(Request request, Catalog catalog) {
+  private static Order parse(Request request) {
     Apply body = request.json(Apply.class);
     List<SourceFile> files = required(body.files(), "files");
     for (SourceFile file : files) {
@@ -94,7 +106,11 @@ public final class DefinitionRoutes {
       required(file.text(), "files.text");
     }
     Definitions definitions = DefinitionParser.parse(files, request.memory()::coverDefined);
-    Command command = new Command.Apply(definitions, body.reason());
+    return new Order(new Command.Apply(definitions, body.reason()), body.dryRun());
+  }
+
+  private Plan plan(Request request, Catalog catalog, Command.Apply command) {
+    Definitions definitions = command.definitions();
     Outcome preview = Registry.preview(catalog, node.timeline().now(), request.actor(), command);
     Result.Applied result = preview.result(Result.Applied.class);
     Catalog after = catalog.with(preview.changes());
@@ -102,7 +118,7 @@ public final class DefinitionRoutes {
     after.tables().stream()
         .filter(table -> catalog.findTable(table.id()) == null)
         .forEach(table -> requireNoHole(table, definitions));
-    return new Plan(body, definitions, result, after);
+    return new Plan(result, after);
   }
 
   /** Only for a new table. A later {@code start_from} opens a gap for what it skips. */

@@ -104,9 +104,17 @@ public final class ModelRoutes {
             file, artifact == null ? null : Sha256.hex(artifact), request.memory()::coverDefined);
     Command command = new Command.RegisterModel(spec);
     Catalog catalog = node.currentCatalog();
-    Result.Registered preview =
-        Registry.preview(catalog, node.timeline().now(), request.actor(), command)
-            .result(Result.Registered.class);
+    Result.Registered preview;
+    try {
+      preview =
+          Registry.preview(catalog, node.timeline().now(), request.actor(), command)
+              .result(Result.Registered.class);
+    } catch (FurrowException refusal) {
+      if (body.dryRun()) {
+        throw refusal;
+      }
+      return node.recall(request, command, Result.Registered.class, refusal);
+    }
     try (LoadedModel trial =
         LoadedModel.load(
             catalog, spec, _ -> required(artifact, "artifact"), Trials.OF_NEW_MODELS)) {

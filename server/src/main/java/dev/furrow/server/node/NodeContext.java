@@ -3,6 +3,7 @@ package dev.furrow.server.node;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
@@ -50,9 +51,36 @@ public record NodeContext(
   /** Makes a change on a request's behalf, once for each idempotency key, and waits for it. */
   public <R extends Result> R submit(Request request, Command command, Class<R> type) {
     changeRate.admit(request.actor());
-    requireRoom(request.actor(), command);
+    try {
+      requireRoom(request.actor(), command);
+    } catch (FurrowException refusal) {
+      return recall(request, command, type, refusal);
+    }
+    return propose(request, command).as(type);
+  }
+
+  /**
+   * For a command that this node refuses before the registry sees it. Throws that refusal, unless
+   * the request is the retry of a change that was made.
+   */
+  public <R extends Result> R recall(
+      Request request, Command command, Class<R> type, FurrowException refusal) {
+    if (request.idempotencyKey() == null
+        || command.request() == null
+        || refusal.code().retryable()) {
+      throw refusal;
+    }
+    changeRate.admit(request.actor());
+    try {
+      return propose(request, Command.Recall.of(command)).as(type);
+    } catch (FurrowException none) {
+      throw none.code().retryable() ? none : refusal;
+    }
+  }
+
+  private Result propose(Request request, Command command) {
     return Futures.await(timeline.submit(request.actor(), request.idempotencyKey(), command))
-        .result(type);
+        .result();
   }
 
   /** See {@link CatalogBudget#admit}. */

@@ -1,8 +1,7 @@
 package dev.furrow.server.serving;
 
-import java.util.List;
-import dev.furrow.core.Futures;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.features.Evaluator;
 import dev.furrow.server.node.HeavyWork;
 import dev.furrow.server.node.Workers;
@@ -15,6 +14,7 @@ import dev.furrow.store.engine.Reader;
 import dev.furrow.store.read.Fetch;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;

@@ -1,0 +1,15 @@
+# The retry of a change that was made got a refusal
+
+**Who found it.** A tester (a model), who was trying the catalog's budget. Release 0.2.0 has it too.
+
+**How it showed.** An apply succeeded. Another tightened the same gate. The first was sent again under its `Idempotency-Key`, and got 403, as if it had never been made.
+A registration did the same once the model had been handed over. So would any change that had filled the catalog.
+
+**Cause.** A node tries these commands on its own catalog before it proposes them, and only the registry knows the keys.
+
+**Fix.** If a node refuses a command that has a key, it proposes a `Recall` with the command's fingerprint instead, and gives the first answer if that was a success.
+Proposing the command itself would have put refused megabytes into the log again, and could have let an apply in whose expressions nobody had checked.
+
+**Test.** `RetriedChangesTest`.
+
+**Cost.** One small entry in the log for each such refusal. The refusal itself is not remembered for its key, as before.
