@@ -4,10 +4,13 @@
 
 **Cause.** The first import hid the load, the second hid the first, and the load hid the second.
 
-**Fix.** A later import no longer hides an import that serving really had at the label's time: it yields to it, as to a load. Letting the replaced
-import hide nothing would end the circle too, but would bring back rows that serving had already seen corrected. Snapshots from before the upgrade
-keep the old rule.
+**Fix.** Where a simulated import replaces one that serving had, the replaced one hides nothing. So the load or the stream under it counts, as if only the
+second had been made. Snapshots from before the upgrade keep the old rule.
 
-**Test.** `WholeOrMarkedTest.aSecondImportOfALoadedRangeLeavesWhatServingHad`. It also checks that an answer from before the upgrade stays as it was.
+**Failed attempt.** The first fix had a later import yield to any that serving had. A tester (a model) compared it with an oracle of the documented rules, which
+disagreed at every overlap: a second import no longer corrected the first, even with no circle.
 
-**Cost.** A second import corrects simulated values only for labels from before the first was published, or from after its revert.
+**Test.** `WholeOrMarkedTest.aSecondImportOfALoadedRangeDoesNotEmptyIt` and `aSecondImportCorrectsTheFirstInItsOwnRange`. They also check that an answer from before the
+upgrade stays as it was. `StoreModelTest` compares the rule with a naive table.
+
+**Cost.** For labels from between the two imports, a simulated value has the load, patch or streamed rows that the first import had replaced.

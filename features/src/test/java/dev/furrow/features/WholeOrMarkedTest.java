@@ -67,6 +67,15 @@ class WholeOrMarkedTest {
   }
 
   @Test
+  void soDoesAVersionWhoseNumberSkipsOne() {
+    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    shard.stream("v@v1", row(1, -5, "a", 7));
+    view(3, STREAM, "a");
+
+    assertUpgrade(read("v@v3:a", 1), "missing", "missing degraded");
+  }
+
+  @Test
   void aRowFromBeforeItsFeatureIsMarkedButALaterNullIsNot() {
     view(1, "", "a");
     batch("v@v1", LOAD, -9, -1, row(1, -5, "a", 7));
@@ -124,9 +133,19 @@ class WholeOrMarkedTest {
   }
 
   @Test
-  void aSecondImportOfALoadedRangeLeavesWhatServingHad() {
+  void aSecondImportCorrectsTheFirstInItsOwnRange() {
     source("a");
-    batch("s", LOAD, -40, 0, row(1, -5, "a", 10));
+    long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 10) + row(1, -15, "a", 100));
+    batch("s", IMPORT, -10, 0, row(1, -5, "a", 50));
+    sum("a");
+
+    assertUpgrade(train("a@v1:sum", label), "150", "150");
+  }
+
+  @Test
+  void aSecondImportOfALoadedRangeDoesNotEmptyIt() {
+    source("a");
+    batch("s", LOAD, -40, 0, row(1, -5, "a", 50));
     long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
     batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
     sum("a");

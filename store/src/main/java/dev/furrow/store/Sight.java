@@ -11,7 +11,8 @@ import java.util.function.LongPredicate;
  *     If not, {@link StoreReader#events} gives it that of any, and is faster.
  * @param givesWay the ids of the batches that serving had, but whose rows yield to a simulated
  *     import's, as the stream's do
- * @param replacesImports whether a simulated import hides those that serving had
+ * @param replacedImportsHide whether an import still hides other rows where a simulated one
+ *     replaces it
  */
 public record Sight(
     long acceptedBy,
@@ -19,7 +20,7 @@ public record Sight(
     Loads loads,
     boolean seesEchoes,
     LongPredicate givesWay,
-    boolean replacesImports) {
+    boolean replacedImportsHide) {
   public static final LongPredicate NO_BATCH = _ -> false;
 
   public Sight {
@@ -49,6 +50,6 @@ public record Sight(
 
   /** For a read that wants the same values, but no acceptance times. */
   public Sight withoutEchoes() {
-    return new Sight(acceptedBy, importsBy, loads, false, givesWay, replacesImports);
+    return new Sight(acceptedBy, importsBy, loads, false, givesWay, replacedImportsHide);
   }
 }

@@ -92,12 +92,17 @@ final class NaiveTable {
             .filter(load -> load.visibleAt(sight.importsBy()))
             .toList();
     for (LoadState load : real) {
+      List<LoadState> successors = load.kind() == Kind.IMPORT ? simulated : List.of();
       if (load.ownsRange()) {
-        state.keySet().removeIf(identity -> load.range().contains(identity.time));
+        state
+            .keySet()
+            .removeIf(
+                identity ->
+                    load.range().contains(identity.time)
+                        && (sight.replacedImportsHide() || !covered(successors, identity.time)));
       }
       for (Version version : log(entity)) {
-        boolean reimported =
-            sight.replacesImports() && load.kind() == Kind.IMPORT && covered(simulated, version);
+        boolean reimported = covered(successors, version);
         Version before = state.get(version.identity());
         boolean yields =
             before != null && givesWay(sight, load.id()) && !givesWay(sight, before.loadId);
@@ -119,7 +124,7 @@ final class NaiveTable {
     long at = sight.acceptedBy();
     List<LoadState> realLoads =
         real.stream()
-            .filter(load -> sight.replacesImports() ? load.kind() == Kind.LOAD : load.ownsRange())
+            .filter(load -> load.kind() == Kind.LOAD)
             .filter(load -> !givesWay(sight, load.id()))
             .toList();
     Set<Identity> fromRealBatches = new HashSet<>(state.keySet());
@@ -149,6 +154,10 @@ final class NaiveTable {
   }
 
   private static boolean covered(List<LoadState> owners, Version version) {
-    return owners.stream().anyMatch(load -> load.range().contains(version.row.time()));
+    return covered(owners, version.row.time());
+  }
+
+  private static boolean covered(List<LoadState> owners, long time) {
+    return owners.stream().anyMatch(load -> load.range().contains(time));
   }
 }

@@ -172,23 +172,30 @@ public final class Extent {
     return cadence.isLate(age) && table.maxLagAt(asOf) == null;
   }
 
-  /** As the store chooses rows: a simulated import yields to what serving had with the field. */
+  /**
+   * As the store chooses rows: a simulated import replaces older imports, and yields to a load that
+   * serving had with the field.
+   */
   private Coverage fieldCoverage(Batches batches, Coverage streamed, long lastsUntil, int field) {
+    Coverage below = overlay(streamed, batches.simulated(), Coverage.NONE, field);
     Coverage covered =
-        overlay(overlay(streamed, batches.simulated(), field), batches.served(), field)
-            .plus(overlay(Coverage.NONE, batches.simulated(), field));
+        overlay(below, batches.served(), Batches.rangesOf(batches.simulated()), field)
+            .plus(overlay(Coverage.NONE, batches.simulated(), Coverage.NONE, field));
     if (table.stream() == null && !loaded.isEmpty() && covered.end() == loaded.end()) {
       covered = covered.plus(new TimeRange(loaded.end(), lastsUntil));
     }
     return covered.plus(new TimeRange(Times.BEGINNING, table.origin()));
   }
 
-  private static Coverage overlay(Coverage below, List<Load> loads, int field) {
+  private static Coverage overlay(
+      Coverage below, List<Load> loads, Coverage reimported, int field) {
     Coverage covered = below;
     for (Load load : loads) {
       if (load.state().ownsRange()) {
         // A load from before the field existed hides whatever rows had it.
-        TimeRange range = load.state().range();
+        Coverage range =
+            (load.state().kind() == LoadState.Kind.IMPORT ? reimported : Coverage.NONE)
+                .lacking(load.state().range());
         covered = load.lacks(field) ? covered.minus(range) : covered.plus(range);
       }
     }

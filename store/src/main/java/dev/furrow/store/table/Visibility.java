@@ -32,7 +32,7 @@ public final class Visibility {
   private long acceptedBy;
   private long importsBy;
   private LongPredicate givesWay = Sight.NO_BATCH;
-  private boolean replacesImports;
+  private boolean replacedImportsHide;
 
   /** Blocks that are read together mostly come from one load. */
   private long recentId;
@@ -44,7 +44,7 @@ public final class Visibility {
     acceptedBy = newAcceptedBy;
     importsBy = newImportsBy;
     givesWay = Sight.NO_BATCH;
-    replacesImports = false;
+    replacedImportsHide = false;
     recentId = LoadState.STREAMED;
     return this;
   }
@@ -52,7 +52,7 @@ public final class Visibility {
   public Visibility reset(Table table, Sight sight) {
     reset(table.loads(sight.loads()), sight.acceptedBy(), sight.importsBy());
     givesWay = sight.givesWay();
-    replacesImports = sight.replacesImports();
+    replacedImportsHide = sight.replacedImportsHide();
     return this;
   }
 
@@ -204,14 +204,13 @@ public final class Visibility {
       if (from > last) {
         break;
       }
-      if (to > first && from < to && hides(claims[i].load(), load)) {
-        int end = hidden.size() - 1;
-        if (end > 0 && hidden.getLong(end) >= from) {
-          hidden.set(end, Math.max(to, hidden.getLong(end)));
-        } else {
-          hidden.add(from);
-          hidden.add(to);
-        }
+      if (to <= first || from >= to || !hides(claims[i].load(), load)) {
+        continue;
+      }
+      if (mayBeReplaced(claims[i].load())) {
+        hideUnlessReplaced(owners, Math.max(from, first), to, last);
+      } else {
+        hide(from, to);
         if (to > last) {
           break;
         }
@@ -220,16 +219,60 @@ public final class Visibility {
     return hidden;
   }
 
-  /** A simulated import fills in where serving had no load or import, and hides only its like. */
+  private boolean mayBeReplaced(LoadState owner) {
+    return importsBy > acceptedBy
+        && !replacedImportsHide
+        && owner.kind() == Kind.IMPORT
+        && owner.visibleAt(acceptedBy);
+  }
+
+  /** Where a simulated import replaces one that serving had, that one hides nothing. */
+  private void hideUnlessReplaced(Owners owners, long from, long to, long last) {
+    Owners.Claim[] claims = owners.claims();
+    long next = from;
+    for (int i = owners.firstPast(from); i < claims.length; i++) {
+      Owners.Claim claim = claims[i];
+      if (claim.from() >= to || claim.from() > last) {
+        break;
+      }
+      if (claim.to() > next && claim.from() < claim.to() && isSimulated(claim.load())) {
+        if (claim.from() > next) {
+          hide(next, claim.from());
+        }
+        next = claim.to();
+      }
+    }
+    if (next < to && next <= last) {
+      hide(next, to);
+    }
+  }
+
+  /** Adds a range, joining those that it touches. It nearly always comes last. */
+  private void hide(long from, long to) {
+    int end = hidden.size();
+    while (end > 0 && hidden.getLong(end - 2) > to) {
+      end -= 2;
+    }
+    int start = end;
+    while (start > 0 && hidden.getLong(start - 1) >= from) {
+      start -= 2;
+    }
+    long joinedFrom = start < end ? Math.min(from, hidden.getLong(start)) : from;
+    long joinedTo = start < end ? Math.max(to, hidden.getLong(end - 1)) : to;
+    hidden.removeElements(start, end);
+    hidden.add(start, joinedFrom);
+    hidden.add(start + 1, joinedTo);
+  }
+
+  /** A simulated import hides older imports, but nothing else that serving really had. */
   private boolean hides(LoadState owner, @Nullable LoadState load) {
     if (owner.visibleAt(acceptedBy)) {
-      if (!isSimulated(load)) {
-        return load == null || owner.publishedAt() > load.publishedAt();
-      }
-      return replacesImports ? owner.kind() == Kind.LOAD : !givesWay.test(owner.id());
+      return isSimulated(load)
+          ? owner.kind() == Kind.LOAD && !givesWay.test(owner.id())
+          : load == null || owner.publishedAt() > load.publishedAt();
     }
     return load != null
-        && (replacesImports ? load.kind() == Kind.IMPORT : isSimulated(load))
+        && load.kind() == Kind.IMPORT
         && owner.publishedAt() > load.publishedAt()
         && isSimulated(owner);
   }
