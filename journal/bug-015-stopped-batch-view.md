@@ -9,3 +9,5 @@
 **Test.** `FreshOrMarkedTest.aStoppedBatchViewLagsFromItsStop`.
 
 **Cost.** A model whose batch view is stopped is refused after 5 s, as the docs said it would be.
+
+**Attempt to break it.** A tester (a model) stopped and resumed a batch view under a derived feature. Reads, scores, Feast and inference were refused or `degraded`, and then plain again.

@@ -15,3 +15,6 @@ an answer from before the upgrade stays as it was.
 
 **Cost.** While a view's history is shorter than its `ttl`, or a feature is younger than its rows, a read looks the entity up twice. That was not measured.
 Such a view must be loaded further back before a model on it is promoted.
+
+**Attempt to break it.** A tester (a model) found that an unfed version 3 after version 1 still gave a plain `missing`, since only the version just before was looked at. It is now
+the highest lower one that existed (`WholeOrMarkedTest.soDoesAVersionWhoseNumberSkipsOne`). A reverted first load was marked on every path, and warned of by a rollback.

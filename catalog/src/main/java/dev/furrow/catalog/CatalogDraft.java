@@ -21,11 +21,15 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies changes to a catalog. Whatever they leave alone is shared with the next one. */
@@ -35,6 +39,8 @@ final class CatalogDraft {
   private final Map<Integer, Map<Long, Load>> changedLoads = new TreeMap<>();
   private final Map<Integer, Map<Long, Gap>> changedGaps = new TreeMap<>();
   private final Map<String, ModelDraft> changedModels = new LinkedHashMap<>();
+  private final NavigableSet<ViewId> storedViews =
+      new TreeSet<>(Comparator.comparing(ViewId::name).thenComparingInt(ViewId::version));
   private final List<AuditEntry> newAudit = new ArrayList<>();
 
   @Nullable ClusterRecord cluster;
@@ -189,14 +195,27 @@ final class CatalogDraft {
     return cluster == null ? Times.NEVER : cluster.upgradedAt();
   }
 
-  /** The stored view's previous version, if that was there when this one was created. */
+  /** The highest lower version of the stored view that was there when this one was created. */
   private @Nullable TableHistory earlierVersion(Table table) {
     if (table.kind() == Table.Kind.SOURCE) {
       return null;
     }
     ViewId id = ViewId.parse(table.name());
-    TableHistory earlier = tables.get(new ViewId(id.name(), id.version() - 1).toString());
-    return earlier != null && earlier.table().createdAt() < table.createdAt() ? earlier : null;
+    return storedViews().headSet(id, false).descendingSet().stream()
+        .takeWhile(other -> other.name().equals(id.name()))
+        .flatMap(other -> Stream.ofNullable(tables.get(other.toString())))
+        .filter(earlier -> earlier.table().createdAt() < table.createdAt())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private NavigableSet<ViewId> storedViews() {
+    if (storedViews.isEmpty()) {
+      Stream.concat(base.tables().stream(), changedTables.values().stream())
+          .filter(table -> table.kind() != Table.Kind.SOURCE)
+          .forEach(table -> storedViews.add(ViewId.parse(table.name())));
+    }
+    return storedViews;
   }
 
   private ModelDraft model(String name) {

@@ -61,6 +61,29 @@ class CompleteAndCurrentTest {
   }
 
   @Test
+  void aBackfillByMonthsDoesNotPassForAMonthlyJob() {
+    view("", "grade");
+    for (int day = 383; day > 23; day -= 30) {
+      cluster.load("v@v1", LOAD, daysAgo(day), daysAgo(day - 30));
+    }
+    cluster.load("v@v1", LOAD, daysAgo(23), daysAgo(22));
+    cluster.load("v@v1", LOAD, daysAgo(22), daysAgo(21));
+
+    assertThat(objections(promoting(GRADE))).contains("expected every 1d");
+  }
+
+  @Test
+  void aMonthlyJobIsCurrentBetweenItsLoads() {
+    view("", "grade");
+    for (int month = 0; month < 3; month++) {
+      cluster.load("v@v1", LOAD, daysAgo(30 - 30 * month), daysAgo(-30 * month));
+      cluster.clock += 30 * Times.DAY;
+    }
+
+    assertThat(warnings(promoting(GRADE))).isEmpty();
+  }
+
+  @Test
   void promotionNeedsHistoryForTheWholeTtlAndWithTheFeature() {
     view("ttl: 30d,", "grade");
     cluster.load("v@v1", LOAD, daysAgo(1), daysAgo(0));

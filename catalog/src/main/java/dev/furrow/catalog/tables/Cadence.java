@@ -26,13 +26,16 @@ public record Cadence(long interval, boolean established) {
   static Cadence of(Extent.Batches batches) {
     List<Long> steps = new ArrayList<>();
     long end = Times.BEGINNING;
+    long movedAt = Times.BEGINNING;
     for (Load load : batches.served()) {
       long to = load.state().range().to();
       if (load.state().kind() == LoadState.Kind.LOAD && to > end) {
-        if (end != Times.BEGINNING) {
+        long publishedAt = load.state().publishedAt();
+        if (end != Times.BEGINNING && !isBackfill(to - end, publishedAt - movedAt)) {
           steps.add(to - end);
         }
         end = to;
+        movedAt = publishedAt;
       }
     }
     if (steps.isEmpty()) {
@@ -42,6 +45,11 @@ public record Cadence(long interval, boolean established) {
     boolean established = recent.size() >= STEPS_TO_ESTABLISH;
     long median = recent.get((recent.size() - 1) / 2);
     return new Cadence(Math.max(median, established ? Times.HOUR : Times.DAY), established);
+  }
+
+  /** History that is loaded month by month in one sitting is no sign of a monthly job. */
+  private static boolean isBackfill(long step, long waited) {
+    return step > LONGEST_FIRST_GUESS && waited < step / 2;
   }
 
   private static Cadence guess(Extent.Batches batches) {
