@@ -10,3 +10,8 @@
 **Test.** `FreshOrMarkedTest.noBatchMayLackAColumnThoughNothingReadsItYet`, and `SavedFilesTest.aLoadMustHaveEveryColumnWhetherOrNotAViewReadsIt`.
 
 **Cost.** A loader that leaves out a column, or a sparse JSON field for a whole call, must now name it. Loads that were published earlier are not found out.
+
+**Attempt to break it.** A tester (a model) found two sound commands that the fix refused: a patch from one file of retractions and one of rows, and a JSON file whose sparse
+field first came after 4 MB. A file now lacks a column only if it has rows that are no retractions, and none of them names it. That may take a second pass over a JSON file.
+`SavedFilesTest` has both. A misspelt column in one file of two is refused. One that only some objects of a JSON file or call misspell is still a null there, as JSON's
+nulls may be left out; the answer lists the name as ignored.

@@ -225,6 +225,27 @@ class SavedFilesTest {
   }
 
   @Test
+  void aFileOfRetractionsNeedsNoFieldsBesideOneOfRows() {
+    cli.write("gone.csv", "borrower_id,event_id,event_time,_deleted\n1,a," + AT + ",true\n");
+    cli.write("new.csv", "borrower_id,event_id,event_time,type,amount\n1,b," + AT + ",fee,7\n");
+
+    assertThat(cli.text("patch", source, "gone.csv", "new.csv")).contains("Published");
+  }
+
+  @Test
+  void aJsonFileMayNameASparseFieldOnlyAfterItsFirstCall() {
+    String row = "{\"borrower_id\":1,\"event_id\":%d,\"event_time\":\"" + AT + "\",%s}\n";
+    StringBuilder rows = new StringBuilder();
+    for (int id = 0; id < 10_000; id++) {
+      rows.append(row.formatted(id, "\"type\":\"" + "x".repeat(500) + id + "\""));
+    }
+    cli.write("sparse.jsonl", rows + row.formatted(10_000, "\"amount\":7"));
+
+    assertThat(cli.text("load", source, "sparse.jsonl", "--from", FROM, "--to", TO))
+        .contains("Published");
+  }
+
+  @Test
   void aRequestWithoutAColumnIsRefusedOnlyIfItWouldEraseAValue() {
     String events = "/v1/sources/" + source + "/events";
     client.write(source, Body.json(List.of(fee())));

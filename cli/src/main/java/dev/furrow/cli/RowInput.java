@@ -29,6 +29,8 @@ final class RowInput {
   private final Output output;
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
   private final Set<String> absentFields = new LinkedHashSet<>();
+
+  /** The file being read, once it has given a row that is no retraction and so needs fields. */
   private @Nullable RowFile current;
 
   /**
@@ -96,17 +98,16 @@ final class RowInput {
         output.progress(activity, files.stream().mapToLong(InputFile::size).sum())) {
       for (InputFile file : files) {
         try (RowFile rows = RowFile.open(file, reader, options.csv())) {
-          current = rows;
-          long before = count;
           for (Row row; (row = rows.next()) != null; ) {
             check(row, rows);
+            current = row.isRetraction() ? current : rows;
             action.accept(row);
             if (++count % ROWS_PER_REDRAW == 0) {
               bar.update(bytesBefore + rows.bytesRead());
             }
           }
           ignoredColumns.addAll(rows.ignoredColumns());
-          if (count > before) {
+          if (current != null) {
             absentFields.addAll(rows.absentFields());
           }
           current = null;

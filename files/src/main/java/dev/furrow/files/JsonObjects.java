@@ -4,6 +4,7 @@ import dev.furrow.core.Json;
 import dev.furrow.core.rows.JsonRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -69,17 +70,14 @@ final class JsonObjects implements AutoCloseable {
     return token != null;
   }
 
-  /** Whether any object has a member of this name. It reads on until one does. */
-  boolean anyNames(String column) {
-    while (advance()) {
+  /** Removes each column that an object has as a member. It reads on until none is left. */
+  void strikeNamed(Set<String> columns) {
+    while (!columns.isEmpty() && advance()) {
       for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
-        if (name.equals(column)) {
-          return true;
-        }
+        columns.remove(name);
         parser.nextToken();
       }
     }
-    return false;
   }
 
   long bytesRead() {

@@ -6,6 +6,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,33 +19,38 @@ final class JsonRowFile extends RowFile {
   private final JsonObjects objects;
   private final JsonRows rows;
   private final Runnable fillFromPartition = this::fillFromPartition;
+  private boolean ended;
+  private @Nullable List<String> absent;
 
   JsonRowFile(InputFile file, RowReader reader, CsvOptions options) throws IOException {
     super(file, reader, options);
     if (file.size() == 0) {
       throw FurrowException.badInput("the file is empty");
     }
-    useFoldersWhereAbsent(this::hasColumn);
+    useFoldersWhereAbsent(name -> neverNamed(List.of(name)).isEmpty());
     rows = new JsonRows(reader);
     objects = new JsonObjects(file, options);
   }
 
   /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */
-  private boolean hasColumn(String name) {
+  private List<String> neverNamed(List<String> columns) {
+    Set<String> left = new LinkedHashSet<>(columns);
     try (JsonObjects all = new JsonObjects(file, options)) {
-      return all.anyNames(name);
+      all.strikeNamed(left);
     } catch (JacksonException e) {
-      return false; // The reading itself gets there, and names the line.
+      return List.of(); // The reading itself gets there, and names the line.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return List.copyOf(left);
   }
 
   @Override
   @Nullable Row read() {
     JsonParser parser = objects.parser();
     try {
-      return objects.advance() ? rows.read(parser, fillFromPartition) : null;
+      ended = !objects.advance();
+      return ended ? null : rows.read(parser, fillFromPartition);
     } catch (JacksonException e) {
       throw JsonObjects.explain(e);
     } catch (FurrowException e) {
@@ -71,7 +77,12 @@ final class JsonRowFile extends RowFile {
 
   @Override
   public List<String> absentFields() {
-    return rows.absent().stream().filter(name -> file.partitionColumn(name) == null).toList();
+    if (absent == null) {
+      List<String> soFar =
+          rows.absent().stream().filter(name -> file.partitionColumn(name) == null).toList();
+      absent = ended || soFar.isEmpty() ? soFar : neverNamed(soFar);
+    }
+    return absent;
   }
 
   @Override

@@ -81,7 +81,7 @@ public abstract sealed class RowFile implements AutoCloseable
   /** The columns so far that the table does not declare. */
   public abstract Collection<String> ignoredColumns();
 
-  /** The table's fields that the file has no column for; in JSON, that no object so far names. */
+  /** The table's fields that the file has no column for; in JSON, that no object names. */
   public abstract List<String> absentFields();
 
   @Override
