@@ -13,3 +13,7 @@ rejected: a stream that is catching up would block its own correction.
 
 **Cost.** One look-up, as the log is applied, for each late row in the span of a patch; not measured. A store's manifest gains an optional field. A row that comes
 between the sealing and the comparison is in both the report and `hidden_rows`.
+
+**Attempt to break it.** A tester (a model) found that each streamed row was compared with all that its entity had at that event time, if a patch had a row there too. With
+dates for times, 60,000 rows held the shard's log for over a minute, and the write failed. Now only the patches are read, once for each entity and time of a write.
+`HiddenRowsTest.manyRowsAtThePatchedInstantAreStoredAndOnlyThePatchedOneIsHidden` shows it.

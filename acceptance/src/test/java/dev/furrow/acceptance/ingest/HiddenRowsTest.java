@@ -14,6 +14,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -39,6 +40,22 @@ class HiddenRowsTest {
       assertThat(receipt.hiddenRows()).isOne();
       assertThat(receipt.warning()).contains("furrow patch");
       assertThat(accounts.table().path("hidden_rows").asInt()).isOne();
+    }
+  }
+
+  /** Comparing each with all before it would hold the shard's log for far longer than a call. */
+  @Test
+  void manyRowsAtThePatchedInstantAreStoredAndOnlyThePatchedOneIsHidden() {
+    try (Accounts accounts = new Accounts(CLUSTER, "dated", "watermark: caught_up")) {
+      Load patch = accounts.client.begin(LoadRequest.patch("dated"));
+      patch.stage(lines(List.of(new Event(1, 7, time, 1))));
+      patch.publish();
+
+      List<Event> events =
+          IntStream.range(0, 60_000).mapToObj(id -> new Event(1, id, time, 1)).toList();
+
+      assertThat(accounts.client.write("dated", lines(events)).hiddenRows()).isOne();
+      assertThat(accounts.totals(1)).isEqualTo(new Totals(60_000, 60_000));
     }
   }
 

@@ -16,11 +16,15 @@ import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The reads of one table that may take long, and so hold its segments open. */
 public final class Scans {
@@ -76,6 +80,29 @@ public final class Scans {
       }
     } while (versions.nextPiece());
     return true;
+  }
+
+  /** Visits the ids of the rows that some batches have for an entity at one event time. */
+  public void idsOfBatches(
+      LongPredicate batches, EntityKey entity, long time, Sight sight, Consumer<Object> visitor) {
+    Predicate<Part> wanted =
+        part -> part.overlaps(time, time + 1) && Arrays.stream(part.loadIds()).anyMatch(batches);
+    try (Table.Pinned pinned = table.pin(health, wanted)) {
+      BlockSet blocks = new BlockSet();
+      blocks.reset(table.dictionaries(), time, time + 1);
+      pinned.parts().forEach(part -> part.find(entity, blocks));
+      if (blocks.size() == 0) {
+        return;
+      }
+      Versions versions = versions(blocks, pinned, sight, new TimeRange(time, time + 1));
+      for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
+        if (IntStream.range(versions.from(), versions.to())
+            .mapToLong(versions::loadId)
+            .anyMatch(batches)) {
+          visitor.accept(versions.id());
+        }
+      }
+    }
   }
 
   public void scan(TimeRange range, Sight sight, Predicate<RowVersion> visitor) {

@@ -1,10 +1,9 @@
 package dev.furrow.store.write;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
-import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.Loads;
-import dev.furrow.store.RowVersion;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Health;
@@ -12,14 +11,19 @@ import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 
 /** Counts the streamed rows that a batch keeps from every read. One thread counts. */
 final class HiddenCounts {
+  private record Place(EntityKey entity, long time) {}
+
   private final Loads loads;
   private final Health health;
   private final Visibility visibility = new Visibility();
@@ -40,12 +44,11 @@ final class HiddenCounts {
       return;
     }
     visibility.reset(index, acceptedAt, acceptedAt);
-    Part[] patched = index.hasPatches() ? partsWithPatches(table, acceptedAt) : new Part[0];
+    BitSet patched = index.hasPatches() ? patched(table, rows, acceptedAt) : new BitSet();
     int hidden = 0;
     for (int row = 0; row < rows.size(); row++) {
       long time = rows.eventTime(row);
-      if (visibility.isHidden(null, time)
-          || (reach(patched, time) && isPatched(table, rows, row, acceptedAt))) {
+      if (patched.get(row) || visibility.isHidden(null, time)) {
         hidden++;
         continue;
       }
@@ -62,16 +65,38 @@ final class HiddenCounts {
     return whileSealed;
   }
 
-  private Part[] partsWithPatches(Table table, long at) {
-    return Arrays.stream(table.parts())
-        .filter(part -> Arrays.stream(part.loadIds()).anyMatch(id -> isPatch(id, at)))
-        .toArray(Part[]::new);
-  }
-
-  private boolean isPatch(long loadId, long at) {
-    return visibility.load(loadId) instanceof LoadState load
-        && !load.ownsRange()
-        && load.visibleAt(at);
+  /** The rows whose identity a patch has. Only patches are read, once for each place. */
+  private BitSet patched(Table table, RowBatch rows, long at) {
+    LongPredicate isPatch =
+        id ->
+            visibility.load(id) instanceof LoadState load
+                && !load.ownsRange()
+                && load.visibleAt(at);
+    Part[] parts =
+        Arrays.stream(table.parts())
+            .filter(part -> Arrays.stream(part.loadIds()).anyMatch(isPatch))
+            .toArray(Part[]::new);
+    Map<Place, Map<Object, List<Integer>>> rowsById = new HashMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      if (reach(parts, rows.eventTime(row))) {
+        Object id = rows.hasTextId(row) ? rows.idText(row) : (Object) rows.numericId(row);
+        rowsById
+            .computeIfAbsent(new Place(rows.entity(row), rows.eventTime(row)), _ -> new HashMap<>())
+            .computeIfAbsent(id, _ -> new ArrayList<>())
+            .add(row);
+      }
+    }
+    BitSet patched = new BitSet();
+    Scans scans = new Scans(table, health);
+    rowsById.forEach(
+        (place, byId) ->
+            scans.idsOfBatches(
+                isPatch,
+                place.entity(),
+                place.time(),
+                Sight.at(at, loads),
+                id -> byId.getOrDefault(id, List.of()).forEach(patched::set)));
+    return patched;
   }
 
   private static boolean reach(Part[] parts, long time) {
@@ -81,23 +106,5 @@ final class HiddenCounts {
       }
     }
     return false;
-  }
-
-  private boolean isPatched(Table table, RowBatch rows, int row, long at) {
-    Object id = rows.hasTextId(row) ? rows.idText(row) : (Object) rows.numericId(row);
-    AtomicBoolean found = new AtomicBoolean();
-    new Scans(table, health)
-        .history(
-            rows.entity(row),
-            new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1),
-            Sight.at(at, loads),
-            version -> {
-              found.set(
-                  version.standing() == RowVersion.Standing.CURRENT
-                      && version.id().equals(id)
-                      && isPatch(version.loadId(), at));
-              return !found.get();
-            });
-    return found.get();
   }
 }
