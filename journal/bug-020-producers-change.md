@@ -4,10 +4,14 @@
 
 **Cause:** a lane was a place in the list, and a lane keeps its greatest watermark. A topic's partitions likewise kept what the old rule had allowed.
 
-**Fix:** the catalog remembers who has which lane, so moving or dropping a producer changes no other's; a dropped one's lane follows the rest. When a
-rule comes to ask for more, such as a new producer, the catalog notes the time, and only a watermark past that time counts. Heartbeats that wait
-for a topic to be read are kept by name. Edits from before the upgrade apply as they did.
+**Fix:** without a topic, each producer has a lane for good, and a new one gets a new lane, as does a change to `event_time`. The catalog remembers which
+lanes counted when. A topic's lanes are its partitions, so when its rule comes to ask for more, the catalog notes the time, and only a watermark past that
+time counts. Heartbeats that wait for a topic to be read are kept by name. Edits from before the upgrade apply as they did.
+
+**Failed attempt:** at first, streams without a topic went by that time too. A tester (a model) ran random histories against it: a promotion was refused though
+every producer had sent a heartbeat since the change. And after a change to `event_time`, the first producer's promise passed for the whole stream's.
 
 **Test:** `WatermarkChangesTest`.
 
-**Cost:** after a producer is added, the stream is stale until every producer has passed that moment by a second, whatever lag a model tolerates.
+**Cost:** after a topic gains a producer, it is stale for two seconds and until every producer has passed that moment by one, whatever lag a model tolerates.
+A new lane may still hold the last promise of a producer that an earlier release dropped.

@@ -11,3 +11,7 @@ a second once it was forgotten.
 **Tests.** `PastLagTest`. One reproduction script registers a tolerance of 900 ms, which is now refused; a copy with 1 s passes.
 
 **Cost.** A replay's `lag_ms` is never under 1,000 for a stream with a watermark. A version that was registered with less than a second has all its new training rows `_stale`.
+
+**Attempt to break it.** A tester (a model) replayed the scores from just after a producer was added. Three of twelve went from a lag of a second to days, and `degraded`:
+the watermark that a copy remembers was too early to count under [the new rule](bug-020-producers-change.md). A watermark is now judged by what is kept of it from
+the start, which keeps such a topic stale for a second more. `WatermarkChangesTest.replaysFromJustAfterATopicGainedAProducerNeverChange` shows it.

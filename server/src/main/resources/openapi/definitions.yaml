@@ -184,8 +184,8 @@ components:
         optional: {type: array, items: {type: string}, description: The fields that rows may leave out.}
         usual: {type: array, items: {type: string}, description: 'Without a topic, the fields that its rows have been seen to have.'}
         sparse: {type: array, items: {type: string}, description: 'The fields that were found to be sparse, which count as optional.'}
-        lanes: {type: array, items: {type: string}, description: The producers as they were listed before some were dropped or moved.}
-        restarts: {type: array, items: {type: integer}, description: 'When its watermark came to ask for more, in microseconds.'}
+        lanes: {type: array, items: {type: object}, description: Where each writer's promises are kept after each change of its watermark.}
+        restarts: {type: array, items: {type: integer}, description: 'When a topic came or went, or its watermark came to ask for more, in microseconds.'}
     Table:
       type: object
       required: [schema, kind, team, created_at, fields_added_at, origin]

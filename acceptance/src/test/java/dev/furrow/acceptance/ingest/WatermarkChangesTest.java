@@ -3,8 +3,14 @@ package dev.furrow.acceptance.ingest;
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.client.ScoreRequest;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -40,6 +46,62 @@ class WatermarkChangesTest {
       accounts.define(listing("bank"));
       assertWaitsFor("bank", accounts);
     }
+  }
+
+  @Test
+  void aNewProducersFirstHeartbeatCountsAndTheOthersKeepTheirs() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "first", listing("cards"))) {
+      beat(accounts, "cards", hourAgo);
+      accounts.define(listing("bank, cards"));
+
+      beat(accounts, "bank", hourAgo + 1);
+
+      assertThat(accounts.watermark()).isEqualTo(hourAgo);
+    }
+  }
+
+  @Test
+  void oneProducersPromiseIsNotTakenForTheWholeStreams() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "merged", listing("cards, bank"))) {
+      beat(accounts, "cards", hourAgo);
+      beat(accounts, "bank", dayAgo);
+      accounts.define("watermark: event_time");
+
+      accounts.client.heartbeat(accounts.name, dayAgo);
+
+      assertThat(accounts.watermark()).isEqualTo(dayAgo);
+    }
+  }
+
+  @Test
+  void replaysFromJustAfterATopicGainedAProducerNeverChange() {
+    try (TestTopic topic = KAFKA.topic("replayed", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      accounts.awaitCaughtUp();
+      accounts.register("tolerant");
+      accounts.promote("tolerant");
+      accounts.define(topic.stream("{producers: [bank]}", ""));
+      Map<Long, Long> lags = new HashMap<>();
+      Set<Long> watermarks = new HashSet<>();
+
+      // Until a copy has forgotten the first of those that counted.
+      eventually()
+          .pollInterval(Duration.ofMillis(20))
+          .until(
+              () -> {
+                beat(accounts, "bank", Times.wallClock());
+                lags.computeIfAbsent(accounts.now(), instant -> replayedLag(accounts, instant));
+                watermarks.add(accounts.watermark());
+                return watermarks.size() > 40;
+              });
+
+      lags.forEach((instant, lag) -> assertThat(replayedLag(accounts, instant)).isEqualTo(lag));
+    }
+  }
+
+  private static long replayedLag(Accounts accounts, long instant) {
+    ScoreRequest request = ScoreRequest.of(accounts.name + "_tolerant", EntityKey.of(1));
+    return (long) accounts.client.score(request.replaying(instant)).lagMs();
   }
 
   @Test

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Mark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param optional the fields that rows may leave out, besides those that {@code kafka} lists
  * @param usual without a topic, the fields that the rows have been seen to have
  * @param sparse the fields that seemed usual at first, but that a few rows have always lacked
- * @param lanes who had each lane of the watermark, if producers have since been dropped or moved
- * @param restarts when the watermark came to ask for more than it had, oldest first
+ * @param lanes which lanes made up the watermark after each change of the rule, oldest first
+ * @param restarts when a topic came or went, or its watermark came to ask for more, oldest first
  */
 public record StreamSettings(
     @Nullable KafkaSettings kafka,
@@ -29,10 +31,23 @@ public record StreamSettings(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> optional,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UsualFields usual,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sparse,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lanes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lanes> lanes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> restarts) {
   /** For this long a node that lags may still go by the old rule. */
   private static final long OLD_RULE_LASTS = Times.SECOND;
+
+  /**
+   * Without a topic, each writer has a lane for good, so that it inherits no other's promise.
+   *
+   * @param numbers by the writer's slot in the rule; empty where each slot or partition has the
+   *     lane of its own number
+   * @param used how many lanes there have been
+   */
+  public record Lanes(@Micros long since, List<Integer> numbers, int used) {
+    public Lanes {
+      numbers = List.copyOf(requireNonNullElse(numbers, List.of()));
+    }
+  }
 
   public StreamSettings {
     sparse = List.copyOf(requireNonNullElse(sparse, List.of()));
@@ -59,25 +74,16 @@ public record StreamSettings(
   }
 
   public StreamSettings withSparse(String field) {
-    List<String> all = Stream.concat(sparse.stream(), Stream.of(field)).toList();
+    List<String> all = append(sparse, field);
     return new StreamSettings(
         kafka, completeFrom, watermark, optional, usual, all, lanes, restarts);
   }
 
   /** These settings with another topic or rule from {@code time} on. */
   public StreamSettings followedBy(@Nullable KafkaSettings topic, Watermark rule, long time) {
-    boolean gainsTopic = kafka == null && topic != null;
-    boolean asksForMore =
-        switch (rule.kind()) {
-          case CAUGHT_UP -> false;
-          case EVENT_TIME -> watermark.kind() == Watermark.Kind.CAUGHT_UP && kafka != null;
-          case PRODUCERS -> !Set.copyOf(watermark.producers()).containsAll(rule.producers());
-        };
-    if (asksForMore || (gainsTopic && !alwaysCurrent())) {
-      List<Long> all = Stream.concat(restarts.stream(), Stream.of(time)).toList();
-      return new StreamSettings(topic, completeFrom, rule, optional, usual, sparse, List.of(), all);
-    }
-    boolean ownLanes = rule.producers().isEmpty() || rule.producers().equals(producersByLane());
+    boolean staysWithoutTopic = kafka == null && topic == null;
+    List<Integer> numbers = staysWithoutTopic ? lanesFor(rule) : List.of();
+    int used = numbers.stream().mapToInt(lane -> lane + 1).reduce(laneCount(), Math::max);
     return new StreamSettings(
         topic,
         completeFrom,
@@ -85,13 +91,65 @@ public record StreamSettings(
         optional,
         usual,
         sparse,
-        ownLanes ? List.of() : producersByLane(),
-        restarts);
+        numbers.equals(lanesAt(time)) ? lanes : append(lanes, new Lanes(time, numbers, used)),
+        !staysWithoutTopic && voidsWatermarks(topic, rule) ? append(restarts, time) : restarts);
   }
 
-  /** Without a topic, a producer keeps its lane whatever else leaves the list or moves in it. */
-  public List<String> producersByLane() {
-    return lanes.isEmpty() ? watermark.producers() : lanes;
+  /** A topic's lanes are its partitions, so they can't be exchanged for new ones. */
+  private boolean voidsWatermarks(@Nullable KafkaSettings topic, Watermark rule) {
+    boolean asksForMore =
+        switch (rule.kind()) {
+          case CAUGHT_UP -> false;
+          case EVENT_TIME -> watermark.kind() == Watermark.Kind.CAUGHT_UP && kafka != null;
+          case PRODUCERS -> !Set.copyOf(watermark.producers()).containsAll(rule.producers());
+        };
+    return asksForMore || topic == null || (kafka == null && !alwaysCurrent());
+  }
+
+  private List<Integer> lanesFor(Watermark rule) {
+    if (rule.equals(watermark)) {
+      return lanesAt(Times.NEVER);
+    }
+    int unused = laneCount();
+    List<Integer> numbers = new ArrayList<>();
+    for (int slot = 0; slot < rule.slots(); slot++) {
+      int former =
+          rule.producers().isEmpty()
+              ? -1
+              : watermark.producers().indexOf(rule.producers().get(slot));
+      numbers.add(former < 0 ? unused++ : laneOf(former));
+    }
+    return numbers;
+  }
+
+  /** See {@link Lanes#numbers}. */
+  public List<Integer> lanesAt(long asOf) {
+    for (int i = lanes.size() - 1; i >= 0; i--) {
+      if (lanes.get(i).since() <= asOf) {
+        return lanes.get(i).numbers();
+      }
+    }
+    return List.of();
+  }
+
+  /** What a table without a topic stores of a writer's promise. */
+  public Mark mark(int slot, long time) {
+    return Mark.watermark(laneOf(slot), laneCount(), time);
+  }
+
+  private int laneOf(int slot) {
+    List<Integer> numbers = lanesAt(Times.NEVER);
+    return numbers.isEmpty() ? slot : numbers.get(slot);
+  }
+
+  private int laneCount() {
+    return lanes.isEmpty()
+        ? watermark.slots()
+        : Math.max(watermark.slots(), lanes.getLast().used());
+  }
+
+  private static <T> List<T> append(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
   }
 
   /**

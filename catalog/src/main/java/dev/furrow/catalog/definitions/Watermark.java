@@ -24,4 +24,9 @@ public record Watermark(Kind kind, List<String> producers) {
   public Watermark {
     producers = List.copyOf(producers);
   }
+
+  /** How many writers' promises a table waits for. */
+  public int slots() {
+    return Math.max(1, producers.size());
+  }
 }

@@ -136,7 +136,9 @@ public final class IngestRoutes {
 
     long watermark = watermarkShownBy(table, rows, now);
     List<Mark> marks =
-        watermark == Times.BEGINNING ? List.of() : List.of(Mark.watermark(0, 1, watermark));
+        watermark != Times.BEGINNING && table.stream() instanceof StreamSettings stream
+            ? List.of(stream.mark(0, watermark))
+            : List.of();
     Map<Integer, CompletableFuture<Receipt>> writes =
         ShardWrites.stream(node, table.id(), rows, marks, deadline);
     Map<Integer, CompletableFuture<Receipt>> others = Map.of();
@@ -205,7 +207,8 @@ public final class IngestRoutes {
       topicHeartbeats.accept(table, beat);
       return new HeartbeatReply(node.timeline().time(), null);
     }
-    return awaitHeartbeat(markShards(table, beat.marks(stream), Set.of()));
+    return awaitHeartbeat(
+        markShards(table, List.of(stream.mark(beat.slot(), beat.time())), Set.of()));
   }
 
   /**

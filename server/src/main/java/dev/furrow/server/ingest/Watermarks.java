@@ -8,6 +8,7 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
+import java.util.List;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,13 @@ public final class Watermarks {
    * loads to that. Allocates nothing.
    */
   public static long of(Table table, ShardStore store, long asOf) {
-    return unlessVoid(table, store.watermark(table.id(), asOf), asOf);
+    List<Integer> lanes =
+        table.stream() instanceof StreamSettings stream ? stream.lanesAt(asOf) : List.of();
+    long least = lanes.isEmpty() ? store.watermark(table.id(), asOf) : Times.NEVER;
+    for (int i = 0; i < lanes.size(); i++) {
+      least = Math.min(least, store.watermark(table.id(), lanes.get(i), asOf));
+    }
+    return unlessVoid(table, least, asOf);
   }
 
   /** The same for one entity, which needs only its own partition if the topic was keyed then. */
@@ -37,11 +44,13 @@ public final class Watermarks {
     return own == ShardStore.NO_WATERMARK ? of(table, store, asOf) : unlessVoid(table, own, asOf);
   }
 
+  /**
+   * Judges by what a copy keeps of a watermark, so that the verdict on an instant never changes.
+   */
   private static long unlessVoid(Table table, long watermark, long asOf) {
     StreamSettings stream = table.stream();
-    return stream == null || watermark > stream.voidThrough(asOf)
-        ? watermark
-        : ShardStore.NO_WATERMARK;
+    long kept = Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG);
+    return stream == null || kept > stream.voidThrough(asOf) ? watermark : ShardStore.NO_WATERMARK;
   }
 
   /** An entity's partitions from before the topic grew count while they may hold its records. */

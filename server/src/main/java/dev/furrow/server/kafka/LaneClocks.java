@@ -17,7 +17,7 @@ final class LaneClocks {
   LaneClocks(Watermark rule, int partitionCount, Confirmations confirmations) {
     this.kind = rule.kind();
     this.confirmations = confirmations;
-    seen = new long[partitionCount][Heartbeat.slots(rule)];
+    seen = new long[partitionCount][rule.slots()];
     for (int partition = 0; partition < partitionCount; partition++) {
       forget(partition);
     }

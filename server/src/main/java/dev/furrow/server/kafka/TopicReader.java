@@ -124,7 +124,7 @@ final class TopicReader {
           && watch.advance()
           && session.round()) {
         reach.note(watch.reachesLeaders());
-        for (int slot = 0; slot < Heartbeat.slots(assignment.rule()); slot++) {
+        for (int slot = 0; slot < assignment.rule().slots(); slot++) {
           String producer = Heartbeat.producer(assignment.rule(), slot);
           watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
         }

@@ -113,7 +113,7 @@ final class TopicWatch implements AutoCloseable {
       admin.close(Duration.ZERO);
       throw e;
     }
-    relayed = new long[Heartbeat.slots(assignment.rule())];
+    relayed = new long[assignment.rule().slots()];
     Arrays.fill(relayed, Times.BEGINNING);
   }
 
