@@ -54,6 +54,7 @@ final class PlanCompiler {
   private final List<Availability.Subject> subjects = new ArrayList<>();
   private String entity = "";
   private int characters;
+  private int limitedCharacters;
 
   PlanCompiler(Catalog catalog, List<FeatureRef> refs, Detail detail) {
     this.catalog = catalog;
@@ -91,7 +92,7 @@ final class PlanCompiler {
   private FieldType placeAggregate(Feature feature, AggregatedView view, int index) {
     Table source = catalog.table(feature.view().tableId());
     Aggregate aggregate = view.features().get(feature.index());
-    count(Objects.requireNonNullElse(aggregate.where(), ""));
+    count(feature, Objects.requireNonNullElse(aggregate.where(), ""));
     Aggregation aggregation = Aggregation.of(aggregate, source.schema());
     Window window = Window.of(aggregate, source.origin());
     scans
@@ -103,7 +104,7 @@ final class PlanCompiler {
 
   private FieldType placeDerived(Feature feature, DerivedView view, int index) {
     String text = view.features().get(feature.index()).expr();
-    count(text);
+    count(feature, text);
     // Placed first, or the compiler's recursion for each level would stand on that of the next.
     for (String name : ExprCompiler.names(text)) {
       if (view.uses().containsKey(name) || findInput(view, name).isPresent()) {
@@ -165,9 +166,13 @@ final class PlanCompiler {
     }
   }
 
-  private void count(String expression) {
+  /** Features from before the limit may be in models and training sets, so only repeats count. */
+  private void count(Feature feature, String expression) {
     characters += expression.length();
-    if (characters > Plan.MAX_CHARACTERS) {
+    if (catalog.cluster().isUpgraded(feature.state().definedAt()) || placed.containsKey(feature.ref())) {
+      limitedCharacters += expression.length();
+    }
+    if (limitedCharacters > Plan.MAX_CHARACTERS) {
       throw new FurrowException(
           ErrorCode.TOO_LARGE,
           "one read takes features with at most %d characters of filters and expressions"
