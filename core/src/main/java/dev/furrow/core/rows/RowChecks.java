@@ -76,10 +76,21 @@ public final class RowChecks {
         rows,
         row -> {
           requireKeys(schema, rows, row);
+          long textBytes = 0;
           for (int field = 0; field < rows.fieldCount(); field++) {
             requireValue(schema.fields().get(field), rows, field, row);
+            textBytes += rows.columns[field].textual ? rows.texts(field).length(row) : 0;
           }
+          requireTextsFit(textBytes);
         });
+  }
+
+  static void requireTextsFit(long bytes) {
+    if (bytes > RowReader.MAX_ROW_TEXT_BYTES) {
+      throw FurrowException.badInput(
+          "the row's texts take %d bytes together, and may take at most %d"
+              .formatted(bytes, RowReader.MAX_ROW_TEXT_BYTES));
+    }
   }
 
   public static FurrowException inField(String column, String cause) {

@@ -2,8 +2,10 @@ package dev.furrow.core.rows;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +31,14 @@ public final class RowReader {
 
   public static final int MAX_TEXT_BYTES = 64 * 1024;
 
+  /** Of all of a row's texts. A store holds a dozen copies of a row while it sorts and packs it. */
+  public static final int MAX_ROW_TEXT_BYTES = 1 << 20;
+
   private final TableSchema schema;
   private final TimeReader times;
   private final Row row;
   private final Map<String, Cell> cells = new LinkedHashMap<>();
+  private final boolean mayHaveTooMuchText;
   private boolean deletedUpstream;
 
   /** Which columns a reader takes. It ignores the others, whatever they hold. */
@@ -52,6 +58,8 @@ public final class RowReader {
     this.schema = schema;
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
+    mayHaveTooMuchText =
+        Collections.frequency(schema.types(), FieldType.STRING) > MAX_ROW_TEXT_BYTES / MAX_TEXT_BYTES;
     if (scope != Scope.FLAGS) {
       add(schema.entityColumn(), new Converter.Key(row.entity, EntityKey.MAX_BYTES));
       if (schema.idColumn() != null) {
@@ -144,7 +152,18 @@ public final class RowReader {
     if (deletedUpstream) {
       applyDeletion();
     }
+    if (mayHaveTooMuchText && !row.retraction) {
+      RowChecks.requireTextsFit(textBytes());
+    }
     return row;
+  }
+
+  private long textBytes() {
+    long bytes = 0;
+    for (int field = 0; field < row.texts.length; field++) {
+      bytes += row.present[field] ? row.texts[field].length : 0;
+    }
+    return bytes;
   }
 
   private void applyDeletion() {

@@ -1,5 +1,7 @@
 package dev.furrow.core.rows;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -169,5 +171,24 @@ class JsonRowsTest {
       }
     }
     assertThat(refused).isBetween(10_000, 29_999);
+  }
+
+  @Test
+  void aRowsTextsAreLimitedTogetherInJsonAndInBinary() {
+    List<Field> fields =
+        IntStream.rangeClosed(0, 16).mapToObj(n -> new Field("t" + n, FieldType.STRING)).toList();
+    TableSchema notes = TableSchema.source(16, "notes", "borrower", fields);
+    JsonRows rows = new JsonRows(new RowReader(notes));
+    String longest = "x".repeat(RowReader.MAX_TEXT_BYTES);
+    String full =
+        IntStream.range(0, 16).mapToObj(n -> ",\"t" + n + "\":\"" + longest + "\"").collect(joining());
+    Row over = new Row(17).entity(EntityKey.of(7));
+    IntStream.rangeClosed(0, 16).forEach(n -> over.setString(n, n < 16 ? longest : "x"));
+
+    RowChecks.requireValid(notes, rows.readAll(event(full).getBytes(UTF_8)));
+    assertThatThrownBy(() -> rows.readAll(event(full + ",\"t16\":\"x\"").getBytes(UTF_8)))
+        .hasMessageContaining("texts take 1048577 bytes together");
+    assertThatThrownBy(() -> RowChecks.requireValid(notes, RowBatch.builder(notes).add(over).build()))
+        .hasMessageContaining("texts take 1048577 bytes together");
   }
 }
