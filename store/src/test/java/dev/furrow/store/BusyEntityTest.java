@@ -1,5 +1,10 @@
 package dev.furrow.store;
 
+import dev.furrow.store.engine.Reader;
+import org.junit.jupiter.api.Test;
+import java.util.Arrays;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
@@ -26,6 +31,8 @@ class BusyEntityTest {
   private static final int TABLE = 16;
   private static final EntityKey ENTITY = EntityKey.of(1);
   private static final int PRIME = 30_011;
+  private static final int CROWD = 100_000;
+  private static final int LONG_ID = 240;
 
   /** Each gives the nth row a time and an id. */
   enum Shape {
@@ -56,6 +63,46 @@ class BusyEntityTest {
   void fitsInASmallHeap(Shape shape, @TempDir Path folder)
       throws IOException, InterruptedException {
     SmallHeap.assertRuns(BusyEntityTest.class, 64, folder, shape.name());
+  }
+
+  @Test
+  void newRowsAtACrowdedTimeDoNotEachReadAllTheOthers(@TempDir Path folder) {
+    TestLoads loads = new TestLoads();
+    try (Storage storage = new Storage(1 << 30, 1, SegmentHook.NONE)) {
+      ShardStore store = storage.open(folder, loads, _ -> {});
+      writeLongIds(store, 0, CROWD);
+      store.flush().join();
+      store.compact().join();
+      ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+      long before = threads.getCurrentThreadAllocatedBytes();
+      writeLongIds(store, CROWD - 1000, CROWD + 1000);
+      long copied = threads.getCurrentThreadAllocatedBytes() - before;
+
+      assertThat(copied).isLessThan((long) CROWD * LONG_ID);
+      StoreReader reader = Reader.waiting();
+      int slices = reader.events(store, TABLE, ENTITY, 0, 6, Sight.at(store.readableAt(), loads));
+      long visible = 0;
+      for (int i = 0; i < slices; i++) {
+        Slice slice = reader.slice(i);
+        visible +=
+            slice.isMasked()
+                ? Arrays.stream(slice.liveMask()).map(Long::bitCount).sum()
+                : slice.to() - slice.from();
+      }
+      assertThat(visible).isEqualTo(CROWD + 1000);
+    }
+  }
+
+  private static void writeLongIds(ShardStore store, int from, int to) {
+    RowBatch.Builder batch = new RowBatch.Builder(List.of());
+    Row row = new Row(0);
+    for (int n = from; n < to; n++) {
+      batch.add(row.clear().entity(ENTITY).time(5).id("x".repeat(LONG_ID) + n * PRIME));
+    }
+    long next = store.position() + 1;
+    store.apply(next, next, new ShardWrite(TABLE, LoadState.STREAMED, batch.build(), List.of()));
+    store.advance(next);
   }
 
   public static void main(String[] arguments) {

@@ -23,6 +23,9 @@ public final class Predecessors {
     DIFFERENT
   }
 
+  /** The most that a look-up which may not wait reads, since the shard's log waits for it. */
+  private static final long PROMPT_BYTES = 16 << 20;
+
   private final BlockSet blocks;
   private final IntArrayList asked = new IntArrayList();
   private Rows rows = new Rows();
@@ -75,8 +78,7 @@ public final class Predecessors {
   public void lookUp(EntityKey entity, List<? extends Part> earlier) {
     int own = blocks.size();
     for (Part part : earlier) {
-      int first = firstAskedFrom(part.minTime());
-      if (first < asked.size() && timeOf(first) <= part.maxTime()) {
+      if (isAskedWithin(part.minTime(), part.maxTime())) {
         try {
           part.find(entity, blocks);
         } catch (NotResidentException | FurrowException e) {
@@ -84,10 +86,39 @@ public final class Predecessors {
         }
       }
     }
+    if (blocks.residentOnly() && bytesToCompare() > PROMPT_BYTES) {
+      leaveUnsettled(Long.MIN_VALUE, Long.MAX_VALUE);
+    } else {
+      compareAll(own);
+    }
+    heldBytes = blocks.release();
+  }
+
+  private long bytesToCompare() {
+    long bytes = 0;
+    for (int index = 0; index < blocks.size(); index++) {
+      bytes += mayPrecede(blocks.get(index)) ? blocks.get(index).bytes() : 0;
+    }
+    return bytes;
+  }
+
+  private boolean mayPrecede(BlockView block) {
+    return block.role() != BlockHeader.ECHO && isAskedWithin(block.minTime, block.maxTime);
+  }
+
+  private boolean isAskedWithin(long first, long last) {
+    int question = firstAskedFrom(first);
+    return question < asked.size() && timeOf(question) <= last;
+  }
+
+  /**
+   * @param own how many of the first blocks are of the part that the rows will join
+   */
+  private void compareAll(int own) {
     for (int index = 0; index < blocks.size(); index++) {
       BlockView block = blocks.get(index);
       try {
-        if (block.role() != BlockHeader.ECHO) {
+        if (mayPrecede(block)) {
           // A memory table lists its echoes as older than its corrections, so none may echo one.
           compareWith(block, index >= own || block.isSettled());
         }
@@ -95,7 +126,6 @@ public final class Predecessors {
         giveUp(block.minTime, block.maxTime, e);
       }
     }
-    heldBytes = blocks.release();
   }
 
   /** The size of the buffers that its look-ups have left. */
@@ -108,6 +138,10 @@ public final class Predecessors {
     if (!blocks.residentOnly()) {
       throw cause;
     }
+    leaveUnsettled(first, last);
+  }
+
+  private void leaveUnsettled(long first, long last) {
     for (int i = firstAskedFrom(first); i < asked.size() && timeOf(i) <= last; i++) {
       verdicts[asked.getInt(i)] = Verdict.DIFFERENT;
       accepted[asked.getInt(i)] = Long.MAX_VALUE;
@@ -115,10 +149,6 @@ public final class Predecessors {
   }
 
   private void compareWith(BlockView block, boolean mayEcho) {
-    int first = firstAskedFrom(block.minTime);
-    if (first == asked.size() || timeOf(first) > block.maxTime) {
-      return;
-    }
     Columns old = block.columns();
     // Many blocks may have the same times, and then only the ids tell which rows can be in one.
     int end = countAskedBefore(old, block.rows - 1, true);
