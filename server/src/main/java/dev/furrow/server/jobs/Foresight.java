@@ -26,6 +26,9 @@ public final class Foresight {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(30);
   private static final Duration POLL = Duration.ofMillis(200);
 
+  /** Once half of the nodes are ready, the others get as long again, and this. */
+  private static final Duration STRAGGLER_WAIT = Duration.ofSeconds(20);
+
   // How long a copy that is behind, or whose disk is full or hangs, holds a publication up.
   private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(2);
   private static final Duration FLUSH_WAIT = Duration.ofSeconds(20);
@@ -62,19 +65,29 @@ public final class Foresight {
                                 PREPARE,
                                 question,
                                 LONGEST_WAIT)));
-    while (!answers.isEmpty()) {
-      answers.entrySet().removeIf(each -> !isLive(each.getKey()) || endsSoon(each.getValue()));
+    long began = System.nanoTime();
+    int half = answers.size() / 2;
+    while (answers.size() > half) {
+      dropEnded(answers);
     }
+    long now = System.nanoTime();
+    long deadline = now + (now - began) + STRAGGLER_WAIT.toNanos();
+    while (!answers.isEmpty() && System.nanoTime() - deadline < 0) {
+      dropEnded(answers);
+    }
+  }
+
+  /** Waits a moment for any of the nodes, and forgets those that have answered or died. */
+  private void dropEnded(Map<String, CompletableFuture<byte[]>> answers) {
+    Futures.await(
+        CompletableFuture.anyOf(answers.values().toArray(CompletableFuture[]::new))
+            .exceptionally(_ -> null)
+            .completeOnTimeout(null, POLL.toMillis(), TimeUnit.MILLISECONDS));
+    answers.entrySet().removeIf(each -> each.getValue().isDone() || !isLive(each.getKey()));
   }
 
   private boolean isLive(String member) {
     return node.timeline().liveNodes().contains(member);
-  }
-
-  private static boolean endsSoon(CompletableFuture<?> work) {
-    return Futures.await(
-        work.handle((_, _) -> true)
-            .completeOnTimeout(false, POLL.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   private CompletableFuture<byte[]> prepareHere(Bytes.Reader question) {

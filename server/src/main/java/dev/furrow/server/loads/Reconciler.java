@@ -57,6 +57,7 @@ final class Reconciler {
             .json(
                 "compare-load",
                 ShardCalls.Pace.BACKGROUND,
+                node.workers().comparing(),
                 Question.class,
                 Findings.class,
                 (_, store, question) -> compareHere(store, question));

@@ -129,18 +129,24 @@ public final class ShardCalls {
   /** Registers a function whose request and result travel as JSON. */
   public <Q, R> ShardCall<Q, R> json(
       String name, Pace pace, Class<Q> requestType, Class<R> resultType, Work<Q, R> work) {
+    return json(name, pace, threadsFor(pace), requestType, resultType, work);
+  }
+
+  /** The same, on other threads than its pace's. */
+  public <Q, R> ShardCall<Q, R> json(
+      String name, Pace pace, FairPool threads, Class<Q> requestType, Class<R> resultType, Work<Q, R> work) {
     register(
         name,
         pace,
         offLoop(
-            pace,
+            threads,
             (shard, store, body) ->
                 Json.bytes(work.run(shard, store, Json.read(body, requestType)))));
     return caller(name, pace, Json::bytes, body -> Json.read(body, resultType));
   }
 
   public ShardCall<byte[], byte[]> binary(String name, Pace pace, Work<byte[], byte[]> work) {
-    return cancellable(name, pace, offLoop(pace, work));
+    return cancellable(name, pace, offLoop(threadsFor(pace), work));
   }
 
   public ShardCall<byte[], byte[]> async(String name, Pace pace, AsyncWork work) {
@@ -158,8 +164,11 @@ public final class ShardCalls {
     }
   }
 
-  private CancellableWork offLoop(Pace pace, Work<byte[], byte[]> work) {
-    FairPool threads = pace == Pace.INTERACTIVE ? workers.interactive() : workers.background();
+  private FairPool threadsFor(Pace pace) {
+    return pace == Pace.INTERACTIVE ? workers.interactive() : workers.background();
+  }
+
+  private static CancellableWork offLoop(FairPool threads, Work<byte[], byte[]> work) {
     return (shard, store, body, ticket) -> threads.run(ticket, () -> work.run(shard, store, body));
   }
 

@@ -15,6 +15,7 @@ public final class Workers implements AutoCloseable {
 
   private final FairPool interactive;
   private final FairPool background;
+  private final FairPool comparing;
   private final FairPool slow;
   private final FairPool heavy;
   private final AnswerMemory answers = new AnswerMemory();
@@ -28,6 +29,8 @@ public final class Workers implements AutoCloseable {
     interactive = FairPool.prompt(size, Math.max(2, cores / 2), readers, excess);
     background =
         FairPool.patient(cores, Math.max(2, cores / 2), LINE, Niceness.yieldingThreads("batch"));
+    comparing =
+        FairPool.patient(Math.ceilDiv(cores, 4), 1, LINE, Niceness.yieldingThreads("compare"));
     slow = apart("slow", Math.max(4, cores / 2));
     heavy = FairPool.patient(Passes.AT_ONCE, SLOW_LINE, Niceness.yieldingThreads("heavy"));
   }
@@ -73,10 +76,16 @@ public final class Workers implements AutoCloseable {
     return background;
   }
 
+  /** For comparing loads. That reads every shard at once, so a team gets a quarter of the cores. */
+  public FairPool comparing() {
+    return comparing;
+  }
+
   @Override
   public void close() {
     interactive.close();
     background.close();
+    comparing.close();
     slow.close();
     heavy.close();
   }
