@@ -1,5 +1,7 @@
 # A flipped bit in backup.json passed verification
 
+**Who found it.** A tester (a model).
+
 **How it showed.** With one bit flipped in the instant, `--verify` passed. The restored cluster answered for instants after the real backup, without the rows accepted by then.
 
 **Cause.** `backup.json` had every other file's digest, and nothing checked it.
@@ -9,3 +11,5 @@
 **Test.** `BackupDamageTest` flips every bit of the index, in both formats.
 
 **Cost.** Earlier releases refuse backups of format 2.
+
+**Attempt to break it.** A tester (a model) ran the original case again, and verified a backup that the 0.2.0 release took, which has no digest. Nothing was found.

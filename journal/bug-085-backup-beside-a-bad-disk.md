@@ -1,5 +1,7 @@
 # One full or hung disk failed a backup
 
+**Who found it.** A tester (a model).
+
 **How it showed.** While one node's disk was full, a backup waited two minutes and then failed, though it succeeded with that node down.
 
 **Cause.** The plan waited for every live copy's flush, for as long as a lease lasts. By then the healthy copies' leases had lapsed.
@@ -9,3 +11,5 @@
 **Test.** `BackupDamageTest` keeps one live copy from flushing.
 
 **Cost.** A copy that flushes much more slowly than the first is no spare for that backup.
+
+**Attempt to break it.** A tester (a model) ran the original case again, and read the change. Nothing was found.

@@ -10,9 +10,9 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.client.Request;
 import dev.furrow.core.EntityKey;
-import dev.furrow.files.Folders;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.files.Folders;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.LocalNode;
 import java.io.IOException;
@@ -71,11 +71,17 @@ class LongCorrectionTest {
     // Another shard can't write its manifest, so the one thread of upkeep waits for its flush.
     int other = (EntityKey.of(1).shard(12) + 1) % 12;
     Path obstacle =
-        CLUSTER.nodes().dir().resolve(stuck.dataDir()).resolve("shards/" + other + "/1/manifest.draft");
+        CLUSTER
+            .nodes()
+            .dir()
+            .resolve(stuck.dataDir())
+            .resolve("shards/" + other + "/1/manifest.draft");
     await().ignoreExceptions().until(() -> Files.createDirectories(obstacle.resolve("x")) != null);
     CompletableFuture<?> upkeep = client.sendAsync(nightly);
     try {
-      await().atMost(Duration.ofMinutes(2)).until(() -> Files.readString(Path.of(stuck.log())).contains("A flush failed"));
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> Files.readString(Path.of(stuck.log())).contains("A flush failed"));
 
       correct(3);
 

@@ -169,7 +169,8 @@ final class PlanCompiler {
   /** Features from before the limit may be in models and training sets, so only repeats count. */
   private void count(Feature feature, String expression) {
     characters += expression.length();
-    if (catalog.cluster().isUpgraded(feature.state().definedAt()) || placed.containsKey(feature.ref())) {
+    if (catalog.cluster().isUpgraded(feature.state().definedAt())
+        || placed.containsKey(feature.ref())) {
       limitedCharacters += expression.length();
     }
     if (limitedCharacters > Plan.MAX_CHARACTERS) {

@@ -36,11 +36,13 @@ class PlanLimitTest {
   }
 
   private static String[] defineWordy(Shard shard, String view) {
-    String feature = "f%d: {agg: count, window: 30d, where: \"note == '" + "x".repeat(1900) + "'\"}";
+    String feature =
+        "f%d: {agg: count, window: 30d, where: \"note == '" + "x".repeat(1900) + "'\"}";
     shard.apply(
         "views: [{name: %s, version: 1, team: t, source: events, features: {%s}}]"
             .formatted(
-                view, IntStream.range(0, FEATURES).mapToObj(feature::formatted).collect(joining(","))));
+                view,
+                IntStream.range(0, FEATURES).mapToObj(feature::formatted).collect(joining(","))));
     return IntStream.range(0, FEATURES).mapToObj(n -> view + "@v1:f" + n).toArray(String[]::new);
   }
 }

@@ -1,12 +1,8 @@
 package dev.furrow.store;
 
-import dev.furrow.store.engine.Reader;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
@@ -14,14 +10,18 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.testing.SmallHeap;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

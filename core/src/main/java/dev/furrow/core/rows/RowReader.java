@@ -59,7 +59,8 @@ public final class RowReader {
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
     mayHaveTooMuchText =
-        Collections.frequency(schema.types(), FieldType.STRING) > MAX_ROW_TEXT_BYTES / MAX_TEXT_BYTES;
+        Collections.frequency(schema.types(), FieldType.STRING)
+            > MAX_ROW_TEXT_BYTES / MAX_TEXT_BYTES;
     if (scope != Scope.FLAGS) {
       add(schema.entityColumn(), new Converter.Key(row.entity, EntityKey.MAX_BYTES));
       if (schema.idColumn() != null) {

@@ -1,8 +1,7 @@
 package dev.furrow.core.rows;
 
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,14 +181,17 @@ class JsonRowsTest {
     JsonRows rows = new JsonRows(new RowReader(notes));
     String longest = "x".repeat(RowReader.MAX_TEXT_BYTES);
     String full =
-        IntStream.range(0, 16).mapToObj(n -> ",\"t" + n + "\":\"" + longest + "\"").collect(joining());
+        IntStream.range(0, 16)
+            .mapToObj(n -> ",\"t" + n + "\":\"" + longest + "\"")
+            .collect(joining());
     Row over = new Row(17).entity(EntityKey.of(7));
     IntStream.rangeClosed(0, 16).forEach(n -> over.setString(n, n < 16 ? longest : "x"));
 
     RowChecks.requireValid(notes, rows.readAll(event(full).getBytes(UTF_8)));
     assertThatThrownBy(() -> rows.readAll(event(full + ",\"t16\":\"x\"").getBytes(UTF_8)))
         .hasMessageContaining("texts take 1048577 bytes together");
-    assertThatThrownBy(() -> RowChecks.requireValid(notes, RowBatch.builder(notes).add(over).build()))
+    assertThatThrownBy(
+            () -> RowChecks.requireValid(notes, RowBatch.builder(notes).add(over).build()))
         .hasMessageContaining("texts take 1048577 bytes together");
   }
 }

@@ -134,7 +134,12 @@ public final class ShardCalls {
 
   /** The same, on other threads than its pace's. */
   public <Q, R> ShardCall<Q, R> json(
-      String name, Pace pace, FairPool threads, Class<Q> requestType, Class<R> resultType, Work<Q, R> work) {
+      String name,
+      Pace pace,
+      FairPool threads,
+      Class<Q> requestType,
+      Class<R> resultType,
+      Work<Q, R> work) {
     register(
         name,
         pace,
