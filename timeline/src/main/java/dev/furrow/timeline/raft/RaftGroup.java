@@ -292,7 +292,11 @@ public final class RaftGroup implements Closeable {
   public void greetVoters() {
     List<Voter> voters = voters();
     if (voters.contains(self())) {
-      voters.stream().filter(other -> !other.equals(self())).forEach(rpc::lastEntryOf);
+      for (Voter other : voters) {
+        if (!other.equals(self())) {
+          var _ = rpc.lastEntryOf(other);
+        }
+      }
     }
   }
 
