@@ -15,3 +15,7 @@ The library scores the sample in its own types, and the cluster verifies all of 
 
 Cost: a call, with a trial of the model, for every 8,000 rows of the sample. Scoring in doubles was not measured. Versions that are registered
 keep their files, and so their scores.
+
+A tester (a model) then found five more kinds. An MLflow signature in another order gave 0.996 for 0.218, and is now refused. Bins compared in 32 bits, and now
+do so in doubles; converting the whole pipeline to doubles failed, since the bins' operator gives floats. A wrapped HistGradientBoosting, `MaxAbsScaler(clip=True)`,
+`OrdinalEncoder` and isotonic calibration convert to other scores, and are refused. Any other fault of a converter is found only if the sample shows it.

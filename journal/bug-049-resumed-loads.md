@@ -12,3 +12,5 @@ It now gives only a column that the file lacks. A JSON file lacks one if no obje
 
 Cost: one more field in a load's record, which is absent in those of earlier releases; they resume with the options that are given. A JSON file
 under a folder that is named for one of its table's columns is read twice. Not measured.
+
+Its test also found that `loads stage` and `resume` refused every row of a patch, whose absent range was read as an empty one.

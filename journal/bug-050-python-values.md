@@ -13,3 +13,6 @@ an `Int64`, only where a float would change them, so that code which expects flo
 `python/tests/test_values.py` shows each.
 
 Cost: a pass in Python over each object column of a frame. Not measured.
+
+A tester (a model) then found that Arrow drops the zone of a `category` column of times, which moved them by four hours. They are now decoded first, and
+`test_values.py` shows it.

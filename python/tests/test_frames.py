@@ -87,7 +87,7 @@ def test_floats_and_periods_that_lose_nothing_are_taken(client: furrow.Client, v
 
     built = client.training_set(labels, {"rate": f"{view}:rate"}).to_pandas()
 
-    assert (built["rate"][0], built["cohort"][0]) == (2**30, month[0])
+    assert (np.float32(built["rate"][0]), built["cohort"][0]) == (2**30, month[0])
 
 
 @pytest.mark.parametrize("write", ["load", "import"])

@@ -1,17 +1,20 @@
 """A registered model scores rows outside its sample as its library does."""
 
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import Any
 
+import mlflow
 import numpy as np
 import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
-from sklearn.ensemble import HistGradientBoostingRegressor, VotingClassifier
+from sklearn.calibration import CalibratedClassifierCV
+from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostingRegressor, VotingClassifier
 from sklearn.impute import SimpleImputer
-from sklearn.linear_model import LinearRegression
+from sklearn.linear_model import LinearRegression, LogisticRegression
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import StandardScaler
+from sklearn.preprocessing import KBinsDiscretizer, MaxAbsScaler, OrdinalEncoder, StandardScaler
 from sklearn.tree import DecisionTreeClassifier
 from xgboost import XGBClassifier
 
@@ -44,9 +47,10 @@ def register(client: furrow.Client, model: object, sample: pd.DataFrame = SAMPLE
     [
         (make_pipeline(SimpleImputer(), StandardScaler(), DecisionTreeClassifier(random_state=1)), "months"),
         (LGBMClassifier(n_estimators=5, min_child_samples=2, n_jobs=1, verbose=-1), "debt"),
+        (make_pipeline(KBinsDiscretizer(11, encode="onehot-dense"), LogisticRegression()), "debt"),
         (HistGradientBoostingRegressor(max_iter=5, min_samples_leaf=2), "debt"),
     ],
-    ids=["scaled tree", "lightgbm", "histogram"],
+    ids=["scaled tree", "lightgbm", "bins", "histogram"],
 )
 def test_a_value_beside_a_threshold_takes_the_librarys_branch(
     client: furrow.Client, model: Any, column: str
@@ -85,6 +89,31 @@ def test_a_scaler_that_is_hidden_before_a_tree_is_refused(client: furrow.Client)
 
     with pytest.raises(ValueError, match="first in a Pipeline"):
         register(client, model.fit(SAMPLE, LABELS))
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        CalibratedClassifierCV(HistGradientBoostingClassifier(max_iter=2), cv=2),
+        CalibratedClassifierCV(LogisticRegression(), method="isotonic", cv=2),
+        make_pipeline(MaxAbsScaler(clip=True), LogisticRegression()),
+        make_pipeline(OrdinalEncoder(), LogisticRegression()),
+    ],
+    ids=["wrapped histogram", "isotonic", "clipped", "ordinal"],
+)
+def test_a_part_that_converts_to_other_scores_is_refused(client: furrow.Client, model: Any) -> None:
+    with pytest.raises(ValueError, match="would be served with other scores"):
+        register(client, model.fit(SAMPLE, LABELS))
+
+
+def test_an_mlflow_signature_in_another_order_is_refused(client: furrow.Client, tmp_path: Path) -> None:
+    swapped = SAMPLE[["debt", "months"]]
+    model = LinearRegression().fit(swapped.to_numpy(), LABELS)
+    signature = mlflow.models.infer_signature(swapped)
+    mlflow.sklearn.save_model(model, tmp_path / "model", signature=signature, pip_requirements=[])
+
+    with pytest.raises(ValueError, match="but the manifest has"):
+        register(client, tmp_path / "model")
 
 
 def test_every_row_of_a_large_sample_is_verified_and_one_version_is_made(client: furrow.Client) -> None:

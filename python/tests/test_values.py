@@ -4,6 +4,7 @@ from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pytest
 
@@ -19,12 +20,14 @@ LOAN = 9_007_199_254_740_993
 def holdings(client: furrow.Client) -> None:
     view = {"name": "holdings", "version": 1, "team": "risk", "entity": "borrower", "time": "at"}
     stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
-    features = {"loan": "long", "units": "decimal(8)"}
+    features = {"loan": "long", "units": "decimal(8)", "rate": "double"}
     client.apply({"views": [view | stream | {"time_zone": "Asia/Tokyo", "features": features}]})
 
 
 def rows(first: int, **columns: Any) -> pd.DataFrame:
-    return pd.DataFrame({"borrower": [first, first + 1], "at": AT, "loan": None, "units": None} | columns)
+    return pd.DataFrame(
+        {"borrower": [first, first + 1], "at": AT, "loan": None, "units": None, "rate": None} | columns
+    )
 
 
 def stored(client: furrow.Client, borrower: int, field: str) -> furrow.Value:
@@ -37,6 +40,19 @@ def test_a_column_with_two_kinds_of_time_is_refused(client: furrow.Client, times
     for frame in (mixed, mixed.set_index("at")):
         with pytest.raises(furrow.FurrowError, match="the column at mixes"):
             client.ingest(VIEW, frame)
+
+
+def test_a_32_bit_float_counts_by_its_shortest_digits(client: furrow.Client) -> None:
+    client.ingest(VIEW, rows(70, rate=np.array([0.1, np.nan], np.float32)))
+
+    assert [stored(client, borrower, "rate").value for borrower in (70, 71)] == [0.1, None]
+
+
+def test_times_that_are_categories_keep_their_zone(client: furrow.Client) -> None:
+    client.ingest(VIEW, rows(80, loan=1).astype({"at": "category"}))
+    client.ingest(VIEW, rows(90, loan=1).astype({"at": "category"}).set_index("at"))
+
+    assert [stored(client, borrower, "loan").event_time for borrower in (80, 90)] == [AT, AT]
 
 
 def test_times_in_different_zones_keep_their_instants(client: furrow.Client) -> None:

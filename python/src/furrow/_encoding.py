@@ -42,6 +42,8 @@ def _spell(value: object) -> object:
         return format(value, "f")
     if isinstance(value, np.datetime64):
         return _spell(pd.Timestamp(value))  # Its item() may be a count of nanoseconds.
+    if isinstance(value, np.float32):
+        return float(str(value))
     if isinstance(value, np.generic):
         return value.item()
     raise TypeError(f"Furrow has no type for a {type(value).__name__}")
@@ -59,13 +61,28 @@ def _is_nan(value: object) -> bool:
 def to_arrow(table: Table) -> pa.Table:
     if isinstance(table, pd.DataFrame):
         named_index = any(name is not None for name in table.index.names)
-        levels = [(name, table.index.get_level_values(at)) for at, name in enumerate(table.index.names)]
-        for name, column in [*table.items(), *(levels if named_index else [])]:
+        plain = _with_index_last(table) if named_index else table
+        for name, column in plain.items():
             _require_one_kind_of_time(name, column)
-        table = pa.Table.from_pandas(table, preserve_index=named_index)
+        # Arrow drops the zone of times that are categories.
+        zoned = {
+            name: kind.categories.dtype for name, kind in plain.dtypes.items() if _is_zoned_category(kind)
+        }
+        table = pa.Table.from_pandas(plain.astype(zoned) if zoned else plain, preserve_index=False)
     elif not isinstance(table, pa.Table):
         raise TypeError(f"rows must be a pandas DataFrame or an Arrow Table, not a {type(table).__name__}")
     return table.replace_schema_metadata()
+
+
+def _with_index_last(frame: pd.DataFrame) -> pd.DataFrame:
+    """The index's levels become columns, unless a column has that name."""
+    levels = frame.index.to_frame(index=False).rename(columns=str)
+    levels = levels.drop(columns=[name for name in levels if name in frame.columns])
+    return pd.concat([frame.reset_index(drop=True), levels], axis=1)
+
+
+def _is_zoned_category(kind: Any) -> bool:
+    return isinstance(kind, pd.CategoricalDtype) and isinstance(kind.categories.dtype, pd.DatetimeTZDtype)
 
 
 def _require_one_kind_of_time(name: object, column: Any) -> None:
@@ -87,7 +104,14 @@ def _kind_of_time(value: object) -> str:
 
 
 def records(table: pa.Table) -> list[Json]:
-    return [without_nan(row) for row in table.to_pylist()]
+    columns = [_by_shortest_digits(column) for column in table.columns]
+    return [without_nan(row) for row in pa.table(columns, table.column_names).to_pylist()]
+
+
+def _by_shortest_digits(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """A 32-bit 0.1 is 0.1, as it is in a file or a topic, and not 0.10000000149."""
+    kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    return column.cast(kind).cast(pa.string()).cast(pa.float64()) if kind == pa.float32() else column
 
 
 def require_columns(table: pa.Table, names: list[str]) -> pa.Table:

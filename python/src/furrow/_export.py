@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd
 
 from furrow._nulls import refuse_nulls, route_nulls, try_nulls
+from furrow._parts import cuts_into_bins, require_faithful
 from furrow._precision import (
     compare_in_doubles,
     computes_before_trees,
@@ -61,6 +62,9 @@ def _mlflow(folder: str, columns: list[str]) -> Exported:
     from mlflow.models import Model
 
     description = Model.load(folder)
+    inputs = description.get_input_schema()
+    if inputs and inputs.has_input_names() and not inputs.is_tensor_spec():
+        _require_order(inputs.input_names(), columns)
     for flavor in ("xgboost", "lightgbm", "sklearn"):
         if flavor in description.flavors:
             model = importlib.import_module(f"mlflow.{flavor}").load_model(folder)
@@ -74,16 +78,17 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
 
     _require_order(getattr(model, "feature_names_in_", None), columns)
     *before, last = _steps(model)
+    require_faithful(model, last)
     graph = _convert(model, len(columns), np.float32)
     bins = hasattr(last, "_predictors")
     _require_no_categories(getattr(last, "is_categorical_", None) is not None)
-    if bins or computes_before_trees(graph):
+    if bins or cuts_into_bins(model) or computes_before_trees(graph):
         if _hides_arithmetic(last):
             raise ValueError(
                 f"a {type(last).__name__} that transforms values for its own trees would be served with other"
                 " scores; put the transformers first in a Pipeline"
             )
-        # As scikit-learn does, transform in doubles and only then round for the trees.
+        # As scikit-learn does, transform in doubles and only then round for the last step.
         graph = _convert(
             make_pipeline(*before, CastTransformer(dtype=np.float32), last), len(columns), np.float64
         )

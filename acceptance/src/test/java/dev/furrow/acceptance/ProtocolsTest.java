@@ -91,6 +91,21 @@ class ProtocolsTest {
   }
 
   @Test
+  void aKeyThatAFloatHasRoundedIsRefused() {
+    String tensor =
+        """
+        {"inputs": [{"name": "entity", "datatype": "FP32", "data": [123456792.0]}, {"name": "extra", "data": [5]}]}""";
+    String score = "{\"entity\": 1.2345678901234568e+16, \"inputs\": {\"extra\": 5}}";
+    String push =
+        """
+        {"push_source_name": "bureau", "df": {"borrower": [1.2345678901234568e+16], "grade": [1], "at": ["%s"]}}""";
+
+    assertThat(post("/v2/models/risk/infer", tensor).text()).contains("probably rounded");
+    assertThat(post("/v1/models/risk/score", score).text()).contains("too large to be exact");
+    assertThat(post("/push", push.formatted(RECENT)).text()).contains("too large to be exact");
+  }
+
+  @Test
   void inferenceScoresABatchWithTheChampion() {
     String body =
         """

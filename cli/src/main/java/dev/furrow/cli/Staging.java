@@ -158,7 +158,7 @@ final class Staging {
   }
 
   private Consumer<Row> timeCheck(TableSchema schema) {
-    if (request.from() == null || request.to() == null) {
+    if (request.kind() == LoadState.Kind.PATCH || request.from() == null || request.to() == null) {
       long now = Times.wallClock();
       return row -> RowChecks.requireNotFuture(schema, row.eventTime(), now);
     }

@@ -2,17 +2,52 @@ package dev.furrow.client;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.RowBatch;
+import java.sql.Date;
+import java.sql.Timestamp;
 import java.util.Collection;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 
 /** What a request carries. The bytes are not copied, so leave them alone until the call ends. */
 public record Body(String contentType, byte[] bytes) {
   static final Body EMPTY = new Body("application/json", new byte[0]);
 
+  /** A null that is left out would read as a column that the writer lacks. */
+  private static final JsonMapper ROWS =
+      Json.MAPPER
+          .rebuild()
+          .changeDefaultPropertyInclusion(all -> all.withValueInclusion(JsonInclude.Include.ALWAYS))
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(Timestamp.class, spelt(Timestamp::toInstant))
+                  .addSerializer(Date.class, spelt(Date::toLocalDate)))
+          .build();
+
   /** Any value that Jackson can write, such as a record, a map, or a list of rows. */
   public static Body json(Object value) {
-    return new Body("application/json", Json.bytes(value));
+    return new Body("application/json", ROWS.writeValueAsBytes(value));
+  }
+
+  /** One of the client's own requests, without the fields that are not set. */
+  static Body call(Object request) {
+    return new Body("application/json", Json.bytes(request));
+  }
+
+  /** Jackson would write JDBC's times as instants, to the millisecond. */
+  private static <T> ValueSerializer<T> spelt(Function<T, Object> as) {
+    return new ValueSerializer<>() {
+      @Override
+      public void serialize(T value, JsonGenerator json, SerializationContext context) {
+        json.writeString(as.apply(value).toString());
+      }
+    };
   }
 
   public static Body jsonLines(byte[] lines) {

@@ -58,7 +58,7 @@ public final class FurrowClient implements AutoCloseable {
   }
 
   public CompletableFuture<Reading> readAsync(ReadRequest request) {
-    return call(Request.lookup("/v1/read", request.entity(), Body.json(request)), Reading.class);
+    return call(Request.lookup("/v1/read", request.entity(), Body.call(request)), Reading.class);
   }
 
   /** Streams rows into a source or into {@code view@vN}, and returns once they are durable. */
@@ -155,11 +155,11 @@ public final class FurrowClient implements AutoCloseable {
 
   /** Sends any value that Jackson can write. */
   public JsonNode post(String path, Object body) {
-    return send(Request.post(path, Body.json(body))).orThrow().json();
+    return send(Request.post(path, Body.call(body))).orThrow().json();
   }
 
   public <T> T post(String path, Object body, Class<T> answer) {
-    Request request = Request.post(path, Body.json(body));
+    Request request = Request.post(path, Body.call(body));
     return await(request, call(request, answer));
   }
 

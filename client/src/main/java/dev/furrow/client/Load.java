@@ -114,7 +114,7 @@ public final class Load {
    * states how many it staged, unless any of its calls to stage failed.
    */
   public Report publish(Options options) {
-    Request request = Request.post(path("publish"), Body.json(counted(options)));
+    Request request = Request.post(path("publish"), Body.call(counted(options)));
     return Futures.await(client.call(request.withTimeout(PUBLISH_TIMEOUT), Report.class));
   }
 

@@ -50,7 +50,7 @@ public record Request(
 
   /** For a caller that wants a score's bytes as they came. */
   public static Request score(ScoreRequest request) {
-    return lookup(modelPath(request.model()) + SCORE, request.entity(), Body.json(request));
+    return lookup(modelPath(request.model()) + SCORE, request.entity(), Body.call(request));
   }
 
   /** {@link Response#as} reads JSON and CBOR. */

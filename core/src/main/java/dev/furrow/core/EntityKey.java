@@ -17,6 +17,8 @@ public final class EntityKey {
   /** Part of the storage format: files are sorted, and shards are cut, by this hash. */
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+  private static final BigDecimal EXACT_DOUBLES = BigDecimal.valueOf(1L << 53);
+
   private final byte[] bytes;
   private final long hash;
 
@@ -55,6 +57,10 @@ public final class EntityKey {
   public static EntityKey of(JsonNode json) {
     if (json.isString()) {
       return of(json.stringValue());
+    }
+    if (json.isFloatingPointNumber() && json.decimalValue().abs().compareTo(EXACT_DOUBLES) >= 0) {
+      throw FurrowException.badInput(
+          "the entity key is a floating-point number too large to be exact; send it as text");
     }
     if (json.isNumber()) {
       return of(json.decimalValue());

@@ -25,7 +25,7 @@ public final class NumberFile {
     try (Duck duck = new Duck()) {
       String relation =
           switch (file.format()) {
-            case PARQUET -> new ParquetSource(duck, file).relation();
+            case PARQUET -> new ParquetSource(duck, file).wholeRelation();
             case JSON_LINES ->
                 "read_json("
                     + duck.source(path)

@@ -42,11 +42,10 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
               (from, row, to) -> {
                 float value = (float) from.getDouble(row);
                 if (isHalf) {
-                  to.requireIntactHalf(value);
+                  to.float16(value);
                 } else {
-                  to.requireIntact(value);
+                  to.float32(value);
                 }
-                to.number(value);
               });
       case "DOUBLE" ->
           new ParquetColumn(

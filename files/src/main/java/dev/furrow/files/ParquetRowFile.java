@@ -31,11 +31,14 @@ final class ParquetRowFile extends RowFile {
       ParquetSource source = new ParquetSource(duck, file);
       String relation = source.relation();
       List<Duck.Column> header = duck.columns(relation);
-      binding = Binding.of(header.stream().map(Duck.Column::name).toList(), file, reader);
+      binding = Binding.of(source.names(), file, reader);
       useFoldersWhereAbsent(binding::hasColumn);
       columns =
           binding.columns().stream()
-              .map(column -> source.bind(header.get(column.index()), column.cell(), options))
+              .map(
+                  column ->
+                      source.bind(
+                          column.index(), header.get(column.index()), column.cell(), options))
               .toArray(ParquetColumn[]::new);
       vectors = new DuckDBReadableVector[columns.length];
       totalRows = duck.count(relation);

@@ -12,6 +12,8 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
@@ -20,6 +22,16 @@ import org.apache.arrow.vector.types.pojo.Field;
 
 /** A Parquet file as its writer meant it, which the columns' Parquet types don't always say. */
 final class ParquetSource {
+  /** DuckDB reads a decimal with more as a double. */
+  private static final int MOST_DIGITS = 38;
+
+  private static final String ONLY_CONVERTED =
+      "SELECT name FROM parquet_schema(%s) WHERE converted_type ^@ 'TIMESTAMP' AND logical_type IS NULL";
+
+  /** A column by its own name. DuckDB renames one that differs from another only in case. */
+  private record Stored(String name, int digits) {}
+
+  private final List<Stored> stored = new ArrayList<>();
   private final Duck duck;
   private final String file;
 
@@ -31,23 +43,45 @@ final class ParquetSource {
     this.file = duck.source(file.path());
     texts("SELECT decode(value) FROM parquet_kv_metadata(%s) WHERE key = 'ARROW:schema'")
         .forEach(this::readArrowSchema);
+    readColumns();
+  }
+
+  /** The footer lists a tree of columns depth first, from its root. */
+  private void readColumns() {
+    List<String> cells =
+        texts(
+            "SELECT name, coalesce(num_children, 0) AS children, coalesce(precision, 0) AS digits FROM parquet_schema(%s)");
+    int nested = 0;
+    for (int at = 3; at < cells.size(); at += 3) {
+      if (nested == 0) {
+        stored.add(new Stored(cells.get(at), Integer.parseInt(cells.get(at + 2))));
+      } else {
+        nested--;
+      }
+      nested += Integer.parseInt(cells.get(at + 1));
+    }
+  }
+
+  /** The names of the columns of {@link #relation}, as the file has them. */
+  List<String> names() {
+    return stored.stream().map(Stored::name).toList();
   }
 
   /** The rows, for a FROM clause. */
   String relation() {
-    String stored = "read_parquet(" + file + ", hive_partitioning = false)";
-    List<String> instants = int96Instants(stored);
+    String read = "read_parquet(" + file + ", hive_partitioning = false)";
+    List<String> instants = unmarkedInstants(read);
     return instants.isEmpty()
-        ? stored
+        ? read
         : instants.stream()
             .map(name -> "%1$s::TIMESTAMPTZ AS %1$s".formatted(Duck.identifier(name)))
-            .collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + stored + ")"));
+            .collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + read + ")"));
   }
 
-  ParquetColumn bind(Duck.Column column, Cell cell, CsvOptions options) {
-    requirePlain(column.name());
+  ParquetColumn bind(int index, Duck.Column column, Cell cell, CsvOptions options) {
+    requirePlain(stored.get(index));
     boolean isHalf =
-        arrowFields.get(column.name()) instanceof Field field
+        arrowFields.get(stored.get(index).name()) instanceof Field field
             && field.getType() instanceof ArrowType.FloatingPoint type
             && type.getPrecision() == FloatingPointPrecision.HALF;
     return ParquetColumn.of(column, isHalf, cell, options);
@@ -55,12 +89,25 @@ final class ParquetSource {
 
   /** As {@link #relation}, for a caller that keeps every column. */
   String wholeRelation() {
-    arrowFields.keySet().forEach(this::requirePlain);
+    Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Stored column : stored) {
+      requirePlain(column);
+      if (!seen.add(column.name())) {
+        throw FurrowException.badInput(
+            "two columns are named %s, but for their case; rename one".formatted(column.name()));
+      }
+    }
     return relation();
   }
 
-  /** Refuses a column that is stored as a count, in units that Parquet has no name for. */
-  private void requirePlain(String column) {
+  /** Refuses a column that would be rounded, or counts units that Parquet has no name for. */
+  private void requirePlain(Stored described) {
+    String column = described.name();
+    if (described.digits() > MOST_DIGITS) {
+      throw FurrowException.badInput(
+          "the column %s holds decimals of over %d digits, such as BIGNUMERIC; cast it to a narrower decimal, or to text"
+              .formatted(column, MOST_DIGITS));
+    }
     Field field = arrowFields.get(column);
     if (field == null) {
       return;
@@ -80,19 +127,18 @@ final class ParquetSource {
 
   /**
    * INT96 has no mark for its zone. Spark and Hive write UTC. Impala writes local times, as Arrow
-   * does for a column without a zone.
+   * does for a column without a zone. A time with only a converted type is UTC, by the format.
    */
-  private List<String> int96Instants(String stored) {
-    List<String> int96 = texts("SELECT name FROM parquet_schema(%s) WHERE type = 'INT96'");
-    if (int96.isEmpty()
-        || !texts("SELECT created_by FROM parquet_file_metadata(%s) WHERE created_by ^@ 'impala'")
-            .isEmpty()) {
-      return List.of();
+  private List<String> unmarkedInstants(String read) {
+    List<String> utc = texts(ONLY_CONVERTED);
+    if (texts("SELECT created_by FROM parquet_file_metadata(%s) WHERE created_by ^@ 'impala'")
+        .isEmpty()) {
+      utc.addAll(texts("SELECT name FROM parquet_schema(%s) WHERE type = 'INT96'"));
     }
-    return duck.columns(stored).stream()
+    return duck.columns(read).stream()
         .filter(column -> column.type().startsWith("TIMESTAMP") && !column.type().endsWith("]"))
         .map(Duck.Column::name)
-        .filter(name -> int96.contains(name) && !isLocalInArrow(name))
+        .filter(name -> utc.contains(name) && !isLocalInArrow(name))
         .toList();
   }
 
@@ -114,7 +160,7 @@ final class ParquetSource {
     }
   }
 
-  /** The one column of a query about the footer. */
+  /** The cells of a query about the footer, row after row. */
   private List<String> texts(String query) {
     List<String> texts = new ArrayList<>();
     duck.forEachRow(

@@ -20,6 +20,8 @@ class ParquetTest {
                    (2.0, '007', TIMESTAMPTZ '2026-03-15 10:00:00Z', NULL, -3.10))
         AS t(event_id, borrower_id, event_time, type, amount)""";
 
+  private static final Path FROM_PYARROW = Path.of("src", "test", "resources", "pyarrow");
+
   @TempDir Path dir;
 
   @Test
@@ -57,6 +59,34 @@ class ParquetTest {
     Path file =
         Samples.parquet(dir.resolve("a.parquet"), "SELECT * REPLACE (" + replacement + ") " + ROWS);
     assertThatThrownBy(() -> Samples.read(file)).hasMessageContaining(message);
+  }
+
+  @Test
+  void columnsThatDifferOnlyInCaseKeepTheirNames() {
+    assertThat(Samples.read(FROM_PYARROW.resolve("two-cases.parquet")))
+        .containsExactly("7 1 2026-03-14T09:30:00.000000Z fee 12.50");
+  }
+
+  @Test
+  void aDecimalThatWouldBeReadAsADoubleIsRefused() {
+    assertThatThrownBy(() -> Samples.read(FROM_PYARROW.resolve("bignumeric.parquet")))
+        .hasMessageContaining("over 38 digits");
+  }
+
+  /** The file's time has lost its logical type, which writers before 2019 did not have. */
+  @Test
+  void aTimeWithOnlyAConvertedTypeIsInUtc() {
+    assertThat(Samples.read(FROM_PYARROW.resolve("converted-time.parquet")))
+        .containsExactly("7 1 2026-03-14T09:30:00.000000Z fee 12.50");
+  }
+
+  /** As from Avro, JSON or CSV. */
+  @Test
+  void a32BitFloatCountsByItsShortestDigits() throws IOException {
+    Path file =
+        Samples.parquet(
+            dir.resolve("a.parquet"), "SELECT * REPLACE (amount::FLOAT AS amount) " + ROWS);
+    assertThat(Samples.read(file)).isEqualTo(Samples.ROWS);
   }
 
   /** As from a stream, or an event that came both ways would count twice. */

@@ -96,8 +96,9 @@ final class RowConverter {
       case "double" -> row -> giveUnlessNaN(cell, row.getDouble(i));
       case "float" ->
           row -> {
-            cell.requireIntact(row.getFloat(i));
-            giveUnlessNaN(cell, row.getFloat(i));
+            if (!Float.isNaN(row.getFloat(i))) {
+              cell.float32(row.getFloat(i));
+            }
           };
       case "boolean" -> row -> cell.bool(row.getBoolean(i));
       case "timestamp" -> row -> cell.instant(Times.instant(row.getLong(i)));

@@ -109,6 +109,8 @@ class BrokerPartitionTest {
         assertThat(
                 accounts.client.read(
                     accounts.reading(earlier.borrower()).withAsOf(earlier.reading().asOf())))
+            .usingRecursiveComparison()
+            .ignoringFields("lagMs", "degraded") // Only a read of now tells how fresh it is.
             .isEqualTo(earlier.reading());
       }
       ScoreRequest replay =

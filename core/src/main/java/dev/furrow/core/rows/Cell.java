@@ -103,16 +103,18 @@ public final class Cell {
   }
 
   /**
-   * Call this before giving a value that was held as a 32-bit float. It refuses one so large that
-   * the float can't tell it from its neighbours, as with a key of 123456789.
+   * A 32-bit float counts by its shortest digits, as it does in JSON and CSV: 0.1f is 0.1. One that
+   * can't be told from its neighbours is refused, as with a key of 123456789.
    */
-  public void requireIntact(float value) {
+  public void float32(float value) {
     requireIntact(value, Float.SIZE, Math.ulp(value));
+    number(Double.parseDouble(Float.toString(value)));
   }
 
-  /** The same for a value that was held in 16 bits, which has 13 fewer for its digits. */
-  public void requireIntactHalf(float value) {
+  /** A value that was held in 16 bits, which has 13 fewer for its digits. */
+  public void float16(float value) {
     requireIntact(value, Short.SIZE, Math.scalb(Math.ulp(value), 13));
+    number(value);
   }
 
   private void requireIntact(float value, int bits, float spacing) {

@@ -18,6 +18,7 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -146,11 +147,14 @@ final class TimeReader {
       throw Cell.bad(text, "is not a valid time in time_format " + rules.format());
     }
     ZoneId offset = parsed.query(TemporalQueries.offset());
-    ZoneId written = offset != null ? offset : parsed.query(TemporalQueries.zone());
-    return resolve(
-        LocalDate.from(parsed),
-        parsed.query(TemporalQueries.localTime()),
-        written != null ? written : zone);
+    ZoneId named = parsed.query(TemporalQueries.zoneId());
+    LocalDate date = LocalDate.from(parsed);
+    LocalTime time = parsed.query(TemporalQueries.localTime());
+    if (offset != null || named == null) {
+      return resolve(date, time, offset != null ? offset : zone);
+    }
+    LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
+    return resolve(date, time, ZoneNames.meant(text, local, named, Objects.requireNonNull(zone)));
   }
 
   private long yearFirst(String text) {

@@ -34,6 +34,13 @@ class TimeReaderTest {
                         |    | yyMMdd           | 680101                        | 2068-01-01T00:00:00Z
                         |    | yyMMdd           | 2027-01-31T09:30:00Z          | 2027-01-31T09:30:00Z
                         |    | d MMM yy h:mm a  | 3 feb 69 1:05 pm              | 1969-02-03T13:05:00Z
+          Europe/London |    | d.M.yy HH:mm z   | 1.7.27 09:30 BST              | 2027-07-01T08:30:00Z
+          Asia/Kolkata  |    | d.M.yy HH:mm z   | 1.7.27 09:30 IST              | 2027-07-01T04:00:00Z
+          Europe/Prague |    | d.M.yy HH:mm z   | 31.10.27 02:30 CET            | 2027-10-31T01:30:00Z
+          Europe/London |    | d.M.yy HH:mm z   | 1.7.27 09:30 GMT              | 2027-07-01T09:30:00Z
+                        |    | d.M.yy HH:mm z   | 1.7.27 09:30 UTC              | 2027-07-01T09:30:00Z
+                        |    | d.M.yy HH:mm z   | 1.7.27 09:30 GMT+02:00        | 2027-07-01T07:30:00Z
+                        |    | d.M.yy HH:mm VV  | 1.7.27 09:30 Asia/Tokyo       | 2027-07-01T00:30:00Z
                         | s  |                  | 1800000000.25                 | 2027-01-15T08:00:00.25Z
                         | ms |                  | 1800000000001                 | 2027-01-15T08:00:00.001Z
                         | ns |                  | 1800000000000001999           | 2027-01-15T08:00:00.000001Z
@@ -51,6 +58,8 @@ class TimeReaderTest {
                         |   |            | 2027-02-29T00:00:00Z | not a valid
                         |   | dd/MM/yyyy | 31/02/2027           | time_format
                         |   | yyyy-dd-MM | 2027-01-31           | time_format
+                        |   | d.M.yy H z | 1.7.27 9 CST         | zone's name
+          Europe/London |   | d.M.yy H z | 1.1.27 9 BST         | zone's name
                         | s |            | 1800000000000        | outside the years
           Europe/Prague |   |            | 2027-03-28 02:30     | does not exist
           Europe/Prague |   |            | 2027-10-31 02:30     | happens twice

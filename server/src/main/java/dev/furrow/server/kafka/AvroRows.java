@@ -164,13 +164,7 @@ final class AvroRows {
         LongConsumer target = AvroTimes.into(cell, type, reader.schema());
         yield () -> target.accept(in.readLong());
       }
-      // The float's own shortest digits: 0.1f is 0.1, not 0.10000000149.
-      case FLOAT ->
-          () -> {
-            float value = in.readFloat();
-            cell.requireIntact(value);
-            cell.number(Double.parseDouble(Float.toString(value)));
-          };
+      case FLOAT -> () -> cell.float32(in.readFloat());
       case DOUBLE -> () -> cell.number(in.readDouble());
       case ENUM -> () -> cell.text(type.getEnumSymbols().get(in.readEnum()));
       case STRING ->

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Other protocols send tables column by column; Furrow's calls take a row. */
@@ -65,7 +66,7 @@ final class Columns {
       @Override
       public ObjectNode get(int index) {
         ObjectNode row = Json.MAPPER.createObjectNode();
-        columns.forEach((name, column) -> row.set(name, column.get(index)));
+        columns.forEach((name, column) -> row.set(name, withItsPoint(column.get(index))));
         return row;
       }
 
@@ -74,6 +75,13 @@ final class Columns {
         return length;
       }
     };
+  }
+
+  /** Parsed, 1.5e1 would spell itself 15, and no longer show that it has been a double. */
+  private static JsonNode withItsPoint(JsonNode value) {
+    return value.isBigDecimal() && value.decimalValue().scale() == 0
+        ? DecimalNode.valueOf(value.decimalValue().setScale(1))
+        : value;
   }
 
   /** The version behind some scoring answers, which these protocols can name only once. */

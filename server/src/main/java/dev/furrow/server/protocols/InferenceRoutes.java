@@ -56,6 +56,9 @@ public final class InferenceRoutes {
 
   /** Those that are ignored change no score. Any other might have been meant to, and is refused. */
   @JsonIgnoreProperties({"binary_data_output", "content_type", "headers", "priority", "timeout"})
+  private static final Map<String, Integer> EXACT_BITS =
+      Map.of("BF16", 8, "FP16", 11, "FP32", 24, "FP64", 53);
+
   private record Parameters(@Micros long asOf, boolean durable) {}
 
   @JsonIgnoreProperties("outputs")
@@ -147,6 +150,7 @@ public final class InferenceRoutes {
     if (columns.getOrDefault(entity, List.of()).isEmpty()) {
       throw FurrowException.badInput("the input " + ENTITY + " must hold at least one key");
     }
+    requireIntactKeys(inference, entity, columns.getOrDefault(entity, List.of()));
     List<ObjectNode> rows = Columns.toRows(columns, Columns.MAX_LOOKUPS);
     return Columns.lookUp(
         node,
@@ -166,6 +170,19 @@ public final class InferenceRoutes {
           return scoring.score(model.name(), request.actor().name(), one.among(rows.size()));
         },
         answers -> combine(request, inference.id(), answers));
+  }
+
+  /** A key that its tensor's type has rounded may be another borrower's. */
+  private static void requireIntactKeys(Inference inference, String entity, List<JsonNode> keys) {
+    for (Tensor tensor : required(inference.inputs(), "inputs")) {
+      if (entity.equals(tensor.name())
+          && EXACT_BITS.get(String.valueOf(tensor.datatype())) instanceof Integer bits
+          && keys.stream().anyMatch(key -> Math.abs(key.asDouble(0)) >= 1L << bits)) {
+        throw FurrowException.badInput(
+            "%s has probably rounded a key; send %s as INT64 or BYTES"
+                .formatted(tensor.datatype(), entity));
+      }
+    }
   }
 
   private Map<String, List<JsonNode>> columnsOf(Inference inference, ModelVersion version) {

@@ -1,0 +1,32 @@
+package dev.furrow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Date;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class BodyTest {
+  private record Payment(int borrowerId, @Nullable Long amount) {}
+
+  @Test
+  void aRecordsNullIsSentAsANull() {
+    assertThat(json(new Payment(7, null))).isEqualTo("[{\"borrower_id\":7,\"amount\":null}]");
+  }
+
+  @Test
+  void jdbcTimesKeepTheirMeaning() {
+    String time = "2026-03-14T09:30:22.123456Z";
+
+    assertThat(json(Timestamp.from(Instant.parse(time)), Date.valueOf("2026-03-14")))
+        .isEqualTo("[\"%s\",\"2026-03-14\"]", time);
+  }
+
+  private static String json(Object... rows) {
+    return new String(Body.json(List.of(rows)).bytes(), UTF_8);
+  }
+}

@@ -1,0 +1,14 @@
+# A zone's name gave the wrong instant
+
+**Found by** a tester (a model).
+
+**How it showed.** With `z` in `time_format`, 09:30 BST and 09:30 IST were both stored as 09:30Z.
+
+**Cause.** The JDK picks any region that uses the name, and then that region's offset of the day.
+
+**Fix.** A name counts only if the table's `time_zone` has it at that time. Offsets, regions, `UTC` and `GMT` always do. Accepting the names
+that only one offset has was turned down, since that set changes with the JDK's data.
+
+**Test.** `TimeReaderTest`.
+
+**Cost.** A table whose times say `EDT` or `CET` now needs a `time_zone`. Each such time takes a search of its text; not measured.

@@ -1,0 +1,13 @@
+# A key that a float had rounded got another borrower's score
+
+**Found by** a tester (a model).
+
+**How it showed.** Borrower 123456789, in an `FP32` tensor, got the score of 123456792. A 17-digit key in a double did likewise, and a Feast push stored it.
+
+**Cause.** Only rows were checked for rounded keys, and a push lost the exponent that shows a double.
+
+**Fix.** `EntityKey` refuses a floating-point key from 2^53 up, inference checks the tensor's type, and a push keeps the point.
+
+**Test.** `ProtocolsTest.aKeyThatAFloatHasRoundedIsRefused`.
+
+**Cost.** None known.

@@ -1,0 +1,36 @@
+"""Finds the parts of a scikit-learn model that need care, however deep they lie."""
+
+from collections.abc import Iterator
+from typing import Any
+
+
+def _parts(model: Any) -> Iterator[Any]:
+    """The model, and each fitted estimator inside it."""
+    if isinstance(model, list | tuple):
+        for item in model:
+            yield from _parts(item)
+    elif hasattr(model, "get_params") or type(model).__name__ == "_CalibratedClassifier":
+        yield model
+        yield from _parts(list(vars(model).values()))
+
+
+def cuts_into_bins(model: Any) -> bool:
+    """A bin's edge decides as a tree's threshold does, so it must be compared in doubles."""
+    return any(type(part).__name__ in ("KBinsDiscretizer", "Binarizer") for part in _parts(model))
+
+
+def require_faithful(model: Any, last: Any) -> None:
+    """Refuses what converts to a graph with other scores, on rows that a sample may well lack."""
+    for part in _parts(model):
+        name = type(part).__name__
+        if hasattr(part, "_predictors") and part is not last:
+            advice = "use it by itself, or as a Pipeline's last step"
+        elif name == "MaxAbsScaler" and getattr(part, "clip", False):
+            advice = "use a MinMaxScaler to clip"
+        elif name == "OrdinalEncoder":
+            advice = "use a OneHotEncoder, or the numbers themselves"
+        elif name == "IsotonicRegression":
+            advice = 'calibrate with method="sigmoid"'
+        else:
+            continue
+        raise ValueError(f"this model's {name} would be served with other scores; {advice}")
