@@ -35,6 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Version 2 of the Open Inference Protocol, over REST. Only versions that hold an alias answer. */
 public final class InferenceRoutes {
+  private static final Map<String, Integer> EXACT_BITS =
+      Map.of("BF16", 8, "FP16", 11, "FP32", 24, "FP64", 53);
+
   private static final String ENTITY = "entity";
   private static final String AS_OF = "as_of";
   private static final List<Long> ANY_LENGTH = List.of(-1L);
@@ -56,9 +59,6 @@ public final class InferenceRoutes {
 
   /** Those that are ignored change no score. Any other might have been meant to, and is refused. */
   @JsonIgnoreProperties({"binary_data_output", "content_type", "headers", "priority", "timeout"})
-  private static final Map<String, Integer> EXACT_BITS =
-      Map.of("BF16", 8, "FP16", 11, "FP32", 24, "FP64", 53);
-
   private record Parameters(@Micros long asOf, boolean durable) {}
 
   @JsonIgnoreProperties("outputs")
