@@ -14,7 +14,7 @@ out 3% of the time, so 20 rows prove little: a field that a few scattered ones o
 **Cost:** a sparse field that the first 20 rows happened to have makes answers `degraded` for 1,000 rows, or until it is called `optional`. HTTP takes one more pass over
 each row's fields; not measured. Gaps have a new cause.
 
-**Attempt to break it.** A tester (a model) varied how many records were odd, and restarted readers. Four things broke:
+**Attempt to break it.** A tester (a model) varied how many records were odd, and restarted readers. Five things broke:
 
 | What showed | Now |
 |---|---|
@@ -22,5 +22,6 @@ each row's fields; not measured. Gaps have a new cause.
 | A second kind of event, a sixth of the topic, stopped all scoring. The last release stored it. | They stop scores only once they outnumber good records by 20. Until then values are `degraded`. |
 | After any restart, or on another node, 20 lucky rows made a sparse field usual, and every value `degraded` for good. | The catalog remembers a field that was lacked, which then takes an hour and 1,000 rows. `FieldCensus` does this for both paths. |
 | A replay stored rows that lacked a usual field, with no gap. | It opens the gap as a reader does. |
+| A field that one early row lacked, or had as `null` over HTTP, was never watched again. The last release caught its rename in a topic. | Such a field is sparse, and opens a gap once most rows lack it (`Absence`). |
 
 `VanishedFieldTest` has a case for each. What remains: a field that over 5% of rows lack, but that the first 20 all had, needs `optional`.

@@ -9,6 +9,7 @@ import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -149,10 +150,12 @@ final class GapRules {
   private static boolean isForOptionalField(Table table, String key) {
     return table.stream() instanceof StreamSettings stream
         && table.schema().fields().stream()
+            .map(Field::name)
             .anyMatch(
                 field ->
-                    key.startsWith(Gap.droppedKey(field.name()))
-                        && stream.isOptional(field.name()));
+                    (key.startsWith(Gap.droppedKey(field)) && stream.isOptional(field))
+                        || (key.startsWith(Gap.vanishedKey(field))
+                            && stream.isCalledOptional(field)));
   }
 
   static Result end(Decision decision, Command.EndGap command) {

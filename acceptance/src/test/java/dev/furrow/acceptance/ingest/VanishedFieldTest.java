@@ -2,6 +2,7 @@ package dev.furrow.acceptance.ingest;
 
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static java.util.function.UnaryOperator.identity;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -215,7 +216,7 @@ class VanishedFieldTest {
   }
 
   @Test
-  void aFieldThatAFewRowsLackFromTheStartTurnsOutSparse() {
+  void aFieldThatAFewRowsLackFromTheStartTurnsOutSparseAndIsStillMissedWhenMostLackIt() {
     List<String> rows =
         IntStream.range(0, 1_100)
             .mapToObj(id -> id % 30 == 29 ? dropped(event(id, 0)) : event(id, 0))
@@ -231,6 +232,38 @@ class VanishedFieldTest {
       for (Accounts accounts : List.of(read, posted)) {
         eventually().until(() -> accounts.totals(0).count() == 1_100 && !isDegraded(accounts));
       }
+
+      List<String> rollout =
+          IntStream.range(1_100, 1_140)
+              .mapToObj(id -> id % 10 == 0 ? event(id, 0) : renamed(event(id, 0)))
+              .toList();
+      topic.sendDated(0, Times.wallClock(), rollout);
+      posted.client.write(posted.name, Accounts.lines(String.join("\n", rollout)));
+      read.awaitCaughtUp();
+      for (Accounts accounts : List.of(read, posted)) {
+        assertThat(isDegraded(accounts)).isTrue();
+      }
+
+      read.define(topic.stream("caught_up", "properties: {client.id: another}"));
+      assertThat(isDegraded(read)).isTrue();
+      read.define(topic.stream("caught_up", "optional: [amount]"));
+      assertThat(isDegraded(read)).isFalse();
+    }
+  }
+
+  @Test
+  void soIsOneThatRowsHaveAlwaysNamedOverHttpIfSometimesAsNull() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "nullable", "watermark: caught_up")) {
+      String named =
+          IntStream.range(0, 200)
+              .mapToObj(id -> id % 5 == 0 ? event(id, 0).replace("1.00", "null") : event(id, 0))
+              .collect(joining("\n"));
+      accounts.client.write(accounts.name, Accounts.lines(named));
+      assertThat(isDegraded(accounts)).isFalse();
+      String without =
+          IntStream.range(200, 230).mapToObj(id -> dropped(event(id, 0))).collect(joining("\n"));
+      accounts.client.write(accounts.name, Accounts.lines(without));
+      assertThat(isDegraded(accounts)).isTrue();
     }
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     {@link Times#NEVER} leaves it to be the time of the first apply; a table's is always set.
  * @param optional the fields that rows may leave out, besides those that {@code kafka} lists
  * @param usual without a topic, the fields that the rows have been seen to have
- * @param sparse the fields that seemed usual at first, but that a few rows have always lacked
+ * @param sparse the fields that most rows have, but that a few have always lacked
  * @param lanes which lanes made up the watermark after each change of the rule, oldest first
  * @param restarts when a topic came or went, or its watermark came to ask for more, oldest first
  */
@@ -165,9 +165,14 @@ public record StreamSettings(
     return Times.BEGINNING;
   }
 
+  /** Whether a row may lack the field. */
   public boolean isOptional(String field) {
+    return isCalledOptional(field) || sparse.contains(field);
+  }
+
+  /** Whether all rows may. */
+  public boolean isCalledOptional(String field) {
     return (optional != null && optional.contains(field))
-        || sparse.contains(field)
         || (kafka != null && kafka.optional().contains(field));
   }
 

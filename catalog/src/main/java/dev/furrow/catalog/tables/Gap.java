@@ -88,6 +88,11 @@ public record Gap(
     return "dropped " + field.length() + " " + field + " ";
   }
 
+  /** The same for a sparse field, which only most rows' lacking it puts in doubt. */
+  public static String vanishedKey(String field) {
+    return "sparse " + droppedKey(field);
+  }
+
   public long openedAt() {
     return versions.getFirst().since();
   }

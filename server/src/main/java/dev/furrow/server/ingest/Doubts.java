@@ -30,8 +30,7 @@ public final class Doubts {
 
   /** Call this before storing rows of these event times that lack a usual field. */
   public void dropped(int tableId, String field, TimeRange times) {
-    String detail = "'%s' was stored as null".formatted(field);
-    cover(tableId, Gap.Cause.DROPPED, Gap.droppedKey(field), times, detail);
+    cover(tableId, Gap.Cause.DROPPED, Gap.droppedKey(field), times, asNull(field));
   }
 
   /** Call this before any watermark passes rows of these event times that were set aside. */
@@ -39,10 +38,17 @@ public final class Doubts {
     cover(table.id(), Gap.Cause.RENAMED, "renamed ", times, "see: furrow rejects " + table.name());
   }
 
-  /** Takes back the doubts about a field, for good. */
-  public void sparse(int tableId, String field) {
-    Futures.await(
-        node.timeline().submit(Actor.CLUSTER, null, new Command.ReportSparseField(tableId, field)));
+  /** Takes back the doubts about a few rows that lack a sparse field, but not about most. */
+  public void sparse(int tableId, FieldCensus.Findings found) {
+    found
+        .vanished()
+        .forEach(
+            (field, times) ->
+                cover(tableId, Gap.Cause.DROPPED, Gap.vanishedKey(field), times, asNull(field)));
+    for (String field : found.sparse()) {
+      Command report = new Command.ReportSparseField(tableId, field);
+      Futures.await(node.timeline().submit(Actor.CLUSTER, null, report));
+    }
   }
 
   /** Call this before any watermark passes a deletion of a row with one of these event times. */
@@ -83,6 +89,10 @@ public final class Doubts {
     }
     Command open = new Command.OpenGap(tableId, key, cause, range, node.timeline().time(), detail);
     Futures.await(node.timeline().submit(Actor.CLUSTER, null, open));
+  }
+
+  private static String asNull(String field) {
+    return "'%s' was stored as null".formatted(field);
   }
 
   private static long step(long grown) {

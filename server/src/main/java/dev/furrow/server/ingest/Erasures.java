@@ -67,7 +67,7 @@ final class Erasures {
     List<Integer> hiding =
         body.absent().stream()
             .filter(name -> !table.hasIds() && body.leftOut().contains(name))
-            .filter(name -> target.stream() == null || !target.stream().isOptional(name))
+            .filter(name -> target.stream() == null || !target.stream().isCalledOptional(name))
             .map(table::indexOf)
             .toList();
     RowBatch.Builder round = new RowBatch.Builder(rows.types());

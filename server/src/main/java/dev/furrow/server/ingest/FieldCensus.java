@@ -1,15 +1,20 @@
 package dev.furrow.server.ingest;
 
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.UsualFields;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a stream's usual fields: those that all of its first rows have, or all of an hour's. Not
- * thread-safe.
+ * Finds a stream's usual fields: those that all of its first rows have, or all of an hour's. Those
+ * that nearly all name are sparse. Not thread-safe.
  */
 public final class FieldCensus {
   private static final int LEAST_ROWS = 20;
@@ -17,13 +22,31 @@ public final class FieldCensus {
   /** Each restart begins a census, and a sparse field would sooner or later be in its 20 rows. */
   private static final int LEAST_ROWS_ONCE_LACKED = 1_000;
 
+  private static final int LEAST_ROWS_FOR_SHARE = 100;
+
+  /**
+   * @param sparse the fields that the catalog does not yet know to be so
+   * @param vanished by sparse field that most rows have come to lack, those rows' event times
+   */
+  public record Findings(List<String> sparse, Map<String, TimeRange> vanished) {}
+
   private final List<String> fields;
 
   /** By field, how many rows in a row have had it. */
   private final long[] runs;
 
+  /** By field, how many of this period's rows have had it, and how many have left it out. */
+  private final long[] had;
+
+  private final long[] leftOut;
+
   /** By field, if this census made it usual. */
   private final @Nullable Probation[] probations;
+
+  private final Absence[] absences;
+
+  /** Those that this census has found, which the catalog may not have yet. */
+  private final Set<String> sparse = new HashSet<>();
 
   private long rows;
   private long periodEnd = Times.BEGINNING;
@@ -31,6 +54,10 @@ public final class FieldCensus {
   public FieldCensus(List<String> fields) {
     this.fields = fields;
     runs = new long[fields.size()];
+    had = new long[fields.size()];
+    leftOut = new long[fields.size()];
+    absences = new Absence[fields.size()];
+    Arrays.setAll(absences, _ -> new Absence());
     probations = new Probation[fields.size()];
   }
 
@@ -38,10 +65,30 @@ public final class FieldCensus {
     return fields;
   }
 
-  /** Counts one field of the next row. True at most once, when it has turned out sparse. */
-  public boolean endsSparse(int field, boolean has, boolean isLeftOut) {
+  /** Counts one field of the next row. Over HTTP, a null is neither had nor left out. */
+  public void count(int field, boolean has, boolean isLeftOut, long eventTime) {
+    absences[field].count(isLeftOut, eventTime);
     runs[field] = has ? runs[field] + 1 : 0;
-    return probations[field] instanceof Probation probation && probation.endsSparse(isLeftOut);
+    had[field] += has ? 1 : 0;
+    leftOut[field] += isLeftOut ? 1 : 0;
+    if (probations[field] instanceof Probation probation && probation.endsSparse(isLeftOut)) {
+      sparse.add(fields.get(field));
+    }
+  }
+
+  /** Ask before the rows that were counted are stored. */
+  public Findings take(StreamSettings stream) {
+    Map<String, TimeRange> vanished = new HashMap<>();
+    for (int field = 0; field < absences.length; field++) {
+      String name = fields.get(field);
+      if (absences[field].take() instanceof TimeRange times
+          && (sparse.contains(name) || stream.isOptional(name))
+          && !stream.isCalledOptional(name)) {
+        vanished.put(name, times);
+      }
+    }
+    List<String> news = sparse.stream().filter(name -> !stream.isOptional(name)).toList();
+    return new Findings(news, vanished);
   }
 
   /** Call this after all fields of some rows were counted. Gives {@code known} with any news. */
@@ -60,6 +107,9 @@ public final class FieldCensus {
       }
       if (runs[field] < rows) {
         lacked.add(name);
+        if (rows >= LEAST_ROWS_FOR_SHARE && leftOut[field] * 100 <= rows && had[field] * 2 > rows) {
+          sparse.add(name);
+        }
       } else if (!known.lacked().contains(name)
           || (wasHour && runs[field] >= LEAST_ROWS_ONCE_LACKED)) {
         usual.add(name);
@@ -67,6 +117,8 @@ public final class FieldCensus {
       }
     }
     rows = 0;
+    Arrays.fill(had, 0);
+    Arrays.fill(leftOut, 0);
     periodEnd = time + Times.HOUR;
     return known.plus(new UsualFields(usual, strangers, lacked, false));
   }

@@ -9,7 +9,6 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.registry.Command;
 import dev.furrow.server.node.NodeContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -51,9 +50,7 @@ final class PostedFields {
         }
       }
     }
-    if (stream.kafka() == null) {
-      count(table, body).forEach(name -> doubts.sparse(table.id(), name));
-    }
+    doubts.sparse(table.id(), count(table, stream, body));
   }
 
   private boolean isUsual(Table table, String field) {
@@ -61,8 +58,7 @@ final class PostedFields {
         || learnt.getOrDefault(table.id(), UsualFields.UNKNOWN).fields().contains(field);
   }
 
-  /** Returns the fields that have turned out sparse. */
-  private List<String> count(Table table, RowBodies.Rows body) {
+  private FieldCensus.Findings count(Table table, StreamSettings stream, RowBodies.Rows body) {
     RowBatch rows = body.batch();
     int[] events = IntStream.range(0, rows.size()).filter(row -> !rows.isRetraction(row)).toArray();
     List<Field> fields = table.schema().fields();
@@ -74,29 +70,29 @@ final class PostedFields {
                     ? old
                     : new FieldCensus(fields.stream().map(Field::name).toList()));
     Set<String> leftOut = Set.copyOf(body.leftOut());
-    List<String> sparse = new ArrayList<>();
     synchronized (census) {
       for (int field = 0; field < census.fields().size(); field++) {
-        String name = census.fields().get(field);
-        boolean isLeftOut = leftOut.contains(name);
+        boolean isLeftOut = leftOut.contains(census.fields().get(field));
         for (int row : events) {
           // A binary batch can't tell a null from a field that is left out.
           boolean isNull = isNull(rows, field, row);
-          if (census.endsSparse(field, !isNull, isNull && isLeftOut)) {
-            sparse.add(name);
-          }
+          census.count(field, !isNull, isNull && isLeftOut, rows.eventTime(row));
         }
       }
       UsualFields known = node.catalog().usualFields(table.id());
-      UsualFields found = census.after(events.length, node.timeline().now(), known, Set.of());
+      // A topic's own records say what is usual.
+      UsualFields found =
+          stream.kafka() == null
+              ? census.after(events.length, node.timeline().now(), known, Set.of())
+              : known;
       if (!found.equals(known)) {
         learnt.merge(table.id(), found, UsualFields::plus);
         // A report that is lost is made again after the next period.
         Command report = new Command.ReportUsualFields(table.id(), found);
         var _ = node.timeline().submit(Actor.CLUSTER, null, report);
       }
+      return census.take(stream);
     }
-    return sparse;
   }
 
   private static IntStream nullsOf(RowBatch rows, int field) {

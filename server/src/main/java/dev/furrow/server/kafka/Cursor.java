@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -79,7 +80,12 @@ final class Cursor implements AutoCloseable {
     Arrays.fill(lastRead, Long.MAX_VALUE);
     bad = new BadRecords(context, place);
     deletions = new PendingDeletions(context, bad);
-    fields = new FieldWatch(context.decoder().names(), context.destination(), context.status());
+    fields =
+        new FieldWatch(
+            context.decoder().names(),
+            Objects.requireNonNull(context.assignment().table().stream()),
+            context.destination(),
+            context.status());
   }
 
   List<ShardFeed> feeds() {

@@ -2,6 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.TimeRange;
+import dev.furrow.server.ingest.FieldCensus;
 import dev.furrow.server.kafka.Deletions.Deletion;
 import dev.furrow.server.kafka.Deletions.Nulls;
 import java.util.List;
@@ -42,8 +43,8 @@ interface Destination {
   /** Returns once a gap covers rejects of these event times, whose field may be renamed. */
   default void doubtSuspects(TimeRange times) {}
 
-  /** Returns once the catalog says that rows may lack the field. */
-  default void allowLacking(String field) {}
+  /** Returns once the catalog has them. */
+  default void noteSparse(FieldCensus.Findings found) {}
 
   /** Returns once a gap covers a deletion that was not applied, of a row no later than this. */
   default void doubtDeletion(long latestEvent) {}

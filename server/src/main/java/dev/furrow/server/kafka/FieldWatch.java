@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.server.ingest.FieldCensus;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ final class FieldWatch {
   private static final int MOST_STRANGERS = 256;
 
   private final RecordNames names;
+  private final StreamSettings stream;
   private final Destination destination;
   private final ReaderStatus status;
   private UsualFields usual;
@@ -28,13 +30,15 @@ final class FieldWatch {
   private final DroppedFields dropped = new DroppedFields();
   private final Set<String> strangers = new HashSet<>();
 
-  FieldWatch(RecordNames names, Destination destination, ReaderStatus status) {
+  FieldWatch(
+      RecordNames names, StreamSettings stream, Destination destination, ReaderStatus status) {
     this.names = names;
     this.destination = destination;
     this.status = status;
     usual = destination.usualFields();
     census = new FieldCensus(names.fields());
     lackedBy = new long[names.fields().size()];
+    this.stream = stream;
     names.fields().forEach(field -> status.solved(subject(field)));
   }
 
@@ -55,7 +59,7 @@ final class FieldWatch {
   void count(long eventTime, long writtenAt) {
     dropped.note(names, usual, eventTime);
     for (int field = 0; field < lackedBy.length; field++) {
-      count(field);
+      countField(field, eventTime);
     }
     if (usual.fields().isEmpty() && strangers.size() + names.strangers().size() <= MOST_STRANGERS) {
       strangers.addAll(names.strangers());
@@ -66,6 +70,7 @@ final class FieldWatch {
   /** Call this before the rows that were counted are written. */
   void settle() {
     dropped.settle(destination::doubtField);
+    destination.noteSparse(census.take(stream));
   }
 
   boolean hasOtherKeys() {
@@ -77,11 +82,9 @@ final class FieldWatch {
   }
 
   /** A dropped field looks just like another kind of event, so its row is stored. */
-  private void count(int field) {
+  private void countField(int field, long eventTime) {
     String name = names.fields().get(field);
-    if (census.endsSparse(field, names.has(field), !names.has(field))) {
-      destination.allowLacking(name);
-    }
+    census.count(field, names.has(field), !names.has(field), eventTime);
     if (names.has(field)) {
       if (lackedBy[field] >= RUN) {
         status.solved(subject(name));

@@ -8,6 +8,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.Doubts;
+import dev.furrow.server.ingest.FieldCensus;
 import dev.furrow.server.kafka.Deletions.Deletion;
 import dev.furrow.server.kafka.Deletions.Nulls;
 import dev.furrow.server.node.NodeContext;
@@ -82,8 +83,8 @@ final class Storing implements Destination {
   }
 
   @Override
-  public void allowLacking(String field) {
-    doubts.sparse(table.id(), field);
+  public void noteSparse(FieldCensus.Findings found) {
+    doubts.sparse(table.id(), found);
   }
 
   @Override
