@@ -12,3 +12,5 @@ don't count for a later one, and each partition is judged by itself.
 **Test:** `ReplayOrderTest.rejectsThatAreFiledAgainAfterTheirGapEndedStillKeepItOpen`.
 
 **Cost:** a few more gaps need `furrow gaps close`.
+
+**Attempt to break it.** A tester (a model) replayed before and after the cause was fixed, and rejects from before the upgrade. No gap closed early, but one closed over rows that lacked a usual field; see [the dropped field](bug-021-dropped-field.md).

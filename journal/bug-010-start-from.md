@@ -11,3 +11,5 @@ is refused while records that it skipped are still missing. A reader that starts
 **Test:** `ReplayOrderTest.editingStartFromUndoesNoCorrection` and `KafkaGapsTest.compactionJustAfterTheTimeOfStartFromIsAGap`.
 
 **Cost:** `start_from` no longer reads a topic again; a load does that. A start by time takes two more calls to the broker for each partition.
+
+**Attempt to break it.** A tester (a model) edited `start_from` three times under a stream of rows and deletions, while nodes were paused. Every entity ended as its topic had it, with no gap.

@@ -14,3 +14,5 @@ copies agree or that broker has been in contact for 4 s.
 
 **Cost.** Each reader asks each of those brokers for the topic's metadata every second, and about the controller while a partition is silent. This uses
 `NetworkClient`, which is not part of Kafka's public interface. Speed was not measured.
+
+**Attempt to break it.** A tester (a model) restarted, killed and paused three brokers under plain and transactional producers. No stale score passed as fresh, and every count was exact.

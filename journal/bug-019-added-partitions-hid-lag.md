@@ -12,3 +12,5 @@ this release, so committed instants read as before. A producer that keeps the ol
 **Test.** `MisleadingTopicsTest.anEntitysOldPartitionStillCountsAfterTheTopicHasGrown`. The reproduction script passes.
 
 **Cost.** One more look-up of a watermark for each time that the topic has grown, not measured, and one optional field in the catalog.
+
+**Attempt to break it.** A tester (a model) upgraded a cluster whose keyed topic had grown. Its committed instant read as before, and no record was missed.

@@ -11,3 +11,5 @@ gap ended 71 h ago, and a count of 2 for 10 was fresh.
 **Test.** `MisleadingTopicsTest.aLateRecordsTimestampDoesNotEndTheGapBeforeIt`. The reproduction script passes.
 
 **Cost.** Under Kafka's default `CreateTime`, gaps are longer. A new table on a trimmed topic gets a short gap if it can't start reading within 10 s.
+
+**Attempt to break it.** A tester (a model) only read the change and ran its script. A new table with an early `complete_from` on a trimmed topic now needs `furrow gaps close`, which the docs say.

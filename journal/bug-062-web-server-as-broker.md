@@ -12,3 +12,5 @@ setting for that, so it is put in by reflection. Consumers and admin clients sta
 
 **Cost.** A batch of over 128 MiB, which is above what a broker takes by default, can't be read. A real broker's later replies in a login are not bounded. An upgrade of
 Kafka's client may move the private fields, which that test shows.
+
+**Attempt to break it.** A tester (a model) only read the change and ran its script, and found nothing.

@@ -10,3 +10,5 @@ stored and removed before the next, so a second run goes on where the first stop
 **Test:** `ReplayOrderTest` covers a replay of several pages. The flood itself takes minutes, so only the reproduction script shows it; that now passes.
 
 **Cost:** none known.
+
+**Attempt to break it.** A tester (a model) only read the change and ran its script, and found nothing.

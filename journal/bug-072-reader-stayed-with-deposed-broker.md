@@ -15,3 +15,5 @@ it has failed for 5 s while brokers answer.
 **Test.** `DeposedBrokerTest`. The reproduction script passes.
 
 **Cost.** Any change of a partition's leader restarts its reader's session, as a change of assignment does. That was not measured.
+
+**Attempt to break it.** A tester (a model) stopped each of three brokers in turn, which refused no score. Killing a leader refused them for 9 s and pausing one for 6 s, while Kafka replaced it. Reading resumed by itself after all were down.

@@ -15,3 +15,5 @@
 
 **Cost.** A registry command, an optional field in the catalog and four messages between nodes. Scores are still refused for about 15 s first. When the
 brokers are down for everyone, one reader ends up with the whole topic, and the others pass a trial before they share it again.
+
+**Attempt to break it.** A tester (a model) kept all brokers down for 18 s, so that every reader was cut off, and scoring resumed by itself. The detours were only read, and tried by the script.

@@ -10,3 +10,5 @@ borrowers stale for good.
 **Test:** `HarmlessRecordsTest`.
 
 **Cost:** none known.
+
+**Attempt to break it.** A tester (a model) sent heartbeats with huge and malformed times, and the topic was read on. The smaller topic was tried only by the script.

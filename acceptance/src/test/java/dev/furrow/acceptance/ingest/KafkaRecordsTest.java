@@ -89,6 +89,26 @@ class KafkaRecordsTest {
   }
 
   @Test
+  void soAreThoseOfARenamedField() throws IOException {
+    String schema =
+        schema(
+            "{'name': 'since', 'type': {'type': 'int', 'connect.name': 'io.debezium.time.Date'}}");
+    registry.register(5, schema);
+    try (TestTopic topic = new TestTopic(broker, "redated", 1);
+        FurrowClient client = connect()) {
+      defineView(
+          client,
+          topic,
+          "time_unit: s, features: {opened: timestamp}",
+          "renamed: {since: opened}, " + registry.settings());
+      topic.send(0, TestRegistry.record(5, schema, 0, 1L, event.time(), 19_000));
+      awaitCaughtUp(client, "redated@v1");
+      assertThat(read(client, "redated@v1:opened").value().asString())
+          .startsWith("2022-01-08T00:00:00");
+    }
+  }
+
+  @Test
   void debeziumsDeletionRetractsAnEvent() {
     try (TestTopic topic = new TestTopic(broker, "captured", 1);
         Accounts accounts = new Accounts(CLUSTER, topic.name, topic.stream("caught_up", ""))) {

@@ -38,6 +38,11 @@ public final class Cell {
     return name;
   }
 
+  /** Whether it fills the event time or a timestamp, under whatever name. */
+  public boolean holdsTime() {
+    return converter instanceof Converter.Time || (twin != null && twin.holdsTime());
+  }
+
   Cell named(String other) {
     return new Cell(other, converter, twin);
   }

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.FieldType;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.TableSchema;
 import java.time.Instant;
@@ -31,7 +30,7 @@ final class AvroTimes {
   /** How to give a cell the {@code int} or {@code long} values of a type. */
   static LongConsumer into(Cell cell, Schema type, TableSchema table) {
     String connectName = Objects.requireNonNullElse(type.getProp("connect.name"), "");
-    boolean isTime = holdsTime(table, cell.name());
+    boolean isTime = cell.holdsTime();
     LogicalType logical = type.getLogicalType();
     String name =
         logical != null
@@ -61,11 +60,5 @@ final class AvroTimes {
       };
     }
     return cell::number;
-  }
-
-  private static boolean holdsTime(TableSchema table, String column) {
-    int field = table.indexOf(column);
-    return column.equals(table.timeColumn())
-        || (field >= 0 && table.fields().get(field).type().equals(FieldType.TIMESTAMP));
   }
 }
