@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Each fixture is the folder of a node that a release wrote and that was then killed, with the
  * answers that it gave. Never replace one: a release that changes a format adds its own, with
- * {@code -Dfurrow.writeFixture=VERSION}. A release renames {@code unreleased.zip} to its version.
+ * {@code -Dfurrow.writeFixture=VERSION}. A build without a number is named by its commit.
  */
 class ReleasedFormatsTest {
   private static final Path FIXTURES = Path.of("src", "test", "resources", "released");
