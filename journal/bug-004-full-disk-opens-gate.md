@@ -27,3 +27,8 @@ passes.
 ## Cost
 
 While one member can't open its log, another that restarts waits for it. The log is read twice at a start; not measured.
+
+## Attempt to break it
+
+A tester (a model) tried the other files that Ratis writes on a full disk, and found [the list of members](bug-120-lost-list-of-members.md).
+The script passes.

@@ -26,3 +26,9 @@ may swap voters.
 
 A replacement takes two changes and, for a live member, half a second more. A cluster drained from five nodes to four now keeps three
 members, not four.
+
+## Attempt to break it
+
+A tester (a model) ran the script and the models, which pass. Random runs of restarts, moves, drains, joins, pauses and old or empty disks
+on three to six processes under writers lost no acknowledged row. Seating a former member again hung, because of [the fix for
+copies](bug-006-copied-folder.md).

@@ -41,3 +41,9 @@ script passes.
 
 Raft's messages carry about 80 more bytes, and are copied once more at each end. A restarted node is pinged before its first heartbeat
 counts, and each member sends each other one a small message a second. Not measured.
+
+## Attempt to break it
+
+Besides the two finds above, copies of a leader, a follower and a node with no seat each took over from a paused original. It woke, both
+were sent writes, and there was an election. No acknowledged row was lost, and the original recovered once the copy had stopped. The script
+passes.

@@ -42,3 +42,8 @@ change to `furrow backup` has no test.
 ## Cost
 
 One new kind of registry entry.
+
+## Attempt to break it
+
+Besides the find above, five members lost three disks under writers and came back with every row. `furrow backup` failed after 61 s
+meanwhile. [An old membership](bug-122-disk-older-than-all-members.md) could pass for a lost majority. The script passes.

@@ -21,3 +21,7 @@ time allows gets 503, so that nothing is rejected for good if they turn out to b
 **Cost.** Availability: if most clocks are stepped forward by over 10 s and are right, scores are refused until an administrator confirms. That includes
 virtual machines that were all paused, and a suspended laptop outside Linux. One command and one field of a spell are new in the registry.
 After all the registry's machines have restarted, nothing has measured the time, and the clocks are still believed.
+
+**Attempt to break it.** A tester (a model) stopped and paused all nodes for 40 s, restarted all a day ahead, emptied the leader's disk three times meanwhile, and
+set all an hour back. Time stayed true, and scores were refused only while the clocks were wrong. One narrow hole stays: if all nodes are
+killed within a second of a confirmed leap, none has noted an entry since, so the clocks are believed at the next start.

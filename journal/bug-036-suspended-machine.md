@@ -11,3 +11,5 @@ would not do: an echo can wait in a socket through the whole suspension.
 reproduction script does that, and it passes.
 
 **Cost.** One more reading of a clock for each check of a proof; not measured. A wall clock that is stepped forward makes its node look behind until the next proof, some 200 ms later.
+
+**Attempt to break it.** A tester (a model) ran the script, which passes, and paused all nodes for 40 s. Nothing was found.

@@ -22,3 +22,8 @@ snapshot.
 ## Cost
 
 None known.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes, and blocked a member in a snapshot and in applying a change of members. No node ended by
+itself.

@@ -23,3 +23,8 @@ be committed. If the leader dies in the moment before a newcomer learns that, a 
 ## Cost
 
 One byte in each of Raft's messages.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes. Votes for unknown candidates exposed [a hole in the gate](bug-122-disk-older-than-all-
+members.md).

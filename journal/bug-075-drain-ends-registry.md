@@ -20,3 +20,8 @@ test, which drains just after the deaths, still stopped the registry. Now they m
 ## Cost
 
 Retiring a live member takes half a second more.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes, and drained leaders and followers of four to six nodes between other faults. Nothing was
+found.

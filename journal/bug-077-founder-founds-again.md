@@ -24,3 +24,8 @@ were not kept.
 ## Cost
 
 A first start takes up to a second longer.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes. A founder could still lead alone if it [lost its list of members](bug-120-lost-list-of-
+members.md).

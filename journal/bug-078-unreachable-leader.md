@@ -19,3 +19,8 @@ Raft's messages and their replies travel on the leader's own connections, while 
 ## Cost
 
 If no other member can win, that election takes 3 s more.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes, and looked for needless handovers in random runs on a saturated machine. The only one came
+as the other nodes were being killed.

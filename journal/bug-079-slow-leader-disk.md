@@ -21,3 +21,7 @@ passes.
 ## Cost
 
 None known.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes. In random runs on a saturated machine, no leader blamed its disk.

@@ -22,3 +22,8 @@ length in the very last record can't be told from a tear.
 ## Cost
 
 The log is read twice at a start; not measured.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes, and found that a member [left alone by a drain](bug-121-member-left-alone-cuts-its-log.md)
+did not count as lone.

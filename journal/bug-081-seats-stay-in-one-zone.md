@@ -19,3 +19,8 @@ While all voters take part, a seat moves from the zone that has the most to a sp
 ## Cost
 
 One replacement for each seat that moves, and a handover if it is the leader's.
+
+## Attempt to break it
+
+A tester (a model) ran the script, which passes, and drained and added nodes in three zones. Seats moved back, also when all nodes were
+killed in the midst of a move.

@@ -10,3 +10,5 @@ Estimating the present from proofs instead was rejected: that estimate runs ahea
 **Tests.** `WokenNodeTest`, and `WrongClocksTest` for rows. On real nodes the race takes many freezes to hit, which the reproduction script does, and it passes.
 
 **Cost.** A read of a future instant, or a future-dated row, waits one round to the registry for its refusal.
+
+**Attempt to break it.** A tester (a model) ran the script, which passes. A row dated by clocks that had leapt got 503, and 200 straight after `confirm-time`.

@@ -22,3 +22,8 @@ replacement.
 ## Cost
 
 A node that comes back just as the leader changes may be given up on once more.
+
+## Attempt to break it
+
+A tester (a model) killed, stopped and paused leaders and followers in random runs on a saturated machine. No single fault paused writes for
+3 s.

@@ -10,3 +10,5 @@ when it held the write through a failover, and went to the cut-off leader.
 **Test.** `RowWriteTest.afterAnUnansweredAttemptAWriteGoesOnlyToANodeThatStillTellsTheTime`, whose second case always failed before.
 
 **Cost.** A retry waits 100 ms more when only a lapsed node answers.
+
+**Attempt to break it.** A tester (a model) read the change, and found nothing.

@@ -22,3 +22,7 @@ more.
 ## Cost
 
 One more refused connection before a killed node counts as dead; not measured.
+
+## Attempt to break it
+
+A tester (a model) read the change, and stopped leaders and followers with SIGTERM under writers. Nothing was found.

@@ -159,12 +159,17 @@ class Gate(Model[State]):
             members = put(s.members, FORGETFUL, Member(s.backup))
             yield "0 is restored", s._replace(members=members, backup=None, gate=Recovery(False))
         for peer in () if s.gate.is_open else self.awaited(s.gate, own):
-            answer = Disk() if s.dismissed and peer == LEAVING else s.members[peer].disk
+            answer = Disk() if self.is_gone(s, peer) else s.members[peer].disk
             floor = max(s.gate.log, answer.log, key=last)
             gate = Recovery(False, s.gate.heard | {peer}, max(s.gate.term, answer.term), floor)
-            if self.broken == "everyone" or not self.awaited(gate, own):
+            voters = self.voters(max(own.log, floor, key=last))
+            enough = 2 * sum(self.is_gone(s, n) for n in voters) < len(voters) or self.broken == "gone"
+            if self.broken == "everyone" or (enough and not self.awaited(gate, own)):
                 gate = gate._replace(is_open=True, heard=frozenset())
             yield f"0 hears from {peer}", s._replace(gate=gate)
+
+    def is_gone(self, s: State, n: int) -> bool:
+        return n >= len(s.members) or (s.dismissed and n == LEAVING)
 
     def awaited(self, gate: Recovery, own: Disk) -> frozenset[int]:
         freshest = own.log if self.broken == "freshest" else max(own.log, gate.log, key=last)
@@ -266,3 +271,20 @@ class Seats(Change):
         """The newcomer has the vote of a member that missed the change."""
         newcomer = s.members[3]
         return not newcomer.leads and any(not s.members[n].disk.log for n in newcomer.backers)
+
+
+class Outlived(Gate):
+    """Members 1 and 2 have long replaced 3 and 4. Member 0 may return on a disk from before that."""
+
+    rules: ClassVar = {"gone": "the gate stays shut while most of the voters that it knows of are gone"}
+    old = frozenset({0, 3, 4})
+
+    def starts(self) -> list[State]:
+        log = ((1, NEW),)
+        return [State((Member(Disk(1, 1, log)),) * 3, frozenset({(1, 1)}), log)]
+
+    def next_membership(self, s: State, n: int, log: Log) -> int | None:
+        return NEW if len(log) < self.max_entries else None
+
+    def succeeded(self, s: State) -> bool:
+        return s.backup is None and len(s.committed) >= 2

@@ -4,6 +4,7 @@ import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.net.NodeAddress;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +95,24 @@ class NamesakesTest {
       await()
           .atMost(PATIENCE)
           .until(() -> cluster.nodes().stream().allMatch(node -> node.timeline.fillsItsSeat()));
+    }
+  }
+
+  @Test
+  void membersThatAllMoveFindEachOtherThroughANodeWithNoSeat() throws Exception {
+    AtomicReference<NodeAddress> contact = new AtomicReference<>();
+    try (var cluster =
+        new TestCluster(
+            root, 4, (_, s) -> contact.get() == null ? s : s.withContact(contact.get()))) {
+      cluster.startAll().awaitOpenGates();
+      contact.set(cluster.address("n4"));
+      List<String> members = List.of("n1", "n2", "n3");
+      members.forEach(cluster::stop);
+      for (String name : members) {
+        Files.move(cluster.folder(name), cluster.folder("moved-" + name));
+        cluster.start("moved-" + name, name);
+      }
+      cluster.node("n4").noteInTheEnd("moved");
     }
   }
 

@@ -75,6 +75,52 @@ class RecoveryTest {
     }
   }
 
+  /** Three members, and a copy of n2's disk from before n1 and n3 got new ones. */
+  private Path outliveBothOthers(TestCluster cluster) throws IOException {
+    cluster.awaitOpenGates();
+    cluster.stopAll();
+    Path old = cluster.backUp("n2");
+    for (String replaced : List.of("n1", "n3")) {
+      cluster.startAll().awaitOpenGates();
+      cluster.stop(replaced);
+      cluster.wipe(replaced);
+      cluster.startAll().awaitVoters("n1", "n2", "n3");
+    }
+    cluster.awaitOpenGates();
+    return old;
+  }
+
+  /** A needless word must not make it the heir of a majority that it takes for lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskFromBeforeBothOthersWereReplacedUndoesNothing(boolean word) throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      Path old = outliveBothOthers(cluster);
+      cluster.isolate("n3");
+      cluster.node("n1").noteInTheEnd("held by n1 and n2");
+      cluster.stop("n2");
+      cluster.restore("n2", old);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cluster.nodes().stream().noneMatch(n -> n.timeline.isLeader()));
+
+      cluster.filter(
+          (from, to, type) ->
+              !type.equals(Messages.RAFT) || !(from.equals("n1") || to.equals("n1")));
+      TestNode restored = cluster.start("n2");
+      await().atMost(PATIENCE).until(() -> !restored.timeline.voters().isEmpty());
+      if (word) {
+        assertStaysDown(cluster);
+        Files.writeString(cluster.folder("n2").resolve("disk-is-intact"), "I think so");
+      }
+      assertStaysDown(cluster);
+
+      cluster.heal();
+      cluster.awaitVoters("n1", "n2", "n3");
+      assertThat(restored.awaitCurrent().notes()).containsExactly("held by n1 and n2");
+    }
+  }
+
   @Test
   void aWipedFirstFounderIsEnlistedAnewAndCatchesUpFromASnapshot() throws Exception {
     try (var cluster = new TestCluster(root, 3, (_, s) -> s.withSnapshotEvery(20)).startAll()) {

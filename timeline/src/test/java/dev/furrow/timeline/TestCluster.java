@@ -76,7 +76,7 @@ final class TestCluster implements AutoCloseable {
     identity.write(root.resolve("identity"));
   }
 
-  private NodeAddress address(String name) {
+  NodeAddress address(String name) {
     return addresses.computeIfAbsent(name, _ -> new NodeAddress("127.0.0.1", freePort() - 1));
   }
 

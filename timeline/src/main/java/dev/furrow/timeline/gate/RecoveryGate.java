@@ -36,9 +36,31 @@ public final class RecoveryGate {
 
   /** The voters yet to answer. Membership may have changed, so the freshest log names them. */
   public synchronized List<Voter> awaited() {
+    boolean askAgain = lacksMajority();
     return freshest.voters().stream()
-        .filter(voter -> !voter.equals(self) && !answers.containsKey(voter))
+        .filter(voter -> !voter.equals(self))
+        .filter(voter -> !answers.containsKey(voter) || (askAgain && isGone(voter)))
         .toList();
+  }
+
+  /**
+   * Whether too many of those voters' disks are gone for them to elect. They may just have been
+   * replaced since this disk was copied, by voters that hold its promises, so the gate stays shut.
+   */
+  public synchronized boolean lacksMajority() {
+    long gone = freshest.voters().stream().filter(this::isGone).count();
+    return 2 * gone >= freshest.voters().size();
+  }
+
+  private boolean isGone(Voter voter) {
+    return Standing.NOTHING.equals(answers.get(voter));
+  }
+
+  /** Takes the answer of a voter that was not awaited, if that knows of later members. */
+  public synchronized void overhear(Voter voter, Standing standing) {
+    if (standing.voters().contains(voter) && freshest.last().isBefore(standing.last())) {
+      hear(voter, standing);
+    }
   }
 
   /** Takes the answer to a question that was asked after this member started. */

@@ -53,12 +53,20 @@ final class Inquiries {
         (name, call) -> {
           byte[] bytes = call.exceptionally(_ -> Transport.EMPTY).join();
           if (bytes.length > 0) {
-            Answer answer = Messages.decode(bytes, Answer.class);
-            reports.put(name, answer.report());
-            answer.addresses().forEach((n, at) -> node.whereabouts().consider(new Peer(n, at)));
+            reports.put(name, read(bytes));
           }
         });
+    if (reports.size() < nodes.size() && node.settings().contact() instanceof NodeAddress contact) {
+      // If all have moved, only the node that they all turn to knows where they are.
+      var _ = node.peers().call(contact, Messages.INQUIRE, question, TIMEOUT).thenApply(this::read);
+    }
     return reports;
+  }
+
+  private DiskReport read(byte[] bytes) {
+    Answer answer = Messages.decode(bytes, Answer.class);
+    answer.addresses().forEach((name, at) -> node.whereabouts().consider(new Peer(name, at)));
+    return answer.report();
   }
 
   CompletableFuture<byte[]> answer(

@@ -23,8 +23,13 @@ record LostMajority(Voter heir, long term, List<Voter> gone) {
   /** Beyond any elections among the lost, so that a disk which turns up never has the later log. */
   private static final long UNSEEN_TERMS = 1_000_000;
 
-  static @Nullable LostMajority among(
-      List<Voter> voters, Map<String, DiskReport> reports, long history) {
+  /** The voters are those of the freshest log among the answers. */
+  static @Nullable LostMajority among(Map<String, DiskReport> reports, long history) {
+    List<Voter> voters =
+        DiskReport.standingsIn(reports, history).values().stream()
+            .max(comparing(Standing::last))
+            .orElse(Standing.NOTHING)
+            .voters();
     Map<Voter, Standing> survivors = new HashMap<>();
     for (Voter voter : voters) {
       DiskReport report = reports.get(voter.node());

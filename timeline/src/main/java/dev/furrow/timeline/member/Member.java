@@ -180,7 +180,7 @@ public final class Member implements AutoCloseable {
     if (running != null && !running.group().isRunning()) {
       LOG.warn("The registry member has stopped, and will be started again");
       stop();
-    } else if (running != null && passGate(running.group().gate(), seat)) {
+    } else if (running != null && passGate(running.group())) {
       takingPartAt = System.nanoTime();
       if (host.registryIsWorking()) {
         settleOverride();
@@ -257,15 +257,18 @@ public final class Member implements AutoCloseable {
     }
   }
 
-  private boolean passGate(RecoveryGate gate, Seat seat) throws IOException {
+  private boolean passGate(RaftGroup group) throws IOException {
+    RecoveryGate gate = group.gate();
     if (!gate.isOpen()) {
       gatedAt = System.nanoTime();
       List<Voter> awaited = gate.awaited();
-      Map<String, DiskReport> reports = inquiries.ask(nodesOf(awaited), self());
+      Map<String, DiskReport> reports =
+          inquiries.ask(gate.lacksMajority() ? everyNode() : nodesOf(awaited), self());
+      DiskReport.standingsIn(reports, group.history()).forEach(gate::overhear);
       for (Voter voter : awaited) {
         DiskReport report = reports.get(voter.node());
         if (report != null) {
-          gate.hear(voter, report.standingOf(voter, seat.history()));
+          gate.hear(voter, report.standingOf(voter, group.history()));
         }
       }
     }
@@ -275,7 +278,7 @@ public final class Member implements AutoCloseable {
     if (override.use()) {
       LOG.warn("Trusting this disk on an operator's word, without {}", gate.awaited());
       gate.trustDisk();
-    } else {
+    } else if (!gate.lacksMajority() || !outliveLostMajority(group)) {
       complain(
           ("This registry member must hear from %s before it votes, in case its disk is an old"
                   + " copy. If they can't come back, and this disk was never restored or damaged,"
@@ -324,12 +327,16 @@ public final class Member implements AutoCloseable {
     return inquiries.ask(nodes, null).size() == nodes.size();
   }
 
-  private void outliveLostMajority(RaftGroup group) throws IOException {
-    List<Voter> voters = group.voters();
-    Map<String, DiskReport> reports = inquiries.ask(nodesOf(voters), null);
-    LostMajority loss = LostMajority.among(voters, reports, group.history());
+  /** Returns whether the majority is lost. */
+  private boolean outliveLostMajority(RaftGroup group) throws IOException {
+    LostMajority loss =
+        LostMajority.among(inquiries.ask(nodesOf(group.voters()), null), group.history());
+    if (loss != null) {
+      // This log may be old, and the seats may have moved to other nodes since.
+      loss = LostMajority.among(inquiries.ask(everyNode(), null), group.history());
+    }
     if (loss == null) {
-      return;
+      return false;
     }
     if (loss.heir().equals(self()) && override.useToCarryOnAlone()) {
       LOG.warn("Carrying the registry on from this disk alone, on an operator's word");
@@ -341,6 +348,11 @@ public final class Member implements AutoCloseable {
                   + " reason into timeline/%s in the data folder of %s, which has the most")
               .formatted(DiskOverride.FILE, loss.heir().node()));
     }
+    return true;
+  }
+
+  private List<String> everyNode() {
+    return List.copyOf(node.peers().known().keySet());
   }
 
   private static List<String> nodesOf(List<Voter> voters) {

@@ -197,6 +197,7 @@ public final class RaftGroup implements Closeable {
   /** Makes this member the only voter, with no majority's consent. */
   public void carryOnAlone(long term) throws IOException {
     rpc.imposeSoleVoter(division, standing().last(), term);
+    gate.trustDisk();
   }
 
   /** Gives up the lead: to a successor at once, or with none to whoever wins the election. */

@@ -2,6 +2,8 @@ package dev.furrow.timeline.wire;
 
 import dev.furrow.timeline.gate.Standing;
 import dev.furrow.timeline.gate.Voter;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,5 +17,16 @@ public record DiskReport(long disk, @Nullable Seat seat, boolean hasHistory, Sta
   public Standing standingOf(Voter voter, long history) {
     boolean same = disk == voter.disk() && seat != null && seat.history() == history;
     return same ? standing : Standing.NOTHING;
+  }
+
+  /** What each of these nodes holds of a history, on the disk that it has now. */
+  public static Map<Voter, Standing> standingsIn(Map<String, DiskReport> byNode, long history) {
+    Map<Voter, Standing> standings = new HashMap<>();
+    byNode.forEach(
+        (node, report) -> {
+          Voter voter = new Voter(node, report.disk());
+          standings.put(voter, report.standingOf(voter, history));
+        });
+    return standings;
   }
 }

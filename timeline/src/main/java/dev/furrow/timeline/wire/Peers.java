@@ -80,9 +80,14 @@ public final class Peers {
   public CompletableFuture<byte[]> call(
       String node, MessageType type, byte[] body, Duration timeout) {
     try {
-      return transport.call(of(node).address().of(node), type, body, timeout);
+      return call(of(node).address().of(node), type, body, timeout);
     } catch (FurrowException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  public CompletableFuture<byte[]> call(
+      NodeAddress address, MessageType type, byte[] body, Duration timeout) {
+    return transport.call(address, type, body, timeout);
   }
 }

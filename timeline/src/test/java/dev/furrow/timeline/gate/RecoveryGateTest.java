@@ -34,6 +34,18 @@ class RecoveryGateTest {
   }
 
   @Test
+  void staysShutWhileMostOfItsVotersAreGone() {
+    Voter self = new Voter("a", 1);
+    List<Voter> gone = List.of(new Voter("b", 1), new Voter("c", 1));
+    var own = new Standing(1, new LogPosition(1, 5), List.of(self, gone.get(0), gone.get(1)));
+    var gate = new RecoveryGate(self, own);
+
+    gone.forEach(voter -> gate.hear(voter, Standing.NOTHING));
+    assertThat(gate.isOpen()).isFalse();
+    assertThat(gate.awaited()).isEqualTo(gone);
+  }
+
+  @Test
   void asksTheVotersOfTheFreshestLog() {
     Voter self = new Voter("a", 1);
     Voter kept = new Voter("b", 1);
