@@ -25,3 +25,6 @@ each row's fields; not measured. Gaps have a new cause.
 | A field that one early row lacked, or had as `null` over HTTP, was never watched again. The last release caught its rename in a topic. | Such a field is sparse, and opens a gap once most rows lack it (`Absence`). |
 
 `VanishedFieldTest` has a case for each. What remains: a field that over 5% of rows lack, but that the first 20 all had, needs `optional`.
+
+A tester (a model) also found that `furrow ingest` of a JSON file whose rows drop a field half-way opened no gap, since its binary batches named only
+the fields that no row had. They now also name those that some rows left out. `SavedFilesTest.aUsualFieldThatAnIngestedJsonFileDropsHalfWayOpensAGap` shows it.

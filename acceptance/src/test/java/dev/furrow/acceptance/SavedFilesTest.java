@@ -1,6 +1,7 @@
 package dev.furrow.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -243,6 +245,25 @@ class SavedFilesTest {
 
     assertThat(cli.text("load", source, "sparse.jsonl", "--from", FROM, "--to", TO))
         .contains("Published");
+  }
+
+  @Test
+  void aUsualFieldThatAnIngestedJsonFileDropsHalfWayOpensAGap() {
+    String row = "{\"borrower_id\":1,\"event_id\":%d,\"event_time\":\"" + AT + "\",\"%s\":1}\n";
+    cli.write(
+        "usual.jsonl",
+        IntStream.range(0, 50).mapToObj(id -> row.formatted(id, "amount")).collect(joining()));
+    cli.write(
+        "renamed.jsonl",
+        IntStream.range(50, 150)
+            .mapToObj(id -> row.formatted(id, id < 100 ? "amount" : "sum"))
+            .collect(joining()));
+
+    cli.json("ingest", source, "usual.jsonl");
+    cli.json("ingest", source, "renamed.jsonl");
+
+    assertThat(client.get("/v1/gaps?target=" + source).findValuesAsString("cause"))
+        .containsExactly("dropped");
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.furrow.client.Body;
 import dev.furrow.client.Receipt;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.files.InputFile;
 import dev.furrow.files.RowFile;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class RowInput {
   private final Output output;
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
   private final Set<String> absentFields = new LinkedHashSet<>();
+  private final Set<String> leftOutFields = new LinkedHashSet<>();
 
   /** The file being read, once it has given a row that is no retraction and so needs fields. */
   private @Nullable RowFile current;
@@ -62,7 +65,7 @@ final class RowInput {
 
   /** Reads every row and sends it; returns once all are durable. */
   Receipt send(Function<Body, CompletableFuture<Receipt>> write) {
-    Upload upload = new Upload(reader.schema(), this::absent, write);
+    Upload upload = new Upload(reader.schema(), this::encoding, write);
     read("Sending", upload::add);
     return upload.finish();
   }
@@ -80,11 +83,16 @@ final class RowInput {
     }
   }
 
-  /** The positions of the fields that some file so far lacks, and that must erase nothing. */
-  private List<Integer> absent() {
+  /** Says of a batch's nulls what the files so far have shown. */
+  private Supplier<Body> encoding(RowBatch batch) {
+    List<Integer> absent = positions(absentFields, RowFile::absentFields);
+    List<Integer> leftOut = positions(leftOutFields, RowFile::leftOutFields);
+    return () -> Body.rows(batch, absent, leftOut);
+  }
+
+  private List<Integer> positions(Set<String> earlier, Function<RowFile, List<String>> ofFile) {
     return Stream.concat(
-            absentFields.stream(),
-            current == null ? Stream.empty() : current.absentFields().stream())
+            earlier.stream(), current == null ? Stream.empty() : ofFile.apply(current).stream())
         .distinct()
         .filter(field -> !options.nullColumns.contains(field))
         .map(reader.schema()::indexOf)
@@ -109,6 +117,7 @@ final class RowInput {
           ignoredColumns.addAll(rows.ignoredColumns());
           if (current != null) {
             absentFields.addAll(rows.absentFields());
+            leftOutFields.addAll(rows.leftOutFields());
           }
           current = null;
         }

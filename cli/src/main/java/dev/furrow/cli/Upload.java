@@ -10,7 +10,6 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.files.RowBatcher;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,16 +23,16 @@ final class Upload {
   private static final long BATCH_BYTES = 4 << 20;
   private static final Receipt NOTHING = new Receipt(Times.BEGINNING, 0, 0, null);
 
-  private final Supplier<List<Integer>> absentFields;
+  private final Function<RowBatch, Supplier<Body>> encoding;
   private final Function<Body, CompletableFuture<Receipt>> write;
   private final Lane[] lanes = new Lane[LANES];
   private boolean empty = true;
 
   Upload(
       TableSchema schema,
-      Supplier<List<Integer>> absentFields,
+      Function<RowBatch, Supplier<Body>> encoding,
       Function<Body, CompletableFuture<Receipt>> write) {
-    this.absentFields = absentFields;
+    this.encoding = encoding;
     this.write = write;
     Arrays.setAll(lanes, _ -> new Lane(schema));
   }
@@ -64,9 +63,8 @@ final class Upload {
 
     private void send(RowBatch batch) {
       Receipt before = await();
-      List<Integer> absent = absentFields.get();
       sent =
-          CompletableFuture.supplyAsync(() -> Body.rows(batch, absent))
+          CompletableFuture.supplyAsync(encoding.apply(batch))
               .thenCompose(write)
               .thenApply(before::plus);
     }

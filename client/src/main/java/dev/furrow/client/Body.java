@@ -14,6 +14,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import java.util.List;
 
 /** What a request carries. The bytes are not copied, so leave them alone until the call ends. */
 public record Body(String contentType, byte[] bytes) {
@@ -66,8 +67,22 @@ public record Body(String contentType, byte[] bytes) {
    * @param absent those fields' positions in the table
    */
   public static Body rows(RowBatch batch, Collection<Integer> absent) {
-    String positions = absent.stream().map(String::valueOf).collect(joining(","));
-    String parameter = absent.isEmpty() ? "" : "; absent=\"" + positions + '"';
-    return new Body(RowBatch.MEDIA_TYPE + parameter, batch.encode());
+    return rows(batch, absent, List.of());
+  }
+
+  /**
+   * The same, from input in which some rows did not name a field, as JSON allows.
+   *
+   * @param leftOut those fields' positions in the table
+   */
+  public static Body rows(RowBatch batch, Collection<Integer> absent, Collection<Integer> leftOut) {
+    String parameters = parameter("absent", absent) + parameter("left_out", leftOut);
+    return new Body(RowBatch.MEDIA_TYPE + parameters, batch.encode());
+  }
+
+  private static String parameter(String name, Collection<Integer> positions) {
+    return positions.isEmpty()
+        ? ""
+        : positions.stream().map(String::valueOf).collect(joining(",", "; " + name + "=\"", "\""));
   }
 }

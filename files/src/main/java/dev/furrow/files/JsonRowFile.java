@@ -78,11 +78,19 @@ final class JsonRowFile extends RowFile {
   @Override
   public List<String> absentFields() {
     if (absent == null) {
-      List<String> soFar =
-          rows.absent().stream().filter(name -> file.partitionColumn(name) == null).toList();
+      List<String> soFar = notInFolders(rows.absent());
       absent = ended || soFar.isEmpty() ? soFar : neverNamed(soFar);
     }
     return absent;
+  }
+
+  @Override
+  public List<String> leftOutFields() {
+    return notInFolders(rows.leftOut());
+  }
+
+  private List<String> notInFolders(List<String> fields) {
+    return fields.stream().filter(name -> file.partitionColumn(name) == null).toList();
   }
 
   @Override

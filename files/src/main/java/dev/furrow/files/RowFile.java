@@ -84,6 +84,11 @@ public abstract sealed class RowFile implements AutoCloseable
   /** The table's fields that the file has no column for; in JSON, that no object names. */
   public abstract List<String> absentFields();
 
+  /** The fields that some rows so far have not named, which only JSON allows. */
+  public List<String> leftOutFields() {
+    return List.of();
+  }
+
   @Override
   public abstract void close();
 

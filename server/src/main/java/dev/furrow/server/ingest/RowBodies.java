@@ -9,16 +9,19 @@ import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.http.Request;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the rows of a request, as JSON Lines, a JSON array or a binary batch. */
 public final class RowBodies {
   public static final int LIMIT = 16 << 20;
 
   private static final Pattern ABSENT = Pattern.compile(";\\s*absent=\"?([^\";]*)");
+  private static final Pattern LEFT_OUT = Pattern.compile(";\\s*left_out=\"?([^\";]*)");
 
   /**
    * Valid rows.
@@ -59,8 +62,11 @@ public final class RowBodies {
     if (isBinary(request)) {
       RowBatch batch = RowBatch.decode(request.body());
       RowChecks.requireValid(reader.schema(), batch);
-      List<String> absent = absentFrom(batch, request, reader.schema());
-      return new Rows(batch, List.of(), absent, absent);
+      return new Rows(
+          batch,
+          List.of(),
+          lacking(batch, request, reader.schema(), ABSENT),
+          lacking(batch, request, reader.schema(), ABSENT, LEFT_OUT));
     }
     return Rows.of(reader, json -> json.readAll(request.body()));
   }
@@ -69,9 +75,14 @@ public final class RowBodies {
    * The fields whose positions the media type lists, and those added since the batch's schema was
    * read.
    */
-  private static List<String> absentFrom(RowBatch batch, Request request, TableSchema schema) {
-    Matcher parameter = ABSENT.matcher(String.valueOf(request.header("content-type")));
-    List<String> named = parameter.find() ? List.of(parameter.group(1).split(",")) : List.of();
+  private static List<String> lacking(
+      RowBatch batch, Request request, TableSchema schema, Pattern... parameters) {
+    String type = String.valueOf(request.header("content-type"));
+    Set<String> named =
+        Stream.of(parameters)
+            .flatMap(parameter -> parameter.matcher(type).results())
+            .flatMap(found -> Stream.of(found.group(1).split(",")))
+            .collect(Collectors.toSet());
     return IntStream.range(0, schema.fields().size())
         .filter(i -> i >= batch.fieldCount() || named.contains(Integer.toString(i)))
         .mapToObj(i -> schema.fields().get(i).name())
