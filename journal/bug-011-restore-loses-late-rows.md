@@ -13,6 +13,15 @@ entry that restores, so the job that widened it a second later is gone. Entries 
 **Cost.** Filling the gap takes a load of all the streamed history that no load owns yet. Sending the rows again and closing the gap,
 or accepting it, is no more work than before.
 
-**Still open.** A load or patch that was published after the backup is lost unmarked, if its rows are in a batch view, in a range that a load
-owns, or in a table that only Kafka feeds. The backup has no trace of it, so the only cure is to mark every value of every table after each restore.
-That was not built. `RestoreGapTest.aPatchAfterTheBackupIsNotLostUnsaid` shows it, and is expected to fail.
+**Still open.** A load, patch or revert that came after the backup is lost unmarked, if its rows are in a batch view, in a range that a load
+owns, or in a table that only Kafka feeds. `RestoreGapTest.aPatchAfterTheBackupIsNotLostUnsaid` shows it, and is expected to fail. A recovery from one
+disk has the same limit for the entries that the disk lacks.
+
+A backup is the same bytes whether or not a patch followed it, so a restore can only mark both cases or neither. Marking both was built: a restore opened an
+accepted gap on every such table, which only later loads or the team's `gaps close` ended. That test then passed. But every value of every loaded or Kafka table was
+`degraded` after every restore, also one that lost nothing, and even once its documented gap was filled. A check of random histories, which requires whole values to
+be plain after a restore, failed on 15 of 16 seeds. So it was taken out again, and the manual says to repeat those batches before callers move.
+
+**Attempt to break it.** A tester (a model) found one more loss, which is open too: a row that is dated up to `max_future` ahead can lie past the gap's end, if the restore
+comes within that time. Ending the gap that much later would keep it from being filled for an hour after every restore, since no load may reach into the future.
+`RestoreGapTest.aLostRowThatWasDatedAfterTheRestoreIsNotLostUnsaid` shows it, and is expected to fail.

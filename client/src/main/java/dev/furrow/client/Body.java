@@ -8,13 +8,13 @@ import dev.furrow.core.rows.RowBatch;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
-import java.util.List;
 
 /** What a request carries. The bytes are not copied, so leave them alone until the call ends. */
 public record Body(String contentType, byte[] bytes) {

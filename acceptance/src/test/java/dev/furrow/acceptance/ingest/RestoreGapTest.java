@@ -42,7 +42,10 @@ class RestoreGapTest {
   private static final Payments RESENT = new Payments("resent");
   private static final Payments LAGGING = new Payments("lagging");
   private static final Payments UNSETTLED = new Payments("unsettled");
-  private static final List<Payments> ALL = List.of(LOADED, ACCEPTED, RESENT, LAGGING, UNSETTLED);
+  private static final Payments AHEAD = new Payments("ahead");
+  private static final long LEAD = 55 * Times.MINUTE;
+  private static final List<Payments> ALL =
+      List.of(LOADED, ACCEPTED, RESENT, LAGGING, UNSETTLED, AHEAD);
   private static final ScoreRequest SCORE = ScoreRequest.of("risk", BORROWER);
   private static final String PROFILE_AND_GATE =
       """
@@ -91,6 +94,7 @@ class RestoreGapTest {
       correction.stage(
           Body.json(List.of(Map.of("borrower", 1, "at", Times.format(YESTERDAY), "amount", 2))));
       correction.publish();
+      original.write(AHEAD.name(), Payments.events(5, 6, lostAt + LEAD - Times.MINUTE));
       List.of(LAGGING, UNSETTLED)
           .forEach(late -> original.write(late.name(), Payments.events(5, 6, YESTERDAY - 1)));
       ALL.forEach(payments -> original.write(payments.name(), Payments.events(3, 5, lostAt)));
@@ -232,6 +236,29 @@ class RestoreGapTest {
                 && !value.degraded()
                 && value.value().asInt() == 1)
         .as("the value from before the patch passes as whole")
+        .isFalse();
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that was dated ahead")
+  void aLostRowThatWasDatedAfterTheRestoreIsNotLostUnsaid() {
+    JsonNode gap = gap("ahead");
+    Load load =
+        client.begin(LoadRequest.load("ahead", new TimeRange(time(gap, "from"), time(gap, "to"))));
+    load.stage(Payments.events(0, 3, YESTERDAY));
+    load.stage(Payments.events(3, 5, lostAt));
+    load.publish();
+
+    Reading.Value count =
+        client
+            .read(ReadRequest.of(BORROWER, List.of(AHEAD.count())).withEventTime(lostAt + LEAD))
+            .get(AHEAD.count());
+
+    assertThat(
+            count.status() == Reading.Status.PRESENT
+                && !count.degraded()
+                && count.value().asInt() != 6)
+        .as("a count of %s passes as whole without the row that was dated ahead", count.value())
         .isFalse();
   }
 
