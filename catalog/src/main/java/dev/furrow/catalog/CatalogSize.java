@@ -10,13 +10,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * How many bytes of JSON each team's records take in a catalog.
  *
- * @param listedFiles how many files are in the long lists that loads have kept whole
+ * @param listedBytes the part of that in the long lists of files that loads have kept whole
  */
-public record CatalogSize(Map<String, Long> byTeam, int listedFiles) {
+public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
   static final CatalogSize NONE = new CatalogSize(Map.of(), 0);
 
-  /** Earlier releases kept every list, until no node could start. */
-  private static final int MAX_LISTED_FILES = 100_000;
+  /**
+   * Earlier releases kept every list, until no node could start. A snapshot needs several times its
+   * size, so a node could not hold much more than this.
+   */
+  private static final long ROOM_FOR_LISTS = Runtime.getRuntime().maxMemory() / 8;
 
   public long of(String team) {
     return byTeam.getOrDefault(team, 0L);
@@ -29,20 +32,27 @@ public record CatalogSize(Map<String, Long> byTeam, int listedFiles) {
   /** Follows a catalog's changes. */
   static final class Draft {
     private final Map<String, Long> byTeam;
-    private int listedFiles;
+    private final long roomForLists;
+    private long listedBytes;
 
     Draft(CatalogSize base) {
-      byTeam = new HashMap<>(base.byTeam);
-      listedFiles = base.listedFiles;
+      this(base, ROOM_FOR_LISTS);
     }
 
-    /** Loads arrive in the order of their ids, from a log or an image, so every copy agrees. */
+    Draft(CatalogSize base, long roomForLists) {
+      this.roomForLists = roomForLists;
+      byTeam = new HashMap<>(base.byTeam);
+      listedBytes = base.listedBytes;
+    }
+
+    /** Copies with unlike heaps may differ in this. No rule reads a load's files. */
     Load admit(Load added) {
       if (added.files() instanceof FileList whole) {
-        if (listedFiles + whole.size() > MAX_LISTED_FILES) {
+        long more = bytes(whole);
+        if (listedBytes + more > roomForLists) {
           return added.withFilesAbridged();
         }
-        listedFiles += whole.size();
+        listedBytes += more;
       }
       return added;
     }
@@ -56,7 +66,7 @@ public record CatalogSize(Map<String, Long> byTeam, int listedFiles) {
     }
 
     CatalogSize finish() {
-      return new CatalogSize(Map.copyOf(byTeam), listedFiles);
+      return new CatalogSize(Map.copyOf(byTeam), listedBytes);
     }
 
     private static long bytes(@Nullable Object record) {

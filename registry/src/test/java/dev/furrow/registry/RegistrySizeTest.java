@@ -55,7 +55,7 @@ class RegistrySizeTest {
   }
 
   @Test
-  void anEarlierReleasesListsOfFilesStayWholeUntilTheyAreTooMany() {
+  void anEarlierReleasesListsOfFilesStayWhole() {
     for (int load = 0; load < 11; load++) {
       cluster.registry.apply(
           new Proposal(cluster.clock, ADMIN, null, patching("events", FILES), Edition.SECOND));
@@ -63,9 +63,7 @@ class RegistrySizeTest {
 
     for (Registry registry :
         List.of(cluster.registry, Registry.restore(cluster.registry.snapshot()))) {
-      assertThat(registry.catalog().load(10).files()).isEqualTo(FILES);
-      assertThat(registry.catalog().load(11).files()).hasSize(21).startsWith(FILES.getFirst());
-      assertThat(registry.catalog().load(11).files().getLast().name()).isEqualTo("and 9980 more");
+      assertThat(registry.catalog().load(11).files()).isEqualTo(FILES);
     }
   }
 
