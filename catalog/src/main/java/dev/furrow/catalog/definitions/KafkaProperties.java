@@ -50,7 +50,7 @@ public final class KafkaProperties {
   /**
    * Kafka's client repeats the values of other properties in its errors, logs and threads' names.
    */
-  public static void requireCredential(String property) {
+  private static void requireCredential(String property) {
     if (!SECRET.contains(property) && !MAY_BE_SECRET.contains(property)) {
       throw FurrowException.badInput(
           "'%s' is no credential, so it cannot take a secret; write its value in the definition"

@@ -23,9 +23,6 @@ record Secrets(Path folder) {
     properties.forEach(
         (property, value) -> {
           String name = KafkaProperties.secretName(value);
-          if (name != null) {
-            KafkaProperties.requireCredential(property); // A stored definition is not parsed again.
-          }
           resolved.put(property, name == null ? value : read(team, name));
         });
     return resolved;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,13 +34,18 @@ class SecretsTest {
         "client.rack",
         "client.dns.lookup"
       })
-  void onlyACredentialTakesASecretWhetherItsDefinitionIsNewOrStored(String property) {
+  void onlyACredentialTakesASecretButAStoredDefinitionIsStillRead(String property) {
     Map<String, String> misplaced = Map.of(property, "${secret:login}");
 
     assertThatThrownBy(() -> KafkaProperties.checked(misplaced))
         .hasMessageContaining("is no credential");
-    assertThatThrownBy(() -> new Secrets(folder).resolve("cards", misplaced))
-        .hasMessageContaining("is no credential");
+    Map<String, String> resolved = new Secrets(folder).resolve("cards", misplaced);
+    assertThat(resolved).containsEntry(property, "hunter2");
+
+    ReaderStatus status = new ReaderStatus("events");
+    status.conceal(misplaced, resolved);
+    status.failed(new ConfigException(property, "hunter2"));
+    assertThat(status.report().problems()).singleElement().asString().doesNotContain("hunter2");
   }
 
   @Test
