@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
 /**
  * Every node builds the checkpoints and supplements that its copies lack. The registry's leader
@@ -26,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
  * at any point.
  */
 public final class Backfills implements AutoCloseable {
+  /** Thousands would fill the registry's queue, which a rollback needs too. */
+  private static final int PUBLISHED_AT_ONCE = 64;
+
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration REST = Duration.ofSeconds(1);
   private static final Duration ROUTINE_BUILD = Duration.ofSeconds(10);
@@ -99,12 +103,16 @@ public final class Backfills implements AutoCloseable {
   private void publish() {
     List<View> waiting = node.timeline().isLeader() ? backfilling(node.catalog()) : List.of();
     if (!waiting.isEmpty() && shardsDone() == node.shardCount()) {
-      Futures.awaitAll(
-          waiting.stream()
-              .map(view -> new Command.PublishBackfill(view.id(), view.states().size()))
-              .map(command -> node.timeline().submit(Actor.CLUSTER, null, command))
-              .toList());
+      waiting.stream().gather(Gatherers.windowFixed(PUBLISHED_AT_ONCE)).forEach(this::publish);
     }
+  }
+
+  private void publish(List<View> views) {
+    Futures.awaitAll(
+        views.stream()
+            .map(view -> new Command.PublishBackfill(view.id(), view.states().size()))
+            .map(command -> node.timeline().submit(Actor.CLUSTER, null, command))
+            .toList());
   }
 
   private List<Pending> pending() {
