@@ -19,3 +19,5 @@ left the queue already and the connection stayed open, so each later answer went
 
 **Cost.** About 40 bytes a request and an answer, and reads from a socket of at most 32 KiB. A team whose callers don't read gets 429 sooner. A change
 whose answer is over 1 KiB and finds no room gets `outcome_unknown`. Speed was not measured.
+
+**Tried since.** A tester (a model) sent 11,700 pipelined requests of mixed kinds, cut at random bytes, with and without TLS: scores, writes, Feast, `HEAD`, chunked bodies, `100-continue`, bad tokens and refused bodies. Every answer was its request's, and no connection hung.

@@ -10,3 +10,5 @@ result of a costly one. A promotion that leaves a shard or a caller untried make
 **Test.** `FailingRowsTest.aPromotionWhoseRehearsalIsSlowIsNotLetThrough`. The load of many consoles is covered only by the reproduction script.
 
 **Cost.** A promotion can take 5 s longer, or be put off. A rollback waits up to 1.3 s for a slow node, not 1 s. The status can be 30 s old for a request that costs over 50 ms.
+
+**Tried since.** A tester (a model) reran the reproduction on a busy machine, and read the change. Nothing was found.

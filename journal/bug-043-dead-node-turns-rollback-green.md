@@ -10,3 +10,5 @@ had nothing in its way.
 **Test.** `UnseenRefusalsTest`.
 
 **Cost.** One new message between nodes, about once in 5 s for each model, caller and set of inputs. Not measured.
+
+**Tried since.** A tester (a model) read the change and reran its test, but tried no other sequence on nodes. Requests are still kept only in memory, so restarting every copy of a shard forgets a caller that has been silent since.

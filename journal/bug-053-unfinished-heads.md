@@ -11,3 +11,5 @@ connection for each 128 KiB of heap, and at most half of its file descriptors. R
 **Test.** `UnrulyConnectionsTest`. The reproduction script passes.
 
 **Cost.** Those limits. Each new connection takes a lock twice. Speed was not measured.
+
+**Tried since.** A tester (a model) reran the reproduction, and sent heads in pieces down to one byte, with trailers and blank lines between requests, with and without TLS. None was cut off or refused wrongly.

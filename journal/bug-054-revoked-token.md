@@ -10,3 +10,5 @@
 **Test.** `UnrulyConnectionsTest.aRequestThatIsHeldOpenWhileItsTokenIsRevokedIsRefused`. That part of the reproduction script passes.
 
 **Cost.** A second look-up of the token's hash for each request; not measured.
+
+**Tried since.** A tester (a model) reran the reproduction, and read the paths by which a request starts. Nothing was found.

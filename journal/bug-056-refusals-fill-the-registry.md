@@ -12,3 +12,5 @@ snapshots too. A command over 64 KiB is tried on the node first, and stays out o
 
 **Cost.** A late retry of a large answer lacks its details. The refusal of a command over 64 KiB is not remembered for its key. Each result is
 encoded once more on the registry's thread; not measured.
+
+**Tried since.** A tester (a model) reran the reproduction, and retried a large apply, which found bug 140.

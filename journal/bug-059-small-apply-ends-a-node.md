@@ -11,3 +11,5 @@ A name takes at most 1,000 characters. The route needs `writer` or `model_owner`
 **Test.** `DefinitionLimitsTest`.
 
 **Cost.** A token with neither role can no longer try an apply that changes nothing.
+
+**Tried since.** A tester (a model) reran the reproduction, and applied files of up to 32,000 fields until the catalog was full. The node lived.

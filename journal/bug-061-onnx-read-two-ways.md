@@ -10,3 +10,5 @@ Such a graph runs in a process of its own, and its constants don't prove that a 
 **Test.** `AmbiguousGraphsTest`. `PlainGraphsTest` shows that the usual exports still run in the node.
 
 **Cost.** A few more passes over a graph when it is loaded; not measured.
+
+**Tried since.** A tester (a model) reran the reproduction, and read the rules for other ways to make an integer pass for a float. It found none, and built no new graph.

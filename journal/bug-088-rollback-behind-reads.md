@@ -14,3 +14,5 @@ for at most 10 ms after it has started.
 **Test.** `WaitersTest`. The reproduction script passes.
 
 **Cost.** One more change of thread for those reads, which can now get 429. While all of them wait, a node starts about 75 a second for each core and team. Speed was not measured.
+
+**Tried since.** A tester (a model) reran the reproduction, and had 60 Feast callers ask one node of two processors while another froze. All 5,137 lookups got 200.

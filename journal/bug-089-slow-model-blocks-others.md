@@ -10,3 +10,5 @@ A run scores in short slices, and ends when its caller hangs up.
 **Tests.** `FailingRowsTest.aSlowRunHoldsUpNoOtherTeamAndEndsWithItsCaller`, `TrialsTest`.
 
 **Cost.** Up to twice as many trial processes at once, and two to eight holdouts in memory instead of one.
+
+**Tried since.** A tester (a model) reran the reproduction and the test, and checked that the command line and Python give a gate run more than their usual time. Nothing was found.

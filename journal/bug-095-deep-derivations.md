@@ -10,3 +10,5 @@ a holdout's digest.
 **Test.** `DeepDerivationsTest`, on a small stack.
 
 **Cost.** One more walk of each expression when a plan is compiled; not measured.
+
+**Tried since.** A tester (a model) read the change, and compared 150 derived features before and after an upgrade. It tried no other deep shape.

@@ -17,7 +17,15 @@ class CatalogSizeTest {
     List<Load.File> files =
         IntStream.range(0, 100).mapToObj(n -> new Load.File("part-" + n, "digest-" + n)).toList();
     LoadState state =
-        new LoadState(1, LoadState.Kind.PATCH, TimeRange.ALL, null, Times.NEVER, Times.NEVER, Times.NEVER, false);
+        new LoadState(
+            1,
+            LoadState.Kind.PATCH,
+            TimeRange.ALL,
+            null,
+            Times.NEVER,
+            Times.NEVER,
+            Times.NEVER,
+            false);
     Load load = new Load(state, 1, "olga", 1, 2, 1, files, null, null, null);
     var size = new CatalogSize.Draft(CatalogSize.NONE, 2L * Json.bytes(files).length);
 
