@@ -22,6 +22,7 @@ time allows gets 503, so that nothing is rejected for good if they turn out to b
 virtual machines that were all paused, and a suspended laptop outside Linux. One command and one field of a spell are new in the registry.
 After all the registry's machines have restarted, nothing has measured the time, and the clocks are still believed.
 
-**Attempt to break it.** A tester (a model) stopped and paused all nodes for 40 s, restarted all a day ahead, emptied the leader's disk three times meanwhile, and
-set all an hour back. Time stayed true, and scores were refused only while the clocks were wrong. One narrow hole stays: if all nodes are
-killed within a second of a confirmed leap, none has noted an entry since, so the clocks are believed at the next start.
+**Attempt to break it.** A tester (a model) stopped and paused all nodes for 40 s, restarted all a day ahead, emptied the leader's disk
+three times meanwhile, and set all an hour back. That found one hole. Nodes that were killed within a second of a long outage had noted no
+entry near the log's end, so the gap counted as unknown and time leapt a day. An old note still bounds the gap, and now limits the leap.
+`FeedTest.aMemberThatLastNotedAnEntryLongAgoStillKnowsThatNoDayHasPassed` shows it.

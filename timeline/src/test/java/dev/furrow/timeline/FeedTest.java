@@ -15,6 +15,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.timeline.wire.Messages;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -218,6 +219,29 @@ class FeedTest {
 
       cluster.stop(leader.name);
       assertThat(other.note("after")).isLessThan(Times.wallClock() + error.get() + Times.SECOND);
+    }
+  }
+
+  /** As when it is killed just after an outage, before it has noted a newer entry. */
+  @Test
+  void aMemberThatLastNotedAnEntryLongAgoStillKnowsThatNoDayHasPassed() throws Exception {
+    AtomicLong error = new AtomicLong();
+    LongSupplier wall = () -> Times.wallClock() + error.get();
+    try (var cluster = new TestCluster(root, 1, (_, s) -> s.withWallClock(wall)).startAll()) {
+      Path seen = cluster.folder("n1").resolve("seen");
+      await().atMost(PATIENCE).until(() -> Files.exists(seen));
+      byte[] noted = Files.readAllBytes(seen);
+      for (int leap = 0; leap < 5; leap++) {
+        error.addAndGet(8 * Times.SECOND);
+        long due = wall.getAsLong();
+        await().atMost(PATIENCE).until(() -> cluster.node("n1").timeline.time() > due);
+      }
+      cluster.stopAll();
+      Files.write(seen, noted);
+
+      error.addAndGet(Times.DAY);
+      assertThat(cluster.startAll().node("n1").note("after"))
+          .isLessThan(Times.wallClock() + Times.HOUR);
     }
   }
 }

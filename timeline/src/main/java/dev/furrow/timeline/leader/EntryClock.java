@@ -33,6 +33,7 @@ final class EntryClock {
   private boolean begun;
   private long recordedAhead;
   private long longestLeap = ClockHistory.FAR;
+  private long longestGap = Long.MAX_VALUE / 4;
   private OptionalLong furtherAheadSince = OptionalLong.empty();
 
   /**
@@ -75,6 +76,11 @@ final class EntryClock {
     longestLeap = ClockHistory.FAR + micros;
   }
 
+  /** Says that a gap of unknown length was no longer than this. */
+  void limitGap(long micros) {
+    longestGap = micros;
+  }
+
   /** The time for the next entry, later than all before it. */
   long next(long monotonic) {
     lastTime = timeAt(monotonic, clocks.bounds(monotonic));
@@ -95,8 +101,8 @@ final class EntryClock {
       time = Math.max(bounds.latest(), lastTime + slowed);
     }
     time = Math.max(time, lastTime + 1);
-    boolean measured = begun || gapKnown;
-    return measured && bounds.earliest() - time > longestLeap
+    long unmeasured = begun || gapKnown ? 0 : longestGap;
+    return bounds.earliest() - time > longestLeap + unmeasured
         ? time
         : Math.max(bounds.earliest(), time);
   }

@@ -56,6 +56,9 @@ final class Timekeeper {
             stampedBy,
             gapKnown,
             state.ahead());
+    if (sighting != null && sighting.time() <= state.time()) {
+      clock.limitGap(monotonic() - sighting.monotonic());
+    }
     countNodes();
     allowLeap();
   }
