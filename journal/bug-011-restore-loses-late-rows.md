@@ -25,3 +25,6 @@ be plain after a restore, failed on 15 of 16 seeds. So it was taken out again, a
 **Attempt to break it.** A tester (a model) found one more loss, which is open too: a row that is dated up to `max_future` ahead can lie past the gap's end, if the restore
 comes within that time. Ending the gap that much later would keep it from being filled for an hour after every restore, since no load may reach into the future.
 `RestoreGapTest.aLostRowThatWasDatedAfterTheRestoreIsNotLostUnsaid` shows it, and is expected to fail.
+
+The random histories also found that a gap which now starts at the source's `origin` refused a total read before that origin, which has no rows to lose. It is
+whole from the upgrade on (`WholeOrMarkedTest.aGapFromTheOriginTakesNothingFromATotalBeforeIt`).

@@ -11,3 +11,6 @@ stream does (`Sight.givesWay`), and `Extent` lays the same batches over each oth
 `StoreModelTest` compares the rule with a naive table.
 
 **Cost.** A training row that simulates fields of several ages scans its source once for each age. That was not measured.
+
+**Attempt to break it.** A tester (a model) ran 400 random histories of loads, imports, patches, reverts and new fields against an oracle, and 60 more across an upgrade from
+`7a663c9`, asking for every earlier answer again. Nothing of this kind showed.

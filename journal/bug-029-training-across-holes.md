@@ -9,3 +9,6 @@
 **Test.** `WholeOrMarkedTest.aTrainingRowAcrossAHoleThatOnlyALoadFillsIsMarked`. It also checks that an answer from before the upgrade stays as it was.
 
 **Cost.** None beyond that rule's.
+
+**Attempt to break it.** A tester (a model) ran 400 random histories of loads, imports, patches, reverts and new fields against an oracle, and 60 more across an upgrade from
+`7a663c9`, asking for every earlier answer again. Nothing of this kind showed.

@@ -11,3 +11,6 @@ releases published.
 **Test.** Three cases of `WholeOrMarkedTest`, and `CompleteAndCurrentTest.aPatchIsNotPublishedOnceItsTableHasGainedAField`.
 
 **Cost.** A simulated aggregate of a new field finds its rows twice. So does a served one while such an old patch stands. Neither was measured.
+
+**Attempt to break it.** A tester (a model) ran 400 random histories of loads, imports, patches, reverts and new fields against an oracle, and 60 more across an upgrade from
+`7a663c9`, asking for every earlier answer again. Nothing of this kind showed.

@@ -10,3 +10,5 @@ clients pass that on. A read that names its instant is unchanged, since it must 
 **Test.** `FreshOrMarkedTest.aReadOfTheNewestInstantSaysHowFarItsStreamIsBehind`.
 
 **Cost.** One look-up of a watermark for each table of a read, not measured. The Java client's `Reading` has two more components.
+
+**Attempt to break it.** A tester (a model) read a stopped and a late batch view through a derived feature, over HTTP and Feast, and the late one from the command line. All said `degraded`.

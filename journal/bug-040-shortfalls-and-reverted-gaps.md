@@ -9,3 +9,6 @@
 **Test.** `CompleteAndCurrentTest.aDerivedFeatureHasTheShortfallOfWhatItUses`, and `WholeOrMarkedTest.aHoleEndsWithTheRevertOfTheLoadThatMadeIt`.
 
 **Cost.** None.
+
+**Attempt to break it.** A tester (a model) ran 400 random histories of loads, imports, patches, reverts and new fields against an oracle, and 60 more across an upgrade from
+`7a663c9`, asking for every earlier answer again. Nothing of this kind showed.

@@ -9,3 +9,6 @@
 **Test.** `SlowTimeLagTest`.
 
 **Cost.** None known.
+
+**Attempt to break it.** The script that showed this bug no longer slows time, since [a leap of most clocks is not followed](bug-035-most-clocks-leap.md). A tester (a model) ran a copy that
+confirms the leap: scores stopped after 6.0 s, or 3.0 s of the cluster's time, and the promotion was refused.

@@ -28,10 +28,10 @@ enum Harm {
       if (!need.isCovered(extent, time)) {
         return NOT_AVAILABLE;
       }
-      if (need.isWhole(extent, time)) {
+      long reach = need.reach(time);
+      if (need.isWhole(extent, time) || extent.needsNoRows(reach, time)) {
         return NONE;
       }
-      long reach = need.reach(time);
       long first = reach;
       boolean inDoubt = need.mayMeetRowsWithoutField(extent, time);
       if (need.window() == null) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -205,6 +206,21 @@ class WholeOrMarkedTest {
         asOf -> shown(shard.read(shard.plan("c@v1:sum"), 1, day(0) - 1, asOf)),
         "0",
         "not_available");
+  }
+
+  @Test
+  void aGapFromTheOriginTakesNothingFromATotalBeforeIt() {
+    long origin = Times.parse("2027-01-01T00:00:00Z");
+    shard.define(sourceWith("a").replace("fields:", "origin: 2027-01-01T00:00:00Z, fields:"));
+    shard.define(
+        "views: [{name: a, version: 1, team: t, source: s, features: {sum: {agg: sum, of: a}}}]");
+    int table = shard.catalog().table("s").id();
+    TimeRange lost = new TimeRange(origin, shard.now());
+    shard.submit(new Command.OpenGap(table, "lost", Gap.Cause.RETENTION, lost, origin, ""));
+    Plan plan = shard.plan("a@v1:sum");
+
+    assertUpgrade(asOf -> shown(shard.read(plan, 1, origin - 1, asOf)), "not_available", "0");
+    assertThat(shown(shard.read(plan, 1, origin, shard.now()))).isEqualTo("not_available");
   }
 
   private void assertUpgrade(LongFunction<String> answerAt, String before, String after) {

@@ -121,6 +121,11 @@ public final class Extent {
     return !upgraded ? Times.NEVER : reach == Times.BEGINNING ? start : reach;
   }
 
+  /** Whether a window is empty, as one from a source's origin is before then. */
+  public boolean needsNoRows(long first, long last) {
+    return upgraded && first > last;
+  }
+
   /** Whether a row from {@code first} on may have been stored without the field. */
   public boolean mayHaveRowsWithout(int field, long first) {
     return upgraded
