@@ -47,3 +47,15 @@ One new kind of registry entry.
 
 Besides the find above, five members lost three disks under writers and came back with every row. `furrow backup` failed after 61 s
 meanwhile. [An old membership](bug-122-disk-older-than-all-members.md) could pass for a lost majority. The script passes.
+
+## Copies that were ahead
+
+Another tester (a model) stalled the survivor for half a second before the others died, and separately brought an old disk back whose saved
+entry was a few seconds stale. Both nodes held rows with acceptance times that the recovered registry lacked. It gave the same positions to other
+rows, so one `as_of` had two answers, and later writes were lost. The claim above that no copy can disagree was wrong.
+
+A node now stops before it serves anything if its write-ahead log has a cut in a lost time. `LastDiskTest` shows that, and fails without it.
+
+**Still open.** If that node is the survivor, the cluster does not come back, as before the fix. Dropping those cuts was designed and not built: a store may have
+flushed past them, and the recovered registry reuses epoch numbers, so entries of a lost epoch would pass for the new one's. It would need both
+a jump in epochs and the survivor's positions in `RecoverRegistry`. `LastDiskTest` has the expected failure.

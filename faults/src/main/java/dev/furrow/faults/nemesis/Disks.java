@@ -15,13 +15,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What can happen to a node's data folder. */
-final class Disks {
+public final class Disks {
   private static final String FILLER = "filler";
 
   private Disks() {}
 
   /** Keeps the folder itself, which may be a mount point. */
-  static void empty(Path dir) throws IOException {
+  public static void empty(Path dir) throws IOException {
     for (Path path : tree(dir).reversed()) {
       if (!path.equals(dir)) {
         Files.delete(path);
@@ -29,7 +29,7 @@ final class Disks {
     }
   }
 
-  static void replace(Path dir, Path source) throws IOException {
+  public static void replace(Path dir, Path source) throws IOException {
     empty(Files.createDirectories(dir));
     for (Path path : tree(source)) {
       if (!path.equals(source)) {

@@ -6,7 +6,9 @@ import dev.furrow.local.Cable;
 import dev.furrow.local.Cables;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.LocalNode;
+import dev.furrow.local.Waiting;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +26,8 @@ record LastingFaults(
   /** Longer than a deposed broker takes to lose its partitions, or a cached answer lasts. */
   private static final long SETTLING = 10 * Times.SECOND;
 
+  private static final long FRESH = 5 * Times.SECOND;
+
   void cutLink(String one, String other) throws IOException {
     Cable toOne = cables.ofPeers(cluster.node(one).port());
     Cable toOther = cables.ofPeers(cluster.node(other).port());
@@ -38,6 +42,7 @@ record LastingFaults(
     LocalNode node = cluster.node(name);
     try (var _ = SlowDisk.under(node.pid(), cluster.dir().resolveSibling("strace.log"))) {
       awaitService("beside the slow disk of " + name);
+      await.accept("Kafka to stay fresh beside the slow disk of " + name, this::staysFresh);
     }
   }
 
@@ -47,6 +52,12 @@ record LastingFaults(
     await.accept("the broker to be deposed", () -> Health.isKnown(() -> !brokers.secondLeads()));
     awaitService("beside a deposed broker");
     brokers.toController().mend();
+  }
+
+  /** A slow leader makes progress, but is too late for much of the time. */
+  private boolean staysFresh() {
+    BooleanSupplier isFresh = () -> workload.topicWatermark() > Times.wallClock() - FRESH;
+    return !Waiting.until(() -> !Health.isKnown(isFresh), Duration.ofSeconds(10));
   }
 
   private void awaitService(String when) {

@@ -164,6 +164,7 @@ public final class Nemesis {
       // Else a shard could be left with a damaged copy alone, which nothing promises to outlive.
       case LOST_NODES -> damaged ? rotting : aimed;
       case FULL_DISK -> ON_SMALL_DISK;
+      case SLOW_DISK -> random.nextBoolean() ? health.leader().orElse(aimed) : aimed;
       default -> aimed;
     };
   }

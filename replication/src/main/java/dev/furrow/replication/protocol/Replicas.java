@@ -6,6 +6,8 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Receipt;
 import java.util.Arrays;
@@ -33,6 +35,7 @@ public final class Replicas implements Journal.Recovery {
   private final FlushTurns flushTurns = new FlushTurns();
   private @Nullable Catalog catalog;
   private long trimAt;
+  private int lossesChecked;
 
   /** Takes the shards that have files on disk, so that those no longer wanted get deleted. */
   public Replicas(Environment environment, Collection<Integer> shardsOnDisk) {
@@ -55,6 +58,10 @@ public final class Replicas implements Journal.Recovery {
   public void onUpdate(TimelineUpdate update) {
     if (update.catalog() != catalog) {
       catalog = update.catalog();
+      if (catalog.created() && catalog.cluster().lost().size() != lossesChecked) {
+        catalog.cluster().lost().forEach(this::requireNoCutIn);
+        lossesChecked = catalog.cluster().lost().size();
+      }
       catalog.placements().forEach(this::place);
     }
     Map<Integer, Long> positions = new HashMap<>(update.positions());
@@ -67,6 +74,15 @@ public final class Replicas implements Journal.Recovery {
     }
     replicas.forEach((shard, replica) -> replica.feed(positions.get(shard), update.time()));
     step();
+  }
+
+  /** A registry that lost those cuts gives their positions and epochs to other entries. */
+  private void requireNoCutIn(TimeRange lost) {
+    if (replicas.values().stream().anyMatch(replica -> replica.log().hasCutIn(lost))) {
+      throw new IllegalStateException(
+          "this node holds rows that were accepted after %s, which the registry lost with most of its disks. Start it on an empty folder; if it has a shard's last copy, restore a backup"
+              .formatted(Times.format(lost.from() - 1)));
+    }
   }
 
   private void place(ShardPlacement placement) {
