@@ -11,4 +11,4 @@ of formats 1 and 2 keep the old rule, so a log that a release wrote applies as i
 
 **Cost:** an earlier release can't read the new log entries.
 
-**Attempt to break it.** A tester (a model) killed and paused nodes under a million records, and killed all three of the last release in the middle of a backlog before upgrading. Nothing was lost or doubled.
+**Attempt to break it.** A tester (a model) killed and paused nodes under a million records, and killed all three of the last release just after a burst, and upgraded them. Nothing was lost or doubled.
