@@ -17,3 +17,7 @@
 brokers are down for everyone, one reader ends up with the whole topic, and the others pass a trial before they share it again.
 
 **Attempt to break it.** A tester (a model) kept all brokers down for 18 s, so that every reader was cut off, and scoring resumed by itself. The detours were only read, and tried by the script.
+
+Another tester (a model) throttled what one node sends. Its primaries moved, but it kept its partitions, and the healthy nodes refused scores for as long as
+that lasted. `Reach` now also reports a reader whose writes to most shards take over 2 s. A trial writes nothing and would be passed at once, so such a node
+rests first, from 30 s up to 16 minutes. If its link is still slow then, scores stop again for about 10 s. `BrokenLinkTest` shows the handover, but not the rest.

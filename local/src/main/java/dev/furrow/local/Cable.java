@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -19,7 +20,7 @@ public final class Cable implements AutoCloseable {
   private final ServerSocket entrance;
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private volatile Predicate<String> cut = _ -> false;
-  private volatile Predicate<String> held = _ -> false;
+  private volatile BiPredicate<String, String> held = (_, _) -> false;
   private volatile Function<String, Duration> delay = _ -> Duration.ZERO;
   private volatile CompletableFuture<?> released = CompletableFuture.completedFuture(null);
 
@@ -69,8 +70,13 @@ public final class Cable implements AutoCloseable {
 
   /** Delays the bytes that match, and all behind them, until {@link #release}. None is lost. */
   public void hold(Predicate<String> bytes) {
+    holdFrom("", bytes);
+  }
+
+  /** The same for what one node sends. */
+  public void holdFrom(String node, Predicate<String> bytes) {
     released = new CompletableFuture<>();
-    held = bytes;
+    held = (opening, next) -> opening.contains(node) && bytes.test(next);
   }
 
   /** Holds up the bytes of each read, and all behind them, for as long as this says. */
@@ -79,7 +85,7 @@ public final class Cable implements AutoCloseable {
   }
 
   public void release() {
-    held = _ -> false;
+    held = (_, _) -> false;
     released.complete(null);
   }
 
@@ -102,7 +108,7 @@ public final class Cable implements AutoCloseable {
         if (opening == null) {
           opening = bytes;
         }
-        if (held.test(bytes)) {
+        if (held.test(opening, bytes)) {
           released.join();
         }
         Thread.sleep(delay.apply(bytes));

@@ -2,10 +2,13 @@ package dev.furrow.acceptance.ingest;
 
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.client.Request;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
+import dev.furrow.local.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The registry hears from every node, but writes don't get through to one of the primaries. */
+/**
+ * The registry hears from every node, but writes don't get through to a primary, or out of a
+ * reader.
+ */
 class BrokenLinkTest {
   private static final String SOURCE =
       """
@@ -27,6 +33,9 @@ class BrokenLinkTest {
         - {name: events, team: cards, entity: borrower, id: id, time: at,
            fields: {amount: decimal(2)}, complete_from: 2020-01-01T00:00:00Z, watermark: event_time}
       """;
+
+  /** An id that marks the bytes of a write. */
+  private static final String HELD = "held-on-its-way";
 
   private static CabledCluster cluster;
 
@@ -78,6 +87,56 @@ class BrokenLinkTest {
     } finally {
       cluster.peerCable(leader).release();
     }
+  }
+
+  @Test
+  void aReaderWhoseWritesDoNotGetOutGivesUpItsPartitions(@TempDir Path dir) throws IOException {
+    long time = Times.wallClock() - Times.MINUTE;
+    try (KafkaBroker broker = KafkaBroker.start(dir);
+        TestTopic topic = new TestTopic(broker, "payments", 6)) {
+      String source = SOURCE.replace("events", topic.name);
+      cluster.client.apply(
+          Map.of(
+              "payments.yaml",
+              source.replace("watermark: event_time", topic.stream("caught_up", ""))));
+      topic.send(IntStream.range(0, 60).mapToObj(i -> new Event(i, i, time, i)).toList());
+      awaitCaughtUp(cluster.leader());
+      String leader = cluster.leader();
+      String reader =
+          CabledCluster.NAMES.stream()
+              .filter(node -> !node.equals(leader) && hasRead(node))
+              .findFirst()
+              .orElseThrow();
+
+      cluster.peerCables().forEach(cable -> cable.holdFrom(reader, sent -> sent.contains(HELD)));
+      try {
+        for (int i = 0; i < 600; i++) {
+          topic.send(
+              i % 6, new Event(i, 0, time, i).json().replace(":0,\"at", ":\"" + HELD + "\",\"at"));
+        }
+        awaitCaughtUp(leader);
+      } finally {
+        cluster.peerCables().forEach(Cable::release);
+      }
+    }
+  }
+
+  private static boolean hasRead(String node) {
+    byte[] metrics = cluster.client.send(Request.get("/metrics").onlyTo(cluster.url(node))).body();
+    return new String(metrics, UTF_8)
+        .lines()
+        .anyMatch(line -> line.matches("furrow_ingest_rows_total.*kafka.*} [1-9].*"));
+  }
+
+  private static void awaitCaughtUp(String node) {
+    long moment = Times.wallClock();
+    Request table = Request.get("/v1/tables/payments").onlyTo(cluster.url(node));
+    eventually()
+        .until(
+            () ->
+                Times.parse(
+                        cluster.client.send(table).orThrow().json().path("watermark").asString(""))
+                    > moment);
   }
 
   private static void awaitWriteAt(String node, int rows) {

@@ -15,6 +15,7 @@ import dev.furrow.server.ingest.Visibility;
 import dev.furrow.server.node.NodeContext;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,7 @@ public final class KafkaIngest implements AutoCloseable {
   private final FeedOpener opener;
   private final Quarantine quarantine;
   private final Map<Integer, TopicReader> readers = new ConcurrentHashMap<>();
+  private final Map<Integer, Reach> reaches = new HashMap<>();
   private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("kafka-supervisor").daemon().factory());
@@ -134,7 +136,8 @@ public final class KafkaIngest implements AutoCloseable {
     readers.values().removeIf(reader -> !reader.isRunning());
     for (Table table : node.catalog().tables()) {
       if (!readers.containsKey(table.id()) && Assignment.of(node, table.id()) != null) {
-        readers.put(table.id(), new TopicReader(node, table, opener, quarantine).start());
+        Reach reach = reaches.computeIfAbsent(table.id(), id -> new Reach(node, id));
+        readers.put(table.id(), new TopicReader(node, table, opener, quarantine, reach).start());
       }
     }
   }

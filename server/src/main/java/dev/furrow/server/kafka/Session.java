@@ -114,6 +114,17 @@ final class Session implements AutoCloseable {
     return false;
   }
 
+  /** Whether writes get to at least half of the shards in time. */
+  boolean reachesShards() {
+    long nanos = System.nanoTime();
+    long prompt =
+        cursors.stream()
+            .flatMap(cursor -> cursor.feeds().stream())
+            .filter(feed -> feed.isPrompt(nanos))
+            .count();
+    return context.topic().own().isEmpty() || 2 * prompt >= node.shardCount();
+  }
+
   /** Whether even the foremost cursor has much left to read. */
   boolean isBehind() {
     return cursors.stream().mapToLong(Cursor::backlog).min().orElse(0) > NEAR;

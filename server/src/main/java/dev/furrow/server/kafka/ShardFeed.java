@@ -35,6 +35,9 @@ final class ShardFeed {
   /** Unconfirmed rows of one topic on one node, shared out among the shards. */
   private static final long PIPELINE_BYTES = 32 << 20;
 
+  /** Writes that take longer keep scores near their limit. */
+  private static final long PROMPT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final long LEAST_SHARE = 256 << 10;
   private static final int MOST_WRITES = 256;
 
@@ -98,6 +101,7 @@ final class ShardFeed {
   /** For a view, the entity's hash and the event time of each row that is not confirmed yet. */
   private final LongArrayList unconfirmed = new LongArrayList();
 
+  private final long openedAt = System.nanoTime();
   private RowBatch.Builder rows;
   private long unconfirmedBytes;
   private long writtenAt;
@@ -266,6 +270,12 @@ final class ShardFeed {
       }
     }
     broken |= isFull() && !sent.isEmpty() && nanos - sent.getFirst().since() > STALL_NANOS;
+  }
+
+  /** Whether its writes get through in time. A new one has yet to show that. */
+  boolean isPrompt(long nanos) {
+    return nanos - openedAt > PROMPT_NANOS
+        && (sent.isEmpty() || nanos - sent.getFirst().since() < PROMPT_NANOS);
   }
 
   boolean isFull() {

@@ -35,14 +35,15 @@ final class TopicReader {
   private final Thread thread;
   private volatile boolean stopped;
 
-  TopicReader(NodeContext node, Table table, FeedOpener opener, Quarantine quarantine) {
+  TopicReader(
+      NodeContext node, Table table, FeedOpener opener, Quarantine quarantine, Reach reach) {
     this.node = node;
     this.self = node.self().name();
     this.tableId = table.id();
     this.opener = opener;
     this.quarantine = quarantine;
     status = new ReaderStatus(table.name());
-    reach = new Reach(node, tableId);
+    this.reach = reach;
     thread = Thread.ofPlatform().name("kafka-" + table.name()).daemon().unstarted(this::run);
   }
 
@@ -68,6 +69,7 @@ final class TopicReader {
   }
 
   private void run() {
+    reach.begin();
     while (!stopped) {
       Assignment assignment = Assignment.of(node, tableId);
       if (assignment == null) {
@@ -77,7 +79,7 @@ final class TopicReader {
         readWhileDefinedAs(assignment);
       } catch (RuntimeException e) {
         status.failed(e);
-        reach.note(false);
+        reach.note(false, false);
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
       }
     }
@@ -123,7 +125,7 @@ final class TopicReader {
           && assignment.equals(Assignment.of(node, tableId))
           && watch.advance()
           && session.round()) {
-        reach.note(watch.reachesLeaders());
+        reach.note(watch.reachesLeaders(), session.reachesShards());
         for (int slot = 0; slot < assignment.rule().slots(); slot++) {
           String producer = Heartbeat.producer(assignment.rule(), slot);
           watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
@@ -132,7 +134,7 @@ final class TopicReader {
           storing.tendGaps();
           reportLoad(meter, session.isBehind());
           reportMisKeying(assignment.table());
-        } else if (destination instanceof Trial trial && trial.isPassed()) {
+        } else if (destination instanceof Trial trial && trial.isPassed() && !reach.isResting()) {
           submit(new Command.ReportTrialPassed(tableId, self, node.timeline().processId()));
         }
       }
