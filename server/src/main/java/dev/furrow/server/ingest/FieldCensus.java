@@ -25,6 +25,8 @@ public final class FieldCensus {
   private static final int LEAST_ROWS_FOR_SHARE = 100;
 
   /**
+   * What the catalog must hear of.
+   *
    * @param sparse the fields that the catalog does not yet know to be so
    * @param vanished by sparse field that most rows have come to lack, those rows' event times
    */
