@@ -18,7 +18,13 @@ The newcomer's node is not ready until it is a voter.
 The old model let no leader skip the joint step, so it had missed this. The `seats` model does, and finds the bug in 8 steps when a change
 may swap voters.
 
+The first fix audited a replacement only after both changes. A tester (a model) saw a fault run fail, because a removed node was still listed
+while its successor caught up. `SeatAudit` now notes each change, and a new leader notes one that its predecessor could not. Only a
+cluster's very first change can still go unnoted, if the leader dies just then.
+
 ## Test
+
+`SeatChangesTest.aRetirementIsAuditedWhileTheSuccessorStillCatchesUp` and the test after it, for the audit log.
 
 `SeatChangesTest.aSeatMovesOneVoterAtATime`, and `python3 models/check.py seats`. The reproduction script passes.
 

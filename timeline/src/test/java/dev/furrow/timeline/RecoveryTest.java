@@ -354,7 +354,7 @@ class RecoveryTest {
       cluster.stop("n5");
       cluster.stop("n4");
       cluster.start("n4").awaitCurrent().note("first");
-      await().atMost(PATIENCE).until(() -> !cluster.node("n4").audit("change_members").isEmpty());
+      await().atMost(PATIENCE).until(() -> cluster.node("n4").auditedMembers().contains("n4."));
 
       cluster.stop("n3");
       cluster.node("n1").note("needs n4");

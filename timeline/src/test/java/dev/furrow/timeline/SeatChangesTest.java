@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Futures;
+import dev.furrow.registry.Command;
 import dev.furrow.registry.Command.DrainNode;
 import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,6 +133,45 @@ class SeatChangesTest {
   private static void restart(TestCluster cluster, String... names) {
     Stream.of(names).forEach(cluster::stop);
     cluster.startAll().awaitOpenGates();
+  }
+
+  @Test
+  void aRetirementIsAuditedWhileTheSuccessorStillCatchesUp() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stop("n3");
+      TestNode first = cluster.node("n1");
+      first.noteInTheEnd("without n3");
+      cluster.filter((_, to, type) -> !to.equals("n4") || !type.equals(Messages.RAFT));
+      // Until then it might seem to take part, and be retired last.
+      Thread.sleep(Duration.ofSeconds(2));
+
+      first.drain("n3");
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(first.auditedMembers())
+                      .contains("n1.", "n2.")
+                      .doesNotContain("n3.", "n4."));
+    }
+  }
+
+  @Test
+  void aNewLeaderAuditsTheMembersIfTheLastNoteOfThemIsOutOfDate() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      TestNode other = cluster.nodesBut(leader).getFirst();
+      var outdated = new Command.Note("change_members", "registry", "[n1.1] to [n1.1, n2.2]", null);
+      Futures.await(other.timeline.submit(Actor.CLUSTER, null, outdated));
+
+      cluster.stop(leader.name);
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> other.auditedMembers().contains("n3."));
+    }
   }
 
   @Test

@@ -67,6 +67,12 @@ final class TestNode implements AutoCloseable {
     return timeline.catalog().audit().stream().filter(e -> e.action().equals(action)).toList();
   }
 
+  /** As the newest change of members names them. */
+  String auditedMembers() {
+    List<AuditEntry> changes = audit("change_members");
+    return changes.isEmpty() ? "" : changes.getLast().detail().split(" to ", -1)[1];
+  }
+
   boolean isCurrent() {
     return timeline.proofAgeNanos(timeline.time()) < Duration.ofMillis(500).toNanos()
         && timeline.catalog().created();

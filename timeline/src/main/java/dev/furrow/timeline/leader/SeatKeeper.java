@@ -3,7 +3,6 @@ package dev.furrow.timeline.leader;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.FurrowException;
-import dev.furrow.registry.Command;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.placement.Roster;
 import dev.furrow.timeline.placement.Seating;
@@ -34,7 +33,7 @@ final class SeatKeeper {
   private final Peers peers;
   private final Seating seating;
   private final RaftGroup group;
-  private final Proposer proposer;
+  private final SeatAudit audit;
   private final Loop loop;
   private boolean busy;
 
@@ -46,7 +45,7 @@ final class SeatKeeper {
   SeatKeeper(Surroundings node, RaftGroup group, Proposer proposer, Loop loop) {
     this.peers = node.peers();
     this.group = group;
-    this.proposer = proposer;
+    audit = new SeatAudit(proposer);
     this.loop = loop;
     seating = new Seating(node.settings().replaceAfter());
   }
@@ -57,6 +56,8 @@ final class SeatKeeper {
       return;
     }
     List<Voter> voters = group.voters();
+    audit.begin(catalog, voters);
+    audit.record(voters);
     Seating.Change change = seating.next(voters, catalog, roster, group::takesPart).orElse(null);
     if (change == null) {
       dismissOthers(voters, catalog, roster, term);
@@ -133,14 +134,8 @@ final class SeatKeeper {
     UnaryOperator<List<Voter>> add = now -> Stream.concat(now.stream(), added.stream()).toList();
     UnaryOperator<List<Voter>> retire = now -> Seating.without(retired, now);
     boolean retireFirst = retired != null && !group.takesPart(retired);
-    CompletableFuture<Void> steps =
-        reconfigure(retireFirst ? retire : add)
-            .thenComposeAsync(_ -> reconfigure(retireFirst ? add : retire), loop);
-    // One that fails halfway has changed the members too.
-    return steps
-        .exceptionally(_ -> null)
-        .thenComposeAsync(_ -> audit(before), loop)
-        .thenCompose(_ -> steps);
+    return reconfigure(retireFirst ? retire : add)
+        .thenComposeAsync(_ -> reconfigure(retireFirst ? add : retire), loop);
   }
 
   private CompletableFuture<Void> reconfigure(UnaryOperator<List<Voter>> change) {
@@ -163,18 +158,8 @@ final class SeatKeeper {
             throw FurrowException.unavailable("another leader has changed the members");
           }
           LOG.info("Changing the registry's members from {} to {}", before, after);
-          return group.reconfigure(after);
+          return group.reconfigure(after).thenRunAsync(() -> audit.record(after), loop);
         });
-  }
-
-  private CompletableFuture<Void> audit(List<Voter> before) {
-    List<Voter> after = group.voters();
-    if (after.equals(before)) {
-      return done();
-    }
-    var note = new Command.Note("change_members", "registry", before + " to " + after, null);
-    // The change stands even if a new leader's election loses the note.
-    return proposer.propose(note).handle((_, _) -> null);
   }
 
   /** Until every voter knows the new membership, a restarted one may need the old member's word. */
