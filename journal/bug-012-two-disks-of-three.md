@@ -59,3 +59,11 @@ A node now stops before it serves anything if its write-ahead log has a cut in a
 **Still open.** If that node is the survivor, the cluster does not come back, as before the fix. Dropping those cuts was designed and not built: a store may have
 flushed past them, and the recovered registry reuses epoch numbers, so entries of a lost epoch would pass for the new one's. It would need both
 a jump in epochs and the survivor's positions in `RecoverRegistry`. `LastDiskTest` has the expected failure.
+
+Until it had stopped, such a survivor also handed those cuts to the empty nodes, which then stopped too. They now ignore them. The tester's script shows that; no test does.
+
+## Ids that were given out twice
+
+A third tester (a model) began a patch while the survivor was cut off. After the recovery another table's patch got the same id, and the first loader published it.
+Load ids now go on from the next million after a recovery or a restore: `RestoreTest.noLoadTakesTheIdOfOneThatARecoveryLost`. Model versions and gaps are still
+numbered without holes; nobody has tried to do harm with those.

@@ -262,7 +262,7 @@ public final class Catalog {
   }
 
   public @Nullable Load findLoad(long id) {
-    return id < 1 || id > loads().size() ? null : loads().get((int) id - 1);
+    return loads.get(id);
   }
 
   public Load load(long id) {

@@ -21,6 +21,8 @@ final class LoadRules {
   /** How long a load may go without being published or renewed. */
   static final long LIFETIME = 2 * Times.DAY;
 
+  private static final long IDS_BETWEEN_LOSSES = 1_000_000;
+
   private static final int MAX_FILES = 10_000;
   private static final int MAX_OPTIONS = 64_000;
   private static final int MAX_FILE_TEXT = 1_000;
@@ -49,7 +51,7 @@ final class LoadRules {
     if (command.options() != null) {
       Decision.requireAtMost(MAX_OPTIONS, command.options(), "the text of a load's options");
     }
-    long id = decision.catalog.loads().size() + 1L;
+    long id = nextId(decision);
     LoadState state =
         new LoadState(
             id,
@@ -74,6 +76,13 @@ final class LoadRules {
             null);
     save(decision, load, "begin_load", "", command.reason());
     return new Result.LoadChanged(id, decision.time);
+  }
+
+  /** Loaders may still hold ids from a time that was lost, and those must name no other load. */
+  private static long nextId(Decision decision) {
+    List<Load> loads = decision.catalog.loads();
+    int losses = decision.since(Edition.THIRD) ? decision.catalog.cluster().lost().size() : 0;
+    return Math.max(loads.isEmpty() ? 0 : loads.getLast().id(), losses * IDS_BETWEEN_LOSSES) + 1;
   }
 
   private static TimeRange ownedRange(Decision decision, TimeRange range) {

@@ -68,6 +68,19 @@ class RestoreTest {
   }
 
   @Test
+  void noLoadTakesTheIdOfOneThatARecoveryLost() {
+    long lost = Harness.lending().begin("events", LoadState.Kind.PATCH, 0, 1);
+    Harness survivor = Harness.lending();
+    survivor.run(Actor.CLUSTER, new Command.RecoverRegistry(survivor.now(), "two disks burned"));
+
+    long next = survivor.begin("events", LoadState.Kind.PATCH, 0, 1);
+
+    assertThat(survivor.catalog().findLoad(lost)).isNull();
+    assertThat(survivor.catalog().load(next).id()).isEqualTo(next);
+    assertThat(survivor.begin("events", LoadState.Kind.PATCH, 0, 1)).isEqualTo(next + 1);
+  }
+
+  @Test
   void timeNeverGoesBackBehindTheBackup() {
     RestorePlan plan = new RestorePlan(CREATE, origin.catalog(), origin.now(), List.of(5L, 0L));
     Registry registry = new Registry();

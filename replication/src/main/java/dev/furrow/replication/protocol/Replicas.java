@@ -93,9 +93,17 @@ public final class Replicas implements Journal.Recovery {
 
   public void onMessage(String from, Message message) {
     Replica replica = replicas.get(message.shard());
-    if (replica != null) {
+    if (replica != null && !bringsLostCut(message)) {
       replica.receive(from, message);
     }
+  }
+
+  /** A node that holds such cuts answers fetches until it has stopped. */
+  private boolean bringsLostCut(Message message) {
+    return lossesChecked > 0
+        && message instanceof Message.Supply supply
+        && Objects.requireNonNull(catalog).cluster().lost().stream()
+            .anyMatch(lost -> supply.cuts().stream().map(Cut::time).anyMatch(lost::contains));
   }
 
   /**
