@@ -10,4 +10,5 @@
 
 **Test.** `ManyBackfillsTest`.
 
-**Cost.** One round of the registry for each 64 views; not measured apart.
+**Cost.** One round of the registry for each 64 views. Each entry still takes about 2 ms on each node with 5,000 views. Both runs since were on a machine with five
+to eight times more work than cores: in one a look at `/v1/backfills` got 503, and in the other all 115 changes and 963 scores got 200, the slowest change after 3.3 s.
