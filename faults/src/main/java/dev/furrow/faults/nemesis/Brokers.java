@@ -35,13 +35,11 @@ public final class Brokers implements AutoCloseable {
     int cablePort = Ports.freeRange(KafkaBroker.PORTS + 1);
     Cable toController = new Cable(cablePort, port + 1);
     // Other brokers fetch the controller's log from the address that it advertises.
-    String listeners = "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d";
+    String listeners =
+        "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d".formatted(port, cablePort);
     String copies = "default.replication.factor";
     KafkaBroker first =
-        KafkaBroker.start(
-            dir,
-            port,
-            Map.of("advertised.listeners", listeners.formatted(port, cablePort), copies, "2"));
+        KafkaBroker.start(dir, port, Map.of("advertised.listeners", listeners, copies, "2"));
     try {
       KafkaBroker second =
           first.addSecond(
