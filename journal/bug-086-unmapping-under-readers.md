@@ -12,4 +12,4 @@
 
 **Cost.** Two atomic updates for each read of a mapping, on a word that threads share. Not measured.
 
-**Attempt to break it.** A tester (a model) read the change, and compared values with an oracle while merges deleted files under the reads. Nothing was found. No run had few mappings.
+**Attempt to break it.** A tester (a model) read the change, and compared values with an oracle while merges deleted files under the reads. One run allowed only four mappings. Nothing was found.
