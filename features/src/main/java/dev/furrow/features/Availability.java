@@ -9,6 +9,7 @@ import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.Window;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,20 +84,24 @@ final class Availability {
   /** The values that have the same need. */
   record Group(Need need, int[] indexes) {}
 
-  /** Under this catalog, every need is met from these two times on. */
-  private record Settled(Catalog catalog, long time, long asOf) {}
+  /**
+   * Under this catalog, every need is met from these two times on. Catalogs are held weakly, or
+   * each idle plan would keep another one alive.
+   */
+  private record Settled(WeakReference<Catalog> catalog, long time, long asOf) {}
 
   private static final Group[] NO_GROUPS = {};
 
   /** The only catalog that this holds for, unless every feature is published. */
-  private final @Nullable Catalog onlyFor;
+  private final @Nullable WeakReference<Catalog> onlyFor;
 
   private final Group[] groups;
 
   /** The needs as if all were published with the last, which leaves only a few different ones. */
   private final Need[] strictest;
 
-  private volatile Settled settled = new Settled(Catalog.EMPTY, Times.NEVER, Times.NEVER);
+  private volatile Settled settled =
+      new Settled(new WeakReference<>(Catalog.EMPTY), Times.NEVER, Times.NEVER);
 
   Availability(Catalog catalog, List<Subject> subjects) {
     Map<Need, List<Integer>> byNeed = new LinkedHashMap<>();
@@ -108,7 +113,7 @@ final class Availability {
             .map(e -> new Group(e.getKey(), e.getValue().stream().mapToInt(i -> i).toArray()))
             .toArray(Group[]::new);
     long published = byNeed.keySet().stream().mapToLong(Need::publishedAt).max().orElse(0);
-    onlyFor = published == Times.NEVER ? catalog : null;
+    onlyFor = published == Times.NEVER ? new WeakReference<>(catalog) : null;
     strictest =
         byNeed.keySet().stream()
             .map(
@@ -118,9 +123,8 @@ final class Availability {
             .toArray(Need[]::new);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   boolean isFor(Catalog other) {
-    return onlyFor == null || onlyFor == other;
+    return onlyFor == null || onlyFor.refersTo(other);
   }
 
   /** As {@link #inDoubt}, for training, which also knows of later gaps and rules. */
@@ -136,10 +140,9 @@ final class Availability {
   }
 
   /** The groups that serving may have been unable to answer in full: nearly always none. */
-  @SuppressWarnings("ReferenceEquality")
   Group[] inDoubt(Catalog catalog, long time, long asOf) {
     Settled known = settled;
-    if (known.catalog() == catalog && time >= known.time() && asOf >= known.asOf()) {
+    if (known.catalog().refersTo(catalog) && time >= known.time() && asOf >= known.asOf()) {
       return NO_GROUPS;
     }
     boolean staysMet = true;
@@ -150,7 +153,7 @@ final class Availability {
       staysMet = staysMet && need.staysMet(catalog, time, asOf);
     }
     if (staysMet) {
-      settled = new Settled(catalog, time, asOf);
+      settled = new Settled(new WeakReference<>(catalog), time, asOf);
     }
     return NO_GROUPS;
   }
