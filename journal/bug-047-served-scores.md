@@ -16,6 +16,13 @@ The library scores the sample in its own types, and the cluster verifies all of 
 Cost: a call, with a trial of the model, for every 8,000 rows of the sample. Scoring in doubles was not measured. Versions that are registered
 keep their files, and so their scores.
 
-A tester (a model) then found five more kinds. An MLflow signature in another order gave 0.996 for 0.218, and is now refused. Bins compared in 32 bits, and now
-do so in doubles; converting the whole pipeline to doubles failed, since the bins' operator gives floats. A wrapped HistGradientBoosting, `MaxAbsScaler(clip=True)`,
+A tester (a model) then found five more kinds. An MLflow signature in another order gave 0.996 for 0.218, and is now refused. Bins compared in 32 bits.
+Giving them doubles did not help, as the next paragraph tells. A wrapped HistGradientBoosting, `MaxAbsScaler(clip=True)`,
 `OrdinalEncoder` and isotonic calibration convert to other scores, and are refused. Any other fault of a converter is found only if the sample shows it.
+
+**Attempt to break it.** A tester (a model) tried 40 models, on 17,000 rows outside their sample, and found that the bins still differed: skl2onnx's converter
+casts to 32 bits whatever it is given, and the test could not fail. The move to doubles had also broken three things. Bins beside a `OneHotEncoder` were
+refused, a `Binarizer` put a value equal to its threshold above it (0.515 for 0.337), and a `Normalizer` before a tree divided a row of zeros by zero. Besides,
+a category of 2.5 was read otherwise than by `OneHotEncoder` and by LightGBM. `_cuts.py` now has converters of our own for bins, thresholds and one-hot
+categories, and LightGBM's categories are truncated. That `Normalizer`, bins inside an ensemble, `zero_as_missing` and nearest neighbours, whose ties fall
+differently, are refused. The new cases of `test_served_scores.py` failed before. Cost: two comparisons for each bin or category; not measured.

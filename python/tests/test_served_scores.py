@@ -10,11 +10,21 @@ import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
 from sklearn.calibration import CalibratedClassifierCV
+from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostingRegressor, VotingClassifier
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.neighbors import KNeighborsClassifier
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import KBinsDiscretizer, MaxAbsScaler, OrdinalEncoder, StandardScaler
+from sklearn.preprocessing import (
+    Binarizer,
+    KBinsDiscretizer,
+    MaxAbsScaler,
+    Normalizer,
+    OneHotEncoder,
+    OrdinalEncoder,
+    StandardScaler,
+)
 from sklearn.tree import DecisionTreeClassifier
 from xgboost import XGBClassifier
 
@@ -47,24 +57,56 @@ def register(client: furrow.Client, model: object, sample: pd.DataFrame = SAMPLE
     [
         (make_pipeline(SimpleImputer(), StandardScaler(), DecisionTreeClassifier(random_state=1)), "months"),
         (LGBMClassifier(n_estimators=5, min_child_samples=2, n_jobs=1, verbose=-1), "debt"),
-        (make_pipeline(KBinsDiscretizer(11, encode="onehot-dense"), LogisticRegression()), "debt"),
         (HistGradientBoostingRegressor(max_iter=5, min_samples_leaf=2), "debt"),
     ],
-    ids=["scaled tree", "lightgbm", "bins", "histogram"],
+    ids=["scaled tree", "lightgbm", "histogram"],
 )
 def test_a_value_beside_a_threshold_takes_the_librarys_branch(
     client: furrow.Client, model: Any, column: str
 ) -> None:
     only = SAMPLE.assign(**{other: 0.0 for other in FEATURES if other != column})
-    version = register(client, model.fit(only, LABELS), only)
+    assert_served_as_its_own(client, model, only)
+
+
+@pytest.mark.parametrize(
+    "cuts",
+    [
+        # The edge, 5,000,990.1, is in 32 bits the same as the debt just under it.
+        [(KBinsDiscretizer(2, encode="ordinal", strategy="uniform"), [1])],
+        [(KBinsDiscretizer(2, encode="onehot-dense", strategy="uniform"), [1]), (StandardScaler(), [0])],
+        [(Binarizer(threshold=101), [0])],
+        [(OneHotEncoder(handle_unknown="ignore", drop="first"), [0]), (KBinsDiscretizer(2), [1])],
+    ],
+    ids=["numbered bins", "bins and a scaler", "threshold", "bins and categories"],
+)
+def test_a_value_at_an_edge_falls_in_the_librarys_class(client: furrow.Client, cuts: list[Any]) -> None:
+    model = make_pipeline(make_column_transformer(*cuts, sparse_threshold=0), LogisticRegression())
+    assert_served_as_its_own(client, model, SAMPLE.assign(debt=SAMPLE["debt"] + 0.1))
+
+
+def test_a_fraction_among_categories_is_read_as_the_library_reads_it(client: furrow.Client) -> None:
+    sample = SAMPLE.assign(debt=7.0 + LABELS)
+    rows = pd.DataFrame({"months": 0.0, "debt": [7.5, 8.5]}, index=[900, 901])
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+    encoder = make_column_transformer((OneHotEncoder(handle_unknown="ignore"), [1]), sparse_threshold=0)
+    trees = LGBMClassifier(n_estimators=2, n_jobs=1, verbose=-1)
+
+    assert_served_as_its_own(client, make_pipeline(encoder, LogisticRegression()), sample, rows)
+    assert_served_as_its_own(client, trees, sample, rows, categorical_feature=[1])
+
+
+def assert_served_as_its_own(
+    client: furrow.Client, model: Any, sample: pd.DataFrame, rows: pd.DataFrame = ROWS, **options: Any
+) -> None:
+    version = register(client, model.fit(sample, LABELS, **options), sample)
     client.record("served", version, "review", passed=True)
     client.promote("served", version)
 
     answer = client.post(
-        "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(ROWS.index)}]}
+        "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(rows.index)}]}
     )
 
-    own = model.predict_proba(ROWS)[:, 1] if hasattr(model, "predict_proba") else model.predict(ROWS)
+    own = model.predict_proba(rows)[:, 1] if hasattr(model, "predict_proba") else model.predict(rows)
     np.testing.assert_allclose(answer["outputs"][0]["data"], own, atol=1e-5)
 
 
@@ -98,8 +140,25 @@ def test_a_scaler_that_is_hidden_before_a_tree_is_refused(client: furrow.Client)
         CalibratedClassifierCV(LogisticRegression(), method="isotonic", cv=2),
         make_pipeline(MaxAbsScaler(clip=True), LogisticRegression()),
         make_pipeline(OrdinalEncoder(), LogisticRegression()),
+        KNeighborsClassifier(),
+        LGBMClassifier(n_estimators=2, zero_as_missing=True, n_jobs=1, verbose=-1),
+        make_pipeline(Normalizer(), DecisionTreeClassifier()),
+        VotingClassifier(
+            [("card", make_pipeline(KBinsDiscretizer(2, encode="ordinal"), LogisticRegression()))],
+            voting="soft",
+            flatten_transform=False,
+        ),
     ],
-    ids=["wrapped histogram", "isotonic", "clipped", "ordinal"],
+    ids=[
+        "wrapped histogram",
+        "isotonic",
+        "clipped",
+        "ordinal",
+        "neighbours",
+        "zeros",
+        "normalized tree",
+        "wrapped bins",
+    ],
 )
 def test_a_part_that_converts_to_other_scores_is_refused(client: furrow.Client, model: Any) -> None:
     with pytest.raises(ValueError, match="would be served with other scores"):

@@ -10,14 +10,16 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from furrow._cuts import converters
 from furrow._nulls import refuse_nulls, route_nulls, try_nulls
-from furrow._parts import cuts_into_bins, require_faithful
+from furrow._parts import cuts_into_bins, require_doubles, require_faithful
 from furrow._precision import (
     compare_in_doubles,
     computes_before_trees,
     histogram_splits,
     impute_doubles,
     lightgbm_splits,
+    truncate_categories,
 )
 
 _OPSET = 15
@@ -83,11 +85,12 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
     bins = hasattr(last, "_predictors")
     _require_no_categories(getattr(last, "is_categorical_", None) is not None)
     if bins or cuts_into_bins(model) or computes_before_trees(graph):
-        if _hides_arithmetic(last):
+        if cuts_into_bins(last) or _hides_arithmetic(last):
             raise ValueError(
-                f"a {type(last).__name__} that transforms values for its own trees would be served with other"
-                " scores; put the transformers first in a Pipeline"
+                f"a {type(last).__name__} that transforms values for its own trees or bins would be served"
+                " with other scores; put the transformers first in a Pipeline"
             )
+        require_doubles(model)
         # As scikit-learn does, transform in doubles and only then round for the last step.
         graph = _convert(
             make_pipeline(*before, CastTransformer(dtype=np.float32), last), len(columns), np.float64
@@ -121,7 +124,7 @@ def _convert(model: Any, width: int, row_type: type) -> Any:
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
         options={"zipmap": False} if hasattr(model, "predict_proba") else None,
         target_opset={"": _OPSET, "ai.onnx.ml": 3},
-        custom_conversion_functions={SimpleImputer: impute_doubles} if doubles else None,
+        custom_conversion_functions=converters() | ({SimpleImputer: impute_doubles} if doubles else {}),
     )
 
 
@@ -153,6 +156,7 @@ def _lightgbm(model: Any, columns: list[str]) -> Exported:
         numbered._classes = np.arange(len(model.classes_))  # The converter fails on booleans and floats.
     graph = convert_lightgbm(numbered, initial_types=_row_type(columns), zipmap=False, target_opset=_OPSET)
     compare_in_doubles(graph, lightgbm_splits(booster))
+    truncate_categories(graph)
     return _exported(graph, lambda rows: _estimate(model, rows))
 
 

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from furrow._precision import ensembles
+from furrow._precision import ensembles, require_opset
 
 _TRIED_ROWS = 1_000
 _MOST_FOR_A_COLUMN = 20
@@ -71,6 +71,4 @@ def refuse_nulls(graph: Any, output: str, columns: list[int]) -> None:
             helper.make_node("Add", ["furrow_score", "furrow_zero_or_nan"], [output]),
         ]
     )
-    standard = [opset for opset in graph.opset_import if opset.domain == ""]
-    for opset in standard or [graph.opset_import.add(domain="")]:
-        opset.version = max(opset.version, _BROADCASTING_OPSET)
+    require_opset(graph, _BROADCASTING_OPSET)

@@ -19,6 +19,12 @@ def cuts_into_bins(model: Any) -> bool:
     return any(type(part).__name__ in ("KBinsDiscretizer", "Binarizer") for part in _parts(model))
 
 
+def require_doubles(model: Any) -> None:
+    """In doubles, a Normalizer's converter divides a row of zeros by zero."""
+    if any(type(part).__name__ == "Normalizer" for part in _parts(model)):
+        raise ValueError("with trees or bins, a Normalizer would be served with other scores; leave it out")
+
+
 def require_faithful(model: Any, last: Any) -> None:
     """Refuses what converts to a graph with other scores, on rows that a sample may well lack."""
     for part in _parts(model):
@@ -31,6 +37,8 @@ def require_faithful(model: Any, last: Any) -> None:
             advice = "use a OneHotEncoder, or the numbers themselves"
         elif name == "IsotonicRegression":
             advice = 'calibrate with method="sigmoid"'
+        elif hasattr(part, "kneighbors"):
+            advice = "it would choose otherwise among neighbours that are equally near"
         else:
             continue
         raise ValueError(f"this model's {name} would be served with other scores; {advice}")

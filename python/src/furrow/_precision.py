@@ -24,6 +24,7 @@ _COPYING = {
     "Slice",
 }
 _ML_OPSET_WITH_DOUBLES = 3
+_OPSET_WITH_MOD = 10
 
 
 def ensembles(graph: Any) -> list[Any]:
@@ -84,12 +85,52 @@ def compare_in_doubles(graph: Any, splits: Iterable[Split]) -> None:
             node.attribute[0].i = TensorProto.DOUBLE
 
 
+def truncate_categories(graph: Any) -> None:
+    """LightGBM drops a category's fraction, where the graph would find 2.5 equal to no category."""
+    from onnx import helper, numpy_helper
+
+    (ensemble,) = ensembles(graph)
+    attributes = {attribute.name: attribute for attribute in ensemble.attribute}
+    splits = zip(attributes["nodes_featureids"].ints, attributes["nodes_modes"].strings, strict=True)
+    is_category = np.zeros(graph.graph.input[0].type.tensor_type.shape.dim[1].dim_value)
+    is_category[[feature for feature, mode in splits if mode == b"BRANCH_EQ"]] = 1
+    if not is_category.any():
+        return
+    graph.graph.initializer.extend(
+        [
+            numpy_helper.from_array(np.ones(1), "furrow_one"),
+            numpy_helper.from_array(is_category, "furrow_mask"),
+        ]
+    )
+    row = ensemble.input[0]
+    ensemble.input[0] = "furrow_whole"
+    for node in [
+        helper.make_node("Sub", [row, "furrow_dropped"], ["furrow_whole"]),
+        helper.make_node("Mul", ["furrow_fraction", "furrow_mask"], ["furrow_dropped"]),
+        helper.make_node("Mod", [row, "furrow_one"], ["furrow_fraction"], fmod=1),
+    ]:
+        graph.graph.node.insert(0, node)
+    require_opset(graph, _OPSET_WITH_MOD)
+
+
+def require_opset(graph: Any, version: int) -> None:
+    """Raises the version of the standard operators to at least this one."""
+    standard = [opset for opset in graph.opset_import if opset.domain == ""]
+    for opset in standard or [graph.opset_import.add(domain="")]:
+        opset.version = max(opset.version, version)
+
+
 def lightgbm_splits(booster: Any) -> Iterator[Split]:
     for number, tree in enumerate(booster.dump_model()["tree_info"]):
         nodes = [tree["tree_structure"]]
         for node in nodes:
             if "threshold" in node:
                 nodes += [node["left_child"], node["right_child"]]
+                if node["missing_type"] == "Zero":
+                    raise ValueError(
+                        "a model with zero_as_missing would be served with other scores; train it with nulls"
+                        " in place of those zeros"
+                    )
                 if node["decision_type"] == "<=":
                     yield number, node["split_feature"], node["threshold"]
 
