@@ -10,4 +10,8 @@
 
 **Test.** `ParquetTest`, on files that pyarrow wrote. The old writer's file is one of those with its logical type hidden.
 
-**Cost.** Two more queries of the footer for each file.
+**Cost.** One more query of the footer for each file.
+
+**Attempt to break it.** A tester (a model) saw the tests fail without the fix, and found two siblings. An INT96 time beside a name that differs only in case
+was read in the table's zone, five hours off, and a wide decimal in a list was rounded in a label file. All that the footer says is now matched by position, and
+counts however deep it lies. `ParquetTest` has both. Nested columns and 3,000 columns were right.

@@ -25,11 +25,23 @@ final class ParquetSource {
   /** DuckDB reads a decimal with more as a double. */
   private static final int MOST_DIGITS = 38;
 
-  private static final String ONLY_CONVERTED =
-      "SELECT name FROM parquet_schema(%s) WHERE converted_type ^@ 'TIMESTAMP' AND logical_type IS NULL";
+  private static final String COLUMNS =
+      """
+      SELECT name, coalesce(num_children, 0) AS children, coalesce(precision, 0) AS digits,
+        type = 'INT96' AS int96, converted_type ^@ 'TIMESTAMP' AND logical_type IS NULL AS converted
+      FROM parquet_schema(%s)""";
 
-  /** A column by its own name. DuckDB renames one that differs from another only in case. */
-  private record Stored(String name, int digits) {}
+  /**
+   * A column by its own name. DuckDB renames one that differs from another only in case.
+   *
+   * @param digits of its widest decimal, however deep that lies
+   * @param isConverted whether it is a time with a converted type and no logical one
+   */
+  private record Stored(String name, int digits, boolean isInt96, boolean isConverted) {
+    Stored holding(Stored inner) {
+      return new Stored(name, Math.max(digits, inner.digits), isInt96, isConverted);
+    }
+  }
 
   private final List<Stored> stored = new ArrayList<>();
   private final Duck duck;
@@ -48,14 +60,19 @@ final class ParquetSource {
 
   /** The footer lists a tree of columns depth first, from its root. */
   private void readColumns() {
-    List<String> cells =
-        texts(
-            "SELECT name, coalesce(num_children, 0) AS children, coalesce(precision, 0) AS digits FROM parquet_schema(%s)");
+    List<String> cells = texts(COLUMNS);
     int nested = 0;
-    for (int at = 3; at < cells.size(); at += 3) {
+    for (int at = 5; at < cells.size(); at += 5) {
+      Stored column =
+          new Stored(
+              cells.get(at),
+              Integer.parseInt(cells.get(at + 2)),
+              Boolean.parseBoolean(cells.get(at + 3)),
+              Boolean.parseBoolean(cells.get(at + 4)));
       if (nested == 0) {
-        stored.add(new Stored(cells.get(at), Integer.parseInt(cells.get(at + 2))));
+        stored.add(column);
       } else {
+        stored.add(stored.removeLast().holding(column));
         nested--;
       }
       nested += Integer.parseInt(cells.get(at + 1));
@@ -130,16 +147,22 @@ final class ParquetSource {
    * does for a column without a zone. A time with only a converted type is UTC, by the format.
    */
   private List<String> unmarkedInstants(String read) {
-    List<String> utc = texts(ONLY_CONVERTED);
-    if (texts("SELECT created_by FROM parquet_file_metadata(%s) WHERE created_by ^@ 'impala'")
-        .isEmpty()) {
-      utc.addAll(texts("SELECT name FROM parquet_schema(%s) WHERE type = 'INT96'"));
+    boolean fromImpala =
+        !texts("SELECT created_by FROM parquet_file_metadata(%s) WHERE created_by ^@ 'impala'")
+            .isEmpty();
+    List<Duck.Column> columns = duck.columns(read);
+    List<String> instants = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      Stored column = stored.get(index);
+      String type = columns.get(index).type();
+      if ((column.isConverted() || (column.isInt96() && !fromImpala))
+          && type.startsWith("TIMESTAMP")
+          && !type.endsWith("]")
+          && !isLocalInArrow(column.name())) {
+        instants.add(columns.get(index).name());
+      }
     }
-    return duck.columns(read).stream()
-        .filter(column -> column.type().startsWith("TIMESTAMP") && !column.type().endsWith("]"))
-        .map(Duck.Column::name)
-        .filter(name -> utc.contains(name) && !isLocalInArrow(name))
-        .toList();
+    return instants;
   }
 
   private boolean isLocalInArrow(String column) {

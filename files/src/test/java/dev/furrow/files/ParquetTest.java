@@ -7,6 +7,7 @@ import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,21 @@ class ParquetTest {
   void aDecimalThatWouldBeReadAsADoubleIsRefused() {
     assertThatThrownBy(() -> Samples.read(FROM_PYARROW.resolve("bignumeric.parquet")))
         .hasMessageContaining("over 38 digits");
+  }
+
+  @Test
+  void anInt96TimeIsInUtcBesideOneThatDiffersOnlyInCase() {
+    assertThat(Samples.read(FROM_PYARROW.resolve("two-int96.parquet")))
+        .containsExactly("7 1 2026-03-14T09:30:00.000000Z fee 12.50");
+  }
+
+  @Test
+  void aWideDecimalInAListIsRefusedWhereEveryColumnIsKept() {
+    InputFile file = InputFile.list(List.of(FROM_PYARROW.resolve("bignumeric-list.parquet"))).getFirst();
+    try (Duck duck = new Duck()) {
+      assertThatThrownBy(() -> new ParquetSource(duck, file).wholeRelation())
+          .hasMessageContaining("owed holds decimals of over 38 digits");
+    }
   }
 
   /** The file's time has lost its logical type, which writers before 2019 did not have. */
