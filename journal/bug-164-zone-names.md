@@ -12,3 +12,7 @@ that only one offset has was turned down, since that set changes with the JDK's 
 **Test.** `TimeReaderTest`.
 
 **Cost.** A table whose times say `EDT` or `CET` now needs a `time_zone`. Each such time takes a search of its text; not measured.
+
+**Attempt to break it.** A tester (a model) saw the test fail without the fix, and found no wrong instant, but needless refusals: ids without a slash, such as
+`Japan` under `VV`, the table's own `ET` under `v`, and `Greenwich Mean Time`. They now pass. Taking a year-round name under `z` too was tried and dropped,
+since it read July's `CET` as summer time. `TimeReaderTest` has each.

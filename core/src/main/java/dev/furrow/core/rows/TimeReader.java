@@ -153,8 +153,9 @@ final class TimeReader {
     if (offset != null || named == null) {
       return resolve(date, time, offset != null ? offset : zone);
     }
+    String pattern = Objects.requireNonNull(rules.format());
     LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
-    return resolve(date, time, ZoneNames.meant(text, local, named, Objects.requireNonNull(zone)));
+    return resolve(date, time, ZoneNames.meant(text, pattern, local, named, Objects.requireNonNull(zone)));
   }
 
   private long yearFirst(String text) {

@@ -5,13 +5,18 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What a zone's name in a time means. The JDK takes any region that uses it, as for CST or IST. */
 final class ZoneNames {
-  private static final DateTimeFormatter SHORT = DateTimeFormatter.ofPattern("z", Locale.ENGLISH);
-  private static final DateTimeFormatter LONG = DateTimeFormatter.ofPattern("zzzz", Locale.ENGLISH);
+  /** Such as EDT, which tells the offset. */
+  private static final List<DateTimeFormatter> SEASONAL = formatters("z", "zzzz");
+
+  /** Such as ET, which holds all year. */
+  private static final List<DateTimeFormatter> GENERIC = formatters("v", "vvvv");
 
   private ZoneNames() {}
 
@@ -20,24 +25,37 @@ final class ZoneNames {
    *
    * @param declared the table's zone, whose own names are understood
    */
-  static ZoneId meant(String text, LocalDateTime local, ZoneId guessed, ZoneId declared) {
-    boolean isRegion = guessed.getId().contains("/") && has(text, guessed.getId());
+  static ZoneId meant(String text, String pattern, LocalDateTime local, ZoneId guessed, ZoneId declared) {
+    boolean isRegion = pattern.contains("VV") || (guessed.getId().contains("/") && has(text, guessed.getId()));
     if (isRegion || guessed.getRules().isFixedOffset()) {
       return guessed;
     }
-    if (has(text, "GMT")) {
+    if (has(text, "GMT") || has(text, "Greenwich Mean Time")) {
       return ZoneOffset.UTC;
     }
     for (ZoneOffset offset : declared.getRules().getValidOffsets(local)) {
       ZonedDateTime time = ZonedDateTime.ofStrict(local, offset, declared);
-      if (has(text, SHORT.format(time)) || has(text, LONG.format(time))) {
+      if (names(text, time, SEASONAL)) {
         return offset;
       }
+    }
+    if (pattern.contains("v") && names(text, local.atZone(declared), GENERIC)) {
+      return declared;
     }
     throw Cell.bad(
         text,
         "has a zone's name, which several zones may share; write its offset, or give the definition"
             + " the time_zone that has this name on this day (for a file, --time-zone)");
+  }
+
+  private static List<DateTimeFormatter> formatters(String... patterns) {
+    return Stream.of(patterns)
+        .map(pattern -> DateTimeFormatter.ofPattern(pattern, Locale.ENGLISH))
+        .toList();
+  }
+
+  private static boolean names(String text, ZonedDateTime time, List<DateTimeFormatter> styles) {
+    return styles.stream().anyMatch(style -> has(text, style.format(time)));
   }
 
   private static boolean has(String text, String name) {

@@ -41,6 +41,9 @@ class TimeReaderTest {
                         |    | d.M.yy HH:mm z   | 1.7.27 09:30 UTC              | 2027-07-01T09:30:00Z
                         |    | d.M.yy HH:mm z   | 1.7.27 09:30 GMT+02:00        | 2027-07-01T07:30:00Z
                         |    | d.M.yy HH:mm VV  | 1.7.27 09:30 Asia/Tokyo       | 2027-07-01T00:30:00Z
+                        |    | d.M.yy HH:mm VV  | 1.7.27 09:30 Japan            | 2027-07-01T00:30:00Z
+          US/Eastern    |    | d.M.yy HH:mm v   | 1.7.27 09:30 ET               | 2027-07-01T13:30:00Z
+                        |    | d.M.yy H zzzz    | 1.7.27 9 Greenwich Mean Time  | 2027-07-01T09:00:00Z
                         | s  |                  | 1800000000.25                 | 2027-01-15T08:00:00.25Z
                         | ms |                  | 1800000000001                 | 2027-01-15T08:00:00.001Z
                         | ns |                  | 1800000000000001999           | 2027-01-15T08:00:00.000001Z
@@ -60,6 +63,7 @@ class TimeReaderTest {
                         |   | yyyy-dd-MM | 2027-01-31           | time_format
                         |   | d.M.yy H z | 1.7.27 9 CST         | zone's name
           Europe/London |   | d.M.yy H z | 1.1.27 9 BST         | zone's name
+          Europe/Prague |   | d.M.yy H z | 1.7.27 9 CET         | zone's name
                         | s |            | 1800000000000        | outside the years
           Europe/Prague |   |            | 2027-03-28 02:30     | does not exist
           Europe/Prague |   |            | 2027-10-31 02:30     | happens twice
