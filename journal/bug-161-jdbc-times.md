@@ -10,4 +10,7 @@
 
 **Test.** `BodyTest`.
 
-**Cost.** Events that were sent before keep their cut times, so sending one again adds a row.
+**Cost.** Events that were sent before keep their cut times, so sending one again adds a row. A `java.sql.Date` now needs the table's `time_zone`.
+
+**Attempt to break it.** A tester (a model) saw the test fail without the fix, and found that a score's `inputs` and `post` still cut a `Timestamp`. Every body
+now has these spellings, and `BodyTest` shows it.

@@ -20,15 +20,20 @@ import tools.jackson.databind.module.SimpleModule;
 public record Body(String contentType, byte[] bytes) {
   static final Body EMPTY = new Body("application/json", new byte[0]);
 
-  /** A null that is left out would read as a column that the writer lacks. */
-  private static final JsonMapper ROWS =
+  private static final JsonMapper CALLS =
       Json.MAPPER
           .rebuild()
-          .changeDefaultPropertyInclusion(all -> all.withValueInclusion(JsonInclude.Include.ALWAYS))
           .addModule(
               new SimpleModule()
                   .addSerializer(Timestamp.class, spelt(Timestamp::toInstant))
                   .addSerializer(Date.class, spelt(Date::toLocalDate)))
+          .build();
+
+  /** A null that is left out would read as a column that the writer lacks. */
+  private static final JsonMapper ROWS =
+      CALLS
+          .rebuild()
+          .changeDefaultPropertyInclusion(all -> all.withValueInclusion(JsonInclude.Include.ALWAYS))
           .build();
 
   /** Any value that Jackson can write, such as a record, a map, or a list of rows. */
@@ -36,9 +41,11 @@ public record Body(String contentType, byte[] bytes) {
     return new Body("application/json", ROWS.writeValueAsBytes(value));
   }
 
-  /** One of the client's own requests, without the fields that are not set. */
+  /** A request, without the fields that are not set. Only rows come as a list or an array. */
   static Body call(Object request) {
-    return new Body("application/json", Json.bytes(request));
+    return request instanceof Collection<?> || request instanceof Object[]
+        ? json(request)
+        : new Body("application/json", CALLS.writeValueAsBytes(request));
   }
 
   /** Jackson would write JDBC's times as instants, to the millisecond. */

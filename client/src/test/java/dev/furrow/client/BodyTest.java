@@ -3,10 +3,12 @@ package dev.furrow.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.EntityKey;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,23 @@ class BodyTest {
 
     assertThat(json(Timestamp.from(Instant.parse(time)), Date.valueOf("2026-03-14")))
         .isEqualTo("[\"%s\",\"2026-03-14\"]", time);
+  }
+
+  @Test
+  void rowsThatArePostedKeepTheirNulls() {
+    assertThat(Body.call(List.of(new Payment(7, null))).bytes())
+        .asString(UTF_8)
+        .contains("\"amount\":null");
+  }
+
+  @Test
+  void aScoresInputsKeepJdbcTimesToo() {
+    String time = "2026-03-14T09:30:22.123456Z";
+    ScoreRequest request =
+        ScoreRequest.of("risk", EntityKey.of(7))
+            .withInputs(Map.of("applied", Timestamp.from(Instant.parse(time))));
+
+    assertThat(Request.score(request).body().bytes()).asString(UTF_8).contains(time);
   }
 
   private static String json(Object... rows) {
