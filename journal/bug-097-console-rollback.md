@@ -10,3 +10,7 @@ when it can't be confirmed. A move whose answer was lost makes its own dry run f
 the dialog, which would otherwise switch the button off first.
 
 Cost: a dry run every 5 s for each open dialog, and two while it is refused.
+
+**Attempt to break it.** A tester (a model) lost a move's answer and then chose another version, whose dry run got no answer. The button was on, and said "Roll
+back to v1" for a move to v2. It now stays on only for the version whose move has no verdict, and drops its label with the choice. `rollback.spec.js` shows it.
+A closed dialog asks nothing more.

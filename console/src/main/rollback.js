@@ -124,12 +124,14 @@ function openDialog({ model, alias, version: expect, target, targets }, live) {
 
   // A move whose answer was lost makes its own dry run fail, and must still be confirmable.
   function offer() {
-    confirm.disabled = sending || !(allowed || unsettled.size > 0);
+    const isRetry = [...unsettled.keys()].some((sent) => JSON.parse(sent).to === order().to);
+    confirm.disabled = sending || !(allowed || isRetry);
   }
 
   function rehearse() {
     const asked = order();
     allowed = false;
+    fill(confirm, "Roll back");
     offer();
     const region = live.region(
       () => dryRun(path, asked),

@@ -88,3 +88,15 @@ test("a move whose answer was lost can be confirmed again, and happens once", as
   await confirm.click();
   await expect(page.getByRole("main")).toContainText("Rolled champion back from v3 to v2");
 });
+
+test("a lost answer lets no other move pass untried", async ({ page }) => {
+  await promoteEach("undecided", [TOTAL, TOTAL, TOTAL]);
+  const { dialog, confirm } = await openDialog(page, "undecided");
+  await page.route("**/rollback", (route) => route.abort());
+  await confirm.click();
+  await expect(confirm).toBeEnabled();
+
+  await dialog.getByLabel("Return to").selectOption("1");
+  await expect(confirm).toBeDisabled();
+  await expect(confirm).not.toContainText("v2");
+});
