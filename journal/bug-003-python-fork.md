@@ -11,3 +11,6 @@ ones, and leaves the parent's alone. The id is compared at each call, since a se
 on the released client.
 
 Cost: one `getpid` a call, and a new connection for each child. Not measured.
+
+**Attempt to break it.** A tester (a model) forked children and grandchildren while the parent's threads were in calls, and had them close the client. Each got
+its own scores.

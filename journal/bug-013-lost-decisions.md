@@ -15,3 +15,6 @@ the file at its start adds `unclean_stop` to the audit log.
 
 Cost: a CRC of 24 bytes for each id that is written out, and one synced file at each start; not measured. One in 4,095 mistyped ids is
 also said to be possibly lost. An id from before the upgrade has no check digits, and gets the plain 404.
+
+**Attempt to break it.** A tester (a model) paged through and explained live and replayed decisions across two orderly stops and a kill, and mistyped ids in
+four ways. Only the kill was audited, and no mistyped id passed for issued.

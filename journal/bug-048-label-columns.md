@@ -13,3 +13,6 @@ output is refused for a key that it would guard with an apostrophe.
 
 Cost: some columns that were numbers are text, and nested JSON is a JSON column in Parquet and no longer a list or a struct. The speed
 of reading JSON labels was not measured.
+
+**Attempt to break it.** A tester (a model) tried columns of mixed kinds, signed and bare fractions, folders of differing types, and names that differ only in
+case. The names are refused. A decimal of over 38 digits in a list was rounded, which bug 163's file covers.

@@ -14,3 +14,6 @@ Cost: one more field in a load's record, which is absent in those of earlier rel
 under a folder that is named for one of its table's columns is read twice. Not measured.
 
 Its test also found that `loads stage` and `resume` refused every row of a patch, whose absent range was read as an empty one.
+
+**Attempt to break it.** A tester (a model) killed a loader that had an encoding, a decimal mark, a null, a time format and a zone, and resumed it twice, naming
+only the encoding, in another spelling. The rows were right.

@@ -16,3 +16,7 @@ Cost: a pass in Python over each object column of a frame. Not measured.
 
 A tester (a model) then found that Arrow drops the zone of a `category` column of times, which moved them by four hours. They are now decoded first, and
 `test_values.py` shows it.
+
+**Attempt to break it.** A tester (a model) sent frames with indexes of five shapes, Arrow-backed and nullable types, categories and mixed zones, and rounded
+amounts through Feast. None changed. A request's `inputs` still take a `long` such as `1.2e18` as written, since recorded decisions must replay. pandas itself
+drops the zone of a `category` column that it writes to Parquet, so such a file holds local times for any reader.

@@ -10,3 +10,6 @@ Answers that are not live are left out, and don't count against `--limit`.
 `FileCommandsTest` and `ExactValuesTest` show it.
 
 Cost: none measured. A job's answers can no longer be exported as labels.
+
+**Attempt to break it.** A tester (a model) exported text, numbers and keys of mixed kinds to all three formats, and trained on each. Every row gave its
+decision's score.

@@ -7,3 +7,5 @@ The writer now decodes strictly, and refuses the frame with the field's name, fo
 `SparkWriterTest.textInAnotherEncodingIsRefusedInKeysAndValues` shows it.
 
 Cost: a decoder for each text. Not measured.
+
+**Attempt to break it.** A tester (a model) read the other conversions of `RowConverter` and ran its test, but tried no new frames.

@@ -12,3 +12,6 @@ failed before the change.
 
 Cost: a tab that is closed without signing out leaves its id, about 60 bytes and no secret, in `localStorage`. A reload that the node does
 not answer needs a new sign-in.
+
+**Attempt to break it.** A tester (a model) signed out in a copy while the first tab had a rollback's dialog open, and signed out and in again while a copy was
+on another page. In Chromium, each ended the old session and spared the new one.

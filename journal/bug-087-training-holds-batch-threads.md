@@ -12,3 +12,5 @@ largest call is kept for small ones.
 **Tests.** `BatchThreadsTest`, `FairPoolTest` and `HedgeTest`. The first version of `BatchThreadsTest` passed on `7a663c9`, since its labels were spread over 16 short tasks.
 
 **Cost.** One more turn in a queue for each 100 ms of training; not measured. One team now gets three quarters of the memory for training calls, not all.
+
+**Attempt to break it.** A tester (a model) ran both scripts that first showed it, which pass, and tried nothing further.

@@ -9,3 +9,5 @@
 **Test.** `BatchThreadsTest.rowsAreStagedWhileTheNightlyJobRuns`, which fails on `7a663c9`.
 
 **Cost.** The check of checkpoints has half as many threads as before; not measured.
+
+**Attempt to break it.** A tester (a model) ran the script that first showed it, which passes, and tried nothing further.

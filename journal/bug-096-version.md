@@ -9,3 +9,5 @@
 **Test.** `VersionTest` holds the program's version against the changelog's newest heading and the other files that state it.
 
 **Cost.** The Spark jar and the image have new names.
+
+**Attempt to break it.** A tester (a model) ran the script that first showed it, which passes.

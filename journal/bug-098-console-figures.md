@@ -14,3 +14,6 @@
 explanation on its way to the page.
 
 Cost: none. Evidence that is recorded keeps its digits.
+
+**Attempt to break it.** A tester (a model) looked in Chromium at features fed by two Kafka topics, through a flood of rejects, its accepted gap, and a view's
+stop and resumption. Every figure was right.

@@ -9,3 +9,5 @@
 | The changelog let clients upgrade after the nodes | The old `load` and `patch` are refused until then, which it now says. | None |
 
 Cost: resuming a sealed load reads its files once more.
+
+**Attempt to break it.** A tester (a model) resumed a load that was already published, which did no harm, and tried nothing else of these.

@@ -11,3 +11,5 @@
 **Test.** `ParquetTest` and `test_values.py`.
 
 **Cost.** Printing and parsing each such value; not measured. Loading an old file again reports those rows as changed.
+
+**Attempt to break it.** A tester (a model) saw `ParquetTest` fail without the fix, and sent nullable 32-bit floats from Python, which were right.

@@ -11,3 +11,6 @@
 **Test.** `ProtocolsTest.aKeyThatAFloatHasRoundedIsRefused`.
 
 **Cost.** None known.
+
+**Attempt to break it.** A tester (a model) saw the test fail without the fix, and sent doubles of 16 and 17 digits as keys to reads, history, search, inference
+and Feast. All were refused, and sound keys passed.

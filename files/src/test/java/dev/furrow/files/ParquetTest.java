@@ -7,8 +7,8 @@ import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,7 +82,8 @@ class ParquetTest {
 
   @Test
   void aWideDecimalInAListIsRefusedWhereEveryColumnIsKept() {
-    InputFile file = InputFile.list(List.of(FROM_PYARROW.resolve("bignumeric-list.parquet"))).getFirst();
+    InputFile file =
+        InputFile.list(List.of(FROM_PYARROW.resolve("bignumeric-list.parquet"))).getFirst();
     try (Duck duck = new Duck()) {
       assertThatThrownBy(() -> new ParquetSource(duck, file).wholeRelation())
           .hasMessageContaining("owed holds decimals of over 38 digits");

@@ -155,7 +155,8 @@ final class TimeReader {
     }
     String pattern = Objects.requireNonNull(rules.format());
     LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
-    return resolve(date, time, ZoneNames.meant(text, pattern, local, named, Objects.requireNonNull(zone)));
+    return resolve(
+        date, time, ZoneNames.meant(text, pattern, local, named, Objects.requireNonNull(zone)));
   }
 
   private long yearFirst(String text) {

@@ -25,8 +25,10 @@ final class ZoneNames {
    *
    * @param declared the table's zone, whose own names are understood
    */
-  static ZoneId meant(String text, String pattern, LocalDateTime local, ZoneId guessed, ZoneId declared) {
-    boolean isRegion = pattern.contains("VV") || (guessed.getId().contains("/") && has(text, guessed.getId()));
+  static ZoneId meant(
+      String text, String pattern, LocalDateTime local, ZoneId guessed, ZoneId declared) {
+    boolean isRegion =
+        pattern.contains("VV") || (guessed.getId().contains("/") && has(text, guessed.getId()));
     if (isRegion || guessed.getRules().isFixedOffset()) {
       return guessed;
     }
