@@ -12,3 +12,7 @@ had nothing in its way.
 **Cost.** One new message between nodes, about once in 5 s for each model, caller and set of inputs. Not measured.
 
 **Tried since.** A tester (a model) read the change and reran its test, but tried no other sequence on nodes. Requests are still kept only in memory, so restarting every copy of a shard forgets a caller that has been silent since.
+
+**After a restart of all nodes.** A tester (a model) saw a version promoted, with a warning, 22 s into a kill of all nodes. It needed an input that nobody sent, and six scores were refused.
+Such a promotion now gets 503 until some node has been current for a minute, if the alias was held before they started. `ForgottenCallersTest` shows it. A rollback can't wait, and
+still only warns. A caller that is silent for that minute is still forgotten: the decision log has it, but is not searched. It costs such a promotion up to a minute.

@@ -38,6 +38,7 @@ final class Critique {
   private final Set<String> untriedCallers = new TreeSet<>();
   private long triedShards;
   private boolean called;
+  private boolean awaitsCallers;
 
   Critique(Stage.Cast cast) {
     this.cast = cast;
@@ -98,6 +99,19 @@ final class Critique {
   /** Whether the target was tried on every shard, and on each caller's requests. */
   boolean isThorough(int shards) {
     return triedShards == shards && untriedCallers.isEmpty();
+  }
+
+  /** The target needs new inputs, and no node has run long enough to know the holder's callers. */
+  void callersForgotten() {
+    awaitsCallers = true;
+    warnings.put(
+        "forgotten callers",
+        "version %d needs other inputs, and the nodes have only just started, so some callers may not have been heard"
+            .formatted(cast.target()));
+  }
+
+  boolean awaitsCallers() {
+    return awaitsCallers;
   }
 
   void untriedShards(long count) {

@@ -6,6 +6,7 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.Times;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
@@ -91,9 +92,15 @@ public final class Rehearsals {
     for (Stage.Purpose attempt : List.of(Stage.Purpose.MOVE, Stage.Purpose.PATIENT_MOVE)) {
       Critique critique = rehearse(attempt, cast);
       Rehearsal found = critique.rehearsal();
-      if (acceptsRefusals
-          || !found.refusals().isEmpty()
-          || critique.isThorough(node.shardCount())) {
+      if (acceptsRefusals || !found.refusals().isEmpty()) {
+        return found;
+      }
+      if (critique.awaitsCallers()) {
+        throw FurrowException.unavailable(
+            "%s version %d was not promoted: it needs other inputs, and the nodes have only just started, so they don't know yet what callers send (try again in a minute)"
+                .formatted(model.name(), version));
+      }
+      if (critique.isThorough(node.shardCount())) {
         return found;
       }
     }
@@ -125,6 +132,8 @@ public final class Rehearsals {
     long untried =
         node.shardCount()
             - reviews.stream().flatMap(review -> review.shards().stream()).distinct().count();
+    long forgottenBefore =
+        reviews.stream().mapToLong(Stage.Review::forgottenBefore).min().orElse(Times.BEGINNING);
     return IntStream.range(0, casts.size())
         .mapToObj(
             i -> {
@@ -134,10 +143,18 @@ public final class Rehearsals {
                   time);
               critique.untriedShards(untried);
               critique.silentNodes(silent);
-              critique.untriedInputs(newInputs(casts.get(i)), down);
+              List<String> newInputs = newInputs(casts.get(i));
+              critique.untriedInputs(newInputs, down);
+              if (!newInputs.isEmpty() && wasHeldAt(casts.get(i), forgottenBefore)) {
+                critique.callersForgotten();
+              }
               return critique;
             })
         .toList();
+  }
+
+  private boolean wasHeldAt(Stage.Cast cast, long time) {
+    return node.catalog().model(cast.model()).alias(cast.alias()).versionAt(time) != Alias.NONE;
   }
 
   private static Stage.Cast castOf(RollbackReadiness rollback) {

@@ -127,13 +127,15 @@ final class Stage {
   /**
    * @param shards those that were tried
    * @param takes for each cast, in order
+   * @param forgottenBefore see {@link FirstMinute}
    */
-  record Review(List<Integer> shards, List<List<Take>> takes) {}
+  record Review(List<Integer> shards, List<List<Take>> takes, long forgottenBefore) {}
 
   private final NodeContext node;
   private final Models models;
   private final Evaluators evaluators;
   private final RecentCalls calls;
+  private final FirstMinute firstMinute;
 
   /** One thread, so that looks take a core at most, and never stand before a move or a score. */
   private final Executor looks =
@@ -147,6 +149,7 @@ final class Stage {
     this.models = models;
     this.evaluators = evaluators;
     this.calls = calls;
+    firstMinute = new FirstMinute(node.timeline());
   }
 
   CompletableFuture<Review> play(Order order) {
@@ -218,7 +221,7 @@ final class Stage {
               for (int i = 0; i < takes.size(); i++) {
                 takes.get(i).addAll(auditions.get(i).stream().map(one -> one.take).toList());
               }
-              return new Review(List.copyOf(stores.keySet()), takes);
+              return new Review(List.copyOf(stores.keySet()), takes, firstMinute.forgottenBefore());
             });
   }
 
