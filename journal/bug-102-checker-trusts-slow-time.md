@@ -11,3 +11,6 @@ and a refusal is justified if it may have been. The special case is gone.
 **Test.** `TimeChecksTest`, in both directions.
 
 **Cost.** None to the product.
+
+**Review.** A tester (a model) that had written none of it found that the recorder's clock now excused a refusal for any reason, where the special case
+had asked that it name the view's lag. It must again.

@@ -48,8 +48,11 @@ class TimeChecksTest {
 
   @Test
   void aRefusalForABatchViewsLagIsJudgedByTheRecordersClock() {
-    assertThat(refusalInSlowTime(17)).isEmpty();
-    assertThat(refusalInSlowTime(15)).contains("was refused");
+    String late = "run_daily@v1 is 6s40ms behind, and run_batch_fed accepts a lag of 5s";
+    assertThat(refusalInSlowTime(17, late)).isEmpty();
+    assertThat(refusalInSlowTime(17, "run_topic is 6s behind")).contains("was refused");
+    assertThat(refusalInSlowTime(17, "run_daily@v1 is stopped")).contains("was refused");
+    assertThat(refusalInSlowTime(15, late)).contains("was refused");
   }
 
   @Test
@@ -58,11 +61,11 @@ class TimeChecksTest {
     assertThat(promotionInSlowTime(17)).contains("past its max_lag");
   }
 
-  private static String refusalInSlowTime(int moment) {
+  private static String refusalInSlowTime(int moment, String why) {
     Fact back = new Fact.Move(Model.BATCH_FED, false, false, Model.FED, 0, 0, 0, 0);
     Fact next = new Fact.Move(Model.BATCH_FED, false, false, Model.UNFED, 0, 2, 0, seconds(15));
     return slowTime()
-        .with(new Op<>(seconds(moment), seconds(moment), null, ErrorCode.REFUSED, "late", back))
+        .with(new Op<>(seconds(moment), seconds(moment), null, ErrorCode.REFUSED, why, back))
         .at(20, next)
         .objections(JUSTIFIED_REFUSALS);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class Deliveries {
   /** Time may be steered by this share without a lag showing it. */
   private static final long SLEW = Table.MAX_LAG / 1_000;
+
+  private static final Pattern LATE_VIEW =
+      Pattern.compile(
+          Table.DAILY.nameIn("") + "\\S* is (\\S+ behind|not current: its newest load)");
 
   private final NavigableMap<Long, Long> endsByPublication = new TreeMap<>(Map.of(0L, 0L));
   private final NavigableMap<Long, Long> notBefore = new TreeMap<>();
@@ -51,7 +56,10 @@ final class Deliveries {
             > Table.MAX_LAG + SLEW;
   }
 
-  /** Whether it may have been, at some instant from {@code from} on while a call ran. */
+  /**
+   * Whether it may have been, at some instant from {@code from} on while a call ran. The recorder's
+   * clock gives wide bounds, so it excuses only a refusal that names this lag.
+   */
   boolean mayBeLateDuring(Op<?> call, long from, long to) {
     return mayBeLateAt(to, call)
         || endsByPublication.subMap(from, false, to, true).keySet().stream()
@@ -63,7 +71,8 @@ final class Deliveries {
     Map.Entry<Long, Long> reached = reachedBy.ceilingEntry(instant);
     long moment = reached == null ? call.end() : Math.min(call.end(), reached.getValue());
     return instant - end > Table.MAX_LAG
-        || between(notBefore.floorEntry(end), Map.entry(instant, moment)) > Table.MAX_LAG;
+        || (LATE_VIEW.matcher(String.valueOf(call.message())).find()
+            && between(notBefore.floorEntry(end), Map.entry(instant, moment)) > Table.MAX_LAG);
   }
 
   private static long between(
