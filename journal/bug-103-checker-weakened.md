@@ -9,3 +9,11 @@
 **Tests.** `TimeChecksTest` and `BenchTest`.
 
 **Cost.** `BenchTest` takes 14 s longer.
+
+**Review.** A tester (a model) that had written none of the fixes compared every changed test with its former self. These were restored too, and pass:
+
+| Test | Had become | Now |
+|---|---|---|
+| `DeposedBrokerTest` | The heir refused connections | It accepts them and says nothing, which once left the admin client stuck. |
+| `UnrulyConnectionsTest` | 24 connections read nothing, one after another | Also 100 at once |
+| The protocol models | No entry followed a seating, and a retirement began half done | `addition` has three entries, and `departure` starts at the beginning. That takes two more CPU-minutes. |

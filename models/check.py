@@ -15,7 +15,7 @@ from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
 from explore import Model, Verdict, explore
-from gate import Addition, Gate, Outlived, Retirement, Seats
+from gate import Addition, Departure, Gate, Outlived, Retirement, Seats
 from loads import Loads
 from moves import Moves
 from reform import Reform
@@ -36,6 +36,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Gate,
         Addition,
         Retirement,
+        Departure,
         Seats,
         Outlived,
     )

@@ -212,13 +212,12 @@ class Change(Gate):
 
 
 class Addition(Change):
-    """Member 3 is seated."""
+    """Member 3 is seated, and then one more entry is written."""
 
     rules: ClassVar = {
         "known": "a candidate that its voter does not know of must have a committed seat",
     }
     new = frozenset({0, 1, 2, 3})
-    max_entries = 2
 
 
 class Retirement(Change):
@@ -252,6 +251,23 @@ class Retirement(Change):
         if known and membership(leader.disk.log) == membership(s.committed) == NEW:
             members = put(s.members, LEAVING, Member())
             yield "2 is dismissed", s._replace(members=members, dismissed=True)
+
+
+class Departure(Retirement):
+    """Member 2 is retired from the start, and then one more entry is written."""
+
+    rules: ClassVar = {}
+    max_entries = 3
+
+    def starts(self) -> list[State]:
+        def led_by(n: int) -> State:
+            leader = Member(Disk(1, n), True, frozenset({n}))
+            return State(put((Member(Disk(1, n)),) * 4, n, leader), frozenset({(1, n)}))
+
+        return [led_by(n) for n in (0, 1, 2)]  # Member 3 is just like member 1.
+
+    def quorum_sets(self, log: Log) -> tuple[frozenset[int], ...]:
+        return Gate.quorum_sets(self, log)
 
 
 class Seats(Change):

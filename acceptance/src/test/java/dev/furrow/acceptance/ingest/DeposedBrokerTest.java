@@ -36,7 +36,6 @@ class DeposedBrokerTest {
   private final int controllerCablePort = leaderPort + CabledBroker.PORTS;
 
   @Test
-  @SuppressWarnings("try") // One cable is taken away early.
   void itsEndDoesNotPassForTheTopicsAndReadingMovesToItsHeir() throws IOException {
     try (Cable toHeir = CabledBroker.cable(heirPort);
         Cable toLeader = CabledBroker.cable(leaderPort);
@@ -53,7 +52,7 @@ class DeposedBrokerTest {
               "watermark: caught_up, kafka: {brokers: '%s', topic: %s}"
                   .formatted(CabledBroker.address(leaderPort), TOPIC))) {
         accounts.awaitCaughtUp();
-        toHeir.close();
+        toHeir.cut();
         toLeader.cut();
         eventually().until(() -> partition(admin).isr().size() == 2);
         Event unseen = send(heir, 1);
@@ -71,10 +70,9 @@ class DeposedBrokerTest {
         accounts.awaitProblem("controller");
         assertThat(accounts.watermark()).isLessThan(sentAt);
 
-        try (var _ = CabledBroker.cable(heirPort)) {
-          accounts.awaitTotals(1, List.of(unseen, elsewhere));
-          accounts.awaitCaughtUp();
-        }
+        toHeir.mend();
+        accounts.awaitTotals(1, List.of(unseen, elsewhere));
+        accounts.awaitCaughtUp();
       } finally {
         leader.process().kill();
       }

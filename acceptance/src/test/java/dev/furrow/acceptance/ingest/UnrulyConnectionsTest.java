@@ -76,6 +76,15 @@ class UnrulyConnectionsTest {
   }
 
   @Test
+  void soDoThoseOfAHundredConnectionsAtOnce() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      join("GET /console/models.js HTTP/1.1\r\n\r\n".repeat(1_000));
+    }
+
+    await().during(Duration.ofSeconds(3)).atMost(Duration.ofMinutes(1)).until(this::servesOthers);
+  }
+
+  @Test
   void unfinishedHeadsMakeWayForOtherCallers() throws IOException {
     try (RawConnection regular = new RawConnection(node())) {
       assertThat(status(regular, whoAmI(CLUSTER.nodes().token()))).isEqualTo(200);
