@@ -29,10 +29,13 @@ class IdlePlansTest {
 
       shard.define(VIEW.formatted("later"));
       read(shard, "later@v1:n");
-      System.gc();
+      try {
+        System.gc();
+      } finally {
+        Reference.reachabilityFence(idle);
+      }
 
       assertThat(replaced.refersTo(null)).as("the replaced catalog is collected").isTrue();
-      Reference.reachabilityFence(idle);
     }
   }
 
