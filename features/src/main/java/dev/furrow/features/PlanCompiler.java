@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ final class PlanCompiler {
   private final Detail detail;
   private final List<FieldType> types;
   private final Map<FeatureRef, Integer> placed = new HashMap<>();
+  private final Set<FeatureRef> asked = new HashSet<>();
   private final Map<Field, Integer> inputs = new LinkedHashMap<>();
   private final Map<Integer, StoredDraft> stored = new LinkedHashMap<>();
   private final Map<Integer, List<Division.Member>> scans = new LinkedHashMap<>();
@@ -63,6 +65,7 @@ final class PlanCompiler {
     types = new ArrayList<>(Collections.nCopies(refs.size(), FieldType.LONG));
     for (int index = 0; index < refs.size(); index++) {
       place(refs.get(index), index);
+      asked.add(refs.get(index));
     }
   }
 
@@ -170,7 +173,7 @@ final class PlanCompiler {
   private void count(Feature feature, String expression) {
     characters += expression.length();
     if (catalog.cluster().isUpgraded(feature.state().definedAt())
-        || placed.containsKey(feature.ref())) {
+        || asked.contains(feature.ref())) {
       limitedCharacters += expression.length();
     }
     if (limitedCharacters > Plan.MAX_CHARACTERS) {

@@ -8,6 +8,7 @@ import dev.furrow.registry.Edition;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,11 +26,27 @@ class PlanLimitTest {
                complete_from: 2020-01-01T00:00:00Z, fields: {note: string}}
           """);
       String[] older = defineWordy(shard, "older");
+      String uses =
+          IntStream.range(0, FEATURES)
+              .mapToObj("u%1$d: 'older@v1:f%1$d'"::formatted)
+              .collect(joining(","));
+      String copies =
+          IntStream.range(0, FEATURES)
+              .mapToObj("c%1$d: {expr: u%1$d}"::formatted)
+              .collect(joining(","));
+      shard.apply(
+          "views: [{name: copies, version: 1, team: t, uses: {%s}, features: {%s}}]"
+              .formatted(uses, copies));
+      String[] derivedFirst =
+          Stream.concat(
+                  IntStream.range(0, FEATURES).mapToObj(n -> "copies@v1:c" + n), Stream.of(older))
+              .toArray(String[]::new);
       shard.upgrade();
       String[] newer = defineWordy(shard, "newer");
       String[] repeated = Collections.nCopies(FEATURES, older[0]).toArray(String[]::new);
 
       assertThat(shard.plan(older).size()).isEqualTo(FEATURES);
+      assertThat(shard.plan(derivedFirst).size()).isEqualTo(2 * FEATURES);
       assertThatThrownBy(() -> shard.plan(newer)).hasMessageContaining("characters of filters");
       assertThatThrownBy(() -> shard.plan(repeated)).hasMessageContaining("characters of filters");
     }
