@@ -66,4 +66,7 @@ Until it had stopped, such a survivor also handed those cuts to the empty nodes,
 
 A third tester (a model) began a patch while the survivor was cut off. After the recovery another table's patch got the same id, and the first loader published it.
 Load ids now go on from the next million after a recovery or a restore: `RestoreTest.noLoadTakesTheIdOfOneThatARecoveryLost`. Model versions and gaps are still
-numbered without holes; nobody has tried to do harm with those.
+numbered without holes.
+
+**Still open, and not yet attempted.** A fourth tester (a model) had a lost version's reviewer pass the model that took its number. It also showed that a Kafka table
+whose first HTTP row came in the lost time is not marked. `RestoreTest` has an expected failure for each.

@@ -11,6 +11,7 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,32 @@ class RestoreTest {
     assertThat(survivor.catalog().findLoad(lost)).isNull();
     assertThat(survivor.catalog().load(next).id()).isEqualTo(next);
     assertThat(survivor.begin("events", LoadState.Kind.PATCH, 0, 1)).isEqualTo(next + 1);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the number of a lost version")
+  void noVersionTakesTheNumberOfOneThatARecoveryLost() {
+    int lost = Harness.lending().register("spend@v1:total_30d");
+    Harness survivor = Harness.lending();
+    survivor.run(Actor.CLUSTER, new Command.RecoverRegistry(survivor.now(), "two disks burned"));
+
+    assertThat(survivor.register("spend@v1:purchases_1h"))
+        .as("the number of a lost version")
+        .isNotEqualTo(lost);
+  }
+
+  /** The survivor can't know whether the table got its first rows over HTTP in the lost time. */
+  @Test
+  @KnownBug(failsWith = "the gaps of a table with a topic")
+  void aRecoveryMarksATableWithATopicToo() {
+    Harness survivor = new Harness();
+    survivor.apply(
+        """
+        sources: [{name: fed, team: risk, entity: k, id: id, time: at, fields: {amount: long},
+                   watermark: caught_up, kafka: {brokers: 'localhost:9092', topic: fed}}]""");
+    survivor.run(Actor.CLUSTER, new Command.RecoverRegistry(survivor.now(), "two disks burned"));
+
+    assertThat(survivor.catalog().gaps()).as("the gaps of a table with a topic").isNotEmpty();
   }
 
   @Test
