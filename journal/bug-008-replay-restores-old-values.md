@@ -19,3 +19,8 @@ meanwhile; no test forces that race. Going in offset order was not tried, since 
 each rejected deletion was a reject too, which no replay could store, so the gap stayed open; it is now skipped. And a replayed deletion of a view's loaded
 row did nothing, yet left the quarantine; it now stays. `ReplayOrderTest` has both. Rows that the last release stored with a null before it believed in a
 rename now conflict with their rejects, and need `--overwrite`.
+
+**Second attempt.** A tester (a model) replayed a view's rejects around Debezium's deletions, whose nulls have an older row's time. A rejected row revived an
+entity that had been deleted since; any streamed row of nulls that came after the reject, or up to 2 s before, now makes it a conflict. And a replayed deletion left the
+quarantine though a patch or a later row kept a value; the replay now looks after its write, and keeps such a reject. `ReplayOrderTest` has both. The cost is that an
+ordinary row of nulls can make a conflict too, and that a deletion stays rejected if its entity was rightly inserted again.

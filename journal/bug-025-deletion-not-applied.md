@@ -20,3 +20,15 @@ that keys were not entities.
   acts only on what can't have known of it, going by when its record was written. Where the order is unknown it is rejected, and so marked.
 - 30,000 tombstones held their partition up for 10 s, against 1.3 s before the fix. A round's deletions now take one call to each shard
   (`PendingDeletions`). `DeletionsTest` shows their order, but not the time.
+
+**Second attempt.** A tester (a model) mixed Debezium's deletions with loads, and found two faults that pull against each other. Both come from giving
+a deletion an event time, when what matters is the order of arrival.
+
+- A loaded row that was deleted, and inserted again with its old time, stayed null and plain: the nulls past the load are the newer. A reader now remembers its last
+  50,000 such entities (`LaterNulls`), and opens a `deletion` gap when one has a hidden row. It does not take the nulls back, since the load's value
+  would show, and that need not be the inserted one. **Still open** if the reader changes in between, or the row comes over HTTP or as a patch
+  (`DeletionsTest.soIsOneWhoseDeletionAnotherReaderApplied`). The store can't tell these nulls from a real row of nulls.
+- **Still open:** a load that ends before a deletion, but is published after it, hides the nulls and brings the value back, unmarked
+  (`aLoadThatEndsBeforeADeletionDoesNotUndoItUnmarked`). We tried a second row of nulls at the time when the deletion was written. That test then passed, but two others
+  failed: every row that was inserted again with its old time stayed null, with no load at all. So it was undone. A gap at publication was not tried. It would mark
+  the whole view after most nightly loads, and after a load that repairs rows of nulls.

@@ -10,6 +10,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,16 +48,85 @@ class DeletionsTest {
   void debeziumDeletesARowThatALoadBrought() {
     try (TestTopic topic = KAFKA.topic("loaded", 1);
         Limits limits = reading(topic, "")) {
-      Load load =
-          limits.client.begin(
-              LoadRequest.load(limits.target, new TimeRange(hourAgo, hourAgo + Times.MINUTE)));
-      load.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':5000")));
-      load.publish();
-      topic.sendKeyed(
-          "Struct{borrower=0}", Limits.row(0, hourAgo, "'amount':5000,'__deleted':'true'"));
+      loadTheRow(limits);
+      deleteTheRow(topic);
       limits.awaitCaughtUp();
       assertIsGone(limits.amount());
     }
+  }
+
+  @Test
+  void aRowThatIsInsertedAgainWithItsOldTimeIsBack() {
+    try (TestTopic topic = KAFKA.topic("refreshed", 1);
+        Limits limits = reading(topic, "")) {
+      insertTheRow(topic);
+      deleteTheRow(topic);
+      insertTheRow(topic);
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 5000);
+    }
+  }
+
+  @Test
+  void oneThatALoadBroughtIsMarked() {
+    try (TestTopic topic = KAFKA.topic("reinserted", 1);
+        Limits limits = reading(topic, "")) {
+      loadTheRow(limits);
+      deleteTheRow(topic);
+      insertTheRow(topic);
+      limits.awaitCaughtUp();
+      assertThat(limits.amount().degraded()).isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that was inserted again")
+  void soIsOneWhoseDeletionAnotherReaderApplied() {
+    try (TestTopic topic = KAFKA.topic("handed", 1);
+        Limits limits = reading(topic, "")) {
+      loadTheRow(limits);
+      deleteTheRow(topic);
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "properties: {client.id: another}"));
+      limits.awaitCaughtUp();
+      insertTheRow(topic);
+      limits.awaitCaughtUp();
+      assertThat(limits.amount())
+          .as("the row that was inserted again")
+          .matches(value -> value.status() == Reading.Status.PRESENT || value.degraded());
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that was deleted after the load's end")
+  void aLoadThatEndsBeforeADeletionDoesNotUndoItUnmarked() {
+    try (TestTopic topic = KAFKA.topic("nightly", 1);
+        Limits limits = reading(topic, "")) {
+      insertTheRow(topic);
+      deleteTheRow(topic);
+      limits.awaitCaughtUp();
+      loadTheRow(limits);
+      assertThat(limits.amount())
+          .as("the row that was deleted after the load's end")
+          .matches(value -> value.status() == Reading.Status.MISSING || value.degraded());
+    }
+  }
+
+  private void loadTheRow(Limits limits) {
+    Load load =
+        limits.client.begin(
+            LoadRequest.load(limits.target, new TimeRange(hourAgo, hourAgo + Times.MINUTE)));
+    load.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':5000")));
+    load.publish();
+  }
+
+  private void insertTheRow(TestTopic topic) {
+    topic.sendKeyed("Struct{borrower=0}", Limits.row(0, hourAgo, "'note':'','amount':5000"));
+  }
+
+  private void deleteTheRow(TestTopic topic) {
+    topic.sendKeyed(
+        "Struct{borrower=0}", Limits.row(0, hourAgo, "'amount':5000,'__deleted':'true'"));
   }
 
   @Test

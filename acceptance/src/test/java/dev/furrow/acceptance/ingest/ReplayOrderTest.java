@@ -112,6 +112,49 @@ class ReplayOrderTest {
     }
   }
 
+  @Test
+  void soDoesOneThatAPatchOrALaterRowOutlives() {
+    try (TestTopic topic = KAFKA.topic("outlived", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+      Load patch = limits.client.begin(LoadRequest.patch(limits.target));
+      patch.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':5000")));
+      patch.publish();
+      topic.sendKeyed("1", Limits.row(1, hourAgo + Times.MINUTE, "'amount':5000"));
+      topic.sendKeyed("2", Limits.row(2, hourAgo, "'amount':5000"));
+      for (int borrower = 0; borrower < 3; borrower++) {
+        topic.sendKeyed(
+            Integer.toString(borrower),
+            Limits.row(borrower, hourAgo, "'__deleted':'true'").replace("Z", ""));
+      }
+      limits.awaitCaughtUp();
+
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      JsonNode outcome =
+          limits.client.post(
+              "/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+      assertThat(outcome.path("remaining").asInt()).isEqualTo(2);
+      assertThat(limits.amount(2).status()).isEqualTo(Reading.Status.MISSING);
+    }
+  }
+
+  @Test
+  void aRejectDoesNotReviveAnEntityThatWasDeletedSinceUnderAnEarlierRowsTime() {
+    try (TestTopic topic = KAFKA.topic("backdated", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+      topic.sendDated(0, hourAgo, Collections.nCopies(30, Limits.row(0, hourAgo, "'amount':1")));
+      topic.sendKeyed("0", Limits.row(0, hourAgo + Times.MINUTE, "'gross':5000"));
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'__deleted':'true'"));
+      limits.awaitCaughtUp();
+
+      limits.define(topic.stream("caught_up", "renamed: {gross: amount}"));
+      JsonNode outcome = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      assertThat(outcome.path("conflicting").asInt()).isOne();
+      assertThat(limits.amount().status()).isEqualTo(Reading.Status.MISSING);
+    }
+  }
+
   /** A recreated topic with the same records has them filed again, as a lagging shard would. */
   @Test
   void rejectsThatAreFiledAgainAfterTheirGapEndedStillKeepItOpen() {

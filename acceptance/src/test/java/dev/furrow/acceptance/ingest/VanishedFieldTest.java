@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -264,6 +265,57 @@ class VanishedFieldTest {
           IntStream.range(200, 230).mapToObj(id -> dropped(event(id, 0))).collect(joining("\n"));
       accounts.client.write(accounts.name, Accounts.lines(without));
       assertThat(isDegraded(accounts)).isTrue();
+    }
+  }
+
+  @Test
+  void oneReadersStrayRowClosesNoGapOverADropThatAnotherFound() {
+    try (TestTopic topic = KAFKA.topic("strayed", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      // The first row over HTTP changes the table, and so restarts its reader.
+      accounts.client.write(accounts.name, Accounts.lines(event(0, 0)));
+      accounts.awaitCaughtUp();
+      send(topic, 0, 20, identity());
+      accounts.awaitCaughtUp();
+      // Rows over HTTP are counted apart from the topic's, as another node's would be.
+      String without =
+          IntStream.range(20, 120).mapToObj(id -> dropped(event(id, 0))).collect(joining("\n"));
+      accounts.client.write(accounts.name, Accounts.lines(without));
+      send(topic, 120, 121, this::dropped);
+      send(topic, 121, 1_200, identity());
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isTrue();
+    }
+  }
+
+  @Test
+  void aSparseFieldThatUnderHalfOfTheRecordsRenameMarksAnswers() {
+    assertThat(isDegradedByRenamingASparseField("minority", 3)).isTrue();
+  }
+
+  @Test
+  @KnownBug(failsWith = "the sum without the renamed records")
+  void soDoesOneThatUnderATenthRename() {
+    assertThat(isDegradedByRenamingASparseField("trickle", 20))
+        .as("the sum without the renamed records is marked")
+        .isTrue();
+  }
+
+  private boolean isDegradedByRenamingASparseField(String name, int oneIn) {
+    try (TestTopic topic = KAFKA.topic(name, 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      send(topic, 0, 100, identity());
+      send(topic, 100, 101, this::dropped);
+      send(topic, 101, 1_100, identity());
+      accounts.awaitCaughtUp();
+      assertThat(isDegraded(accounts)).isFalse();
+      List<String> rollout =
+          IntStream.range(1_100, 1_500)
+              .mapToObj(id -> id % oneIn == 0 ? renamed(event(id, 0)) : event(id, 0))
+              .toList();
+      topic.sendDated(0, Times.wallClock(), rollout);
+      accounts.awaitCaughtUp();
+      return isDegraded(accounts);
     }
   }
 

@@ -32,7 +32,7 @@ public record Gap(
     UNLOADED("its loads leave that range out"),
     DROPPED("rows lack a field that the earlier ones had"),
     RENAMED("rows that lack a usual field and have a new name were rejected"),
-    DELETION("deletions in the topic were not applied");
+    DELETION("deletions in the topic were not applied, or not undone");
 
     private final String words;
 

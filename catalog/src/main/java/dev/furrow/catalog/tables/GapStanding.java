@@ -76,7 +76,7 @@ public record GapStanding(
               "list the field as `renamed` or `optional`, and run `furrow rejects replay %s`"
                   .formatted(table.name());
           case DELETION ->
-              "find them with `furrow rejects %s`, retract their rows with `furrow patch`, and run `furrow gaps close %d`"
+              "find them with `furrow rejects %s`, retract their rows with `furrow patch` (or load up to now, if rows have come back), and run `furrow gaps close %d`"
                   .formatted(table.name(), gap.id());
           default -> "load that range";
         };

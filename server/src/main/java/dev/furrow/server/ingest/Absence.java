@@ -4,11 +4,17 @@ import dev.furrow.core.TimeRange;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
-/** Notices when most rows come to lack a field. Not thread-safe. */
+/**
+ * Notices when over a tenth of the rows come to lack a field, which is twice what a sparse one may.
+ * Not thread-safe.
+ */
 final class Absence {
-  private static final int LEAD = 20;
+  /** This many rows that have the field make up for one that lacks it. */
+  private static final int WEIGHT = 9;
 
-  /** By how many the rows that lack the field outnumber the others. */
+  private static final int LEAD = 20 * WEIGHT;
+
+  /** By how much the rows that lack the field outweigh the others. */
   private int lead;
 
   /** The event times of those rows. */
@@ -19,7 +25,7 @@ final class Absence {
   void count(boolean lacks, long eventTime) {
     if (lacks) {
       times.accept(eventTime);
-      lead = Math.min(lead + 1, LEAD);
+      lead = Math.min(lead + WEIGHT, LEAD);
       isDue |= lead == LEAD;
     } else if (lead > 0 && --lead == 0 && !isDue) {
       times = new LongSummaryStatistics();

@@ -30,7 +30,14 @@ public final class Doubts {
 
   /** Call this before storing rows of these event times that lack a usual field. */
   public void dropped(int tableId, String field, TimeRange times) {
-    cover(tableId, Gap.Cause.DROPPED, Gap.droppedKey(field), times, asNull(field));
+    boolean isAmongMany =
+        node.catalog().history(tableId).gaps().stream()
+            .filter(gap -> !gap.closed() && gap.key().startsWith(Gap.vanishedKey(field)))
+            .map(gap -> gap.latest().range())
+            .anyMatch(range -> range.from() <= times.from() && times.to() <= range.to());
+    if (!isAmongMany) {
+      cover(tableId, Gap.Cause.DROPPED, Gap.droppedKey(field), times, asNull(field));
+    }
   }
 
   /** Call this before any watermark passes rows of these event times that were set aside. */
@@ -38,7 +45,7 @@ public final class Doubts {
     cover(table.id(), Gap.Cause.RENAMED, "renamed ", times, "see: furrow rejects " + table.name());
   }
 
-  /** Takes back the doubts about a few rows that lack a sparse field, but not about most. */
+  /** Takes back the doubts about a few rows that lack a sparse field, but not about many. */
   public void sparse(int tableId, FieldCensus.Findings found) {
     found
         .vanished()
@@ -51,9 +58,11 @@ public final class Doubts {
     }
   }
 
-  /** Call this before any watermark passes a deletion of a row with one of these event times. */
-  public void deletion(Table table, TimeRange times) {
-    String detail = "see: furrow rejects " + table.name();
+  /**
+   * Call this before any watermark passes a doubtful deletion of a row with one of these event
+   * times.
+   */
+  public void deletion(Table table, TimeRange times, String detail) {
     cover(table.id(), Gap.Cause.DELETION, "deletion ", times, detail);
   }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ public final class FieldCensus {
    * What the catalog must hear of.
    *
    * @param sparse the fields that the catalog does not yet know to be so
-   * @param vanished by sparse field that most rows have come to lack, those rows' event times
+   * @param vanished by sparse or usual field that too many rows lack, those rows' event times
    */
   public record Findings(List<String> sparse, Map<String, TimeRange> vanished) {}
 
@@ -78,13 +79,16 @@ public final class FieldCensus {
     }
   }
 
-  /** Ask before the rows that were counted are stored. */
-  public Findings take(StreamSettings stream) {
+  /**
+   * Ask before the rows that were counted are stored. A usual field counts too, since another
+   * census may yet find it sparse, which closes the gap for its single rows.
+   */
+  public Findings take(StreamSettings stream, Predicate<String> isUsual) {
     Map<String, TimeRange> vanished = new HashMap<>();
     for (int field = 0; field < absences.length; field++) {
       String name = fields.get(field);
       if (absences[field].take() instanceof TimeRange times
-          && (sparse.contains(name) || stream.isOptional(name))
+          && (sparse.contains(name) || stream.isOptional(name) || isUsual.test(name))
           && !stream.isCalledOptional(name)) {
         vanished.put(name, times);
       }

@@ -38,6 +38,7 @@ final class PostedFields {
     if (stream == null) {
       return;
     }
+    doubts.sparse(table.id(), count(table, stream, body));
     RowBatch rows = body.batch();
     for (String name : body.leftOut()) {
       if (isUsual(table, name) && !stream.isOptional(name)) {
@@ -50,7 +51,6 @@ final class PostedFields {
         }
       }
     }
-    doubts.sparse(table.id(), count(table, stream, body));
   }
 
   private boolean isUsual(Table table, String field) {
@@ -91,7 +91,7 @@ final class PostedFields {
         Command report = new Command.ReportUsualFields(table.id(), found);
         var _ = node.timeline().submit(Actor.CLUSTER, null, report);
       }
-      return census.take(stream);
+      return census.take(stream, field -> isUsual(table, field));
     }
   }
 

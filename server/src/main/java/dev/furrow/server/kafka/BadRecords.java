@@ -124,7 +124,8 @@ final class BadRecords {
       return;
     }
     if (lacksDeletion) {
-      context.destination().doubtDeletion(latestEvent);
+      String detail = "see: furrow rejects " + context.assignment().table().name();
+      context.destination().doubtDeletion(latestEvent, detail);
     }
     stored = CompletableFuture.allOf(stored, quarantine(List.copyOf(rejects)));
     if (suspects.getCount() > 0) {

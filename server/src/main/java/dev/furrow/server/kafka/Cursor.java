@@ -195,6 +195,7 @@ final class Cursor implements AutoCloseable {
         && (record.value() == null || context.decoder().saidDeleted())) {
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
     } else {
+      deletions.noteRow(row, now);
       feed.add(row);
     }
     if (feed.holdsLargeWrite()) {

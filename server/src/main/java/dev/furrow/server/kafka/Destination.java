@@ -46,8 +46,8 @@ interface Destination {
   /** Returns once the catalog has them. */
   default void noteSparse(FieldCensus.Findings found) {}
 
-  /** Returns once a gap covers a deletion that was not applied, of a row no later than this. */
-  default void doubtDeletion(long latestEvent) {}
+  /** Returns once a gap covers a deletion that is in doubt, of a row no later than this. */
+  default void doubtDeletion(long latestEvent, String detail) {}
 
   /** The rows of nulls that each of a view's deletions takes; see {@link Deletions}. */
   default CompletableFuture<List<Nulls>> nullsFor(List<Deletion> deletions, ShardFeed feed) {

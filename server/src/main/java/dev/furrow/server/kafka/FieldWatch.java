@@ -69,8 +69,8 @@ final class FieldWatch {
 
   /** Call this before the rows that were counted are written. */
   void settle() {
+    destination.noteSparse(census.take(stream, usual.fields()::contains));
     dropped.settle(destination::doubtField);
-    destination.noteSparse(census.take(stream));
   }
 
   boolean hasOtherKeys() {

@@ -34,6 +34,7 @@ final class PendingDeletions {
   private final BadRecords bad;
   private final Map<ShardFeed, List<Pending>> byFeed = new LinkedHashMap<>();
   private final LongSet entities = new LongOpenHashSet();
+  private final LaterNulls laterNulls = new LaterNulls();
   private long now;
 
   PendingDeletions(Cursor.Context context, BadRecords bad) {
@@ -52,6 +53,11 @@ final class PendingDeletions {
     if (!entities.isEmpty() && (entities.size() >= MOST || entities.contains(row.entityHash()))) {
       settle();
     }
+  }
+
+  /** Takes a row that is no deletion. */
+  void noteRow(Row row, long now) {
+    laterNulls.check(row, now);
   }
 
   void add(
@@ -100,6 +106,7 @@ final class PendingDeletions {
         });
     byFeed.clear();
     entities.clear();
+    laterNulls.settle(context.destination());
   }
 
   private void apply(Pending pending, Nulls nulls, ShardFeed feed) {
@@ -107,6 +114,9 @@ final class PendingDeletions {
         new Row(table.schema().fields().size()).entity(EntityKey.of(pending.deletion().entity()));
     for (long time : nulls.times()) {
       feed.add(row.time(time));
+      if (time > pending.deletion().time()) {
+        laterNulls.add(row);
+      }
     }
     if (nulls.sparedInDoubt() != Times.BEGINNING) {
       bad.addDeletion(

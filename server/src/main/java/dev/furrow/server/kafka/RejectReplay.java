@@ -67,9 +67,9 @@ final class RejectReplay {
       DroppedFields dropped = new DroppedFields();
       page.forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid, dropped)));
       dropped.settle((field, times) -> doubts.dropped(table.id(), field, times));
-      List<Reject> stored = valid.store();
-      drawers.remove(stored);
-      stored.forEach(reject -> fates.put(reject, Fate.STORED));
+      valid.store().forEach(reject -> fates.put(reject, Fate.STORED));
+      valid.outlived().forEach(reject -> fates.put(reject, Fate.UNREADABLE));
+      drawers.remove(page.stream().filter(reject -> fates.get(reject) == Fate.STORED).toList());
       leavesSuspects |=
           page.stream().anyMatch(reject -> reject.isSuspect() && fates.get(reject) != Fate.STORED);
       fates.forEach(
@@ -115,13 +115,10 @@ final class RejectReplay {
   /** A view's row of nulls would be hidden there, and its reject is all that shows the deletion. */
   private boolean isUnderALoad(Table table, Row row) {
     long time = node.timeline().time();
-    return table.kind() == Table.Kind.STORED_VIEW
-        && node.catalog().loadStates(table.id()).stream()
-            .anyMatch(
-                load ->
-                    load.ownsRange()
-                        && load.visibleAt(time)
-                        && load.range().contains(row.eventTime()));
+    return node.catalog().loadStates(table.id()).stream()
+        .anyMatch(
+            load ->
+                load.ownsRange() && load.visibleAt(time) && load.range().contains(row.eventTime()));
   }
 
   /** Gives the reject's fate unless {@code valid} goes on to store it. */
@@ -143,10 +140,11 @@ final class RejectReplay {
         }
         dropped.note(decoder.names(), usual, row.eventTime());
       }
-      if (decoder.saidDeleted() && isUnderALoad(table, row)) {
+      boolean nullsEntity = table.kind() == Table.Kind.STORED_VIEW && decoder.saidDeleted();
+      if (nullsEntity && isUnderALoad(table, row)) {
         return Fate.UNREADABLE;
       }
-      valid.add(reject, row);
+      valid.add(reject, row, nullsEntity);
       return Fate.CONFLICTING;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {

@@ -9,6 +9,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.server.ingest.Watermarks;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -16,7 +17,9 @@ import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,25 @@ final class ReplayLookup {
    */
   record Overtaken(List<Integer> rows, byte[] covered) {}
 
-  private record Before(int tableId, byte[] rows, long[] deletableFrom, long at) {}
+  /** When a view's reject was written to its topic, and when it was first quarantined. */
+  record Origin(long writtenAt, long filedAt) {
+    /**
+     * Whether the row of nulls may be a deletion that came after it. A tombstone's has its record's
+     * time, and Debezium's has an older row's.
+     */
+    boolean mayPrecede(RowVersion nulls) {
+      return nulls.eventTime() >= writtenAt
+          || (nulls.loadId() == LoadState.STREAMED
+              && !nulls.retraction()
+              && nulls.acceptedAt() + Watermarks.CLOCK_SKEW >= filedAt);
+    }
+  }
+
+  private record Before(int tableId, byte[] rows, List<Origin> origins, long at) {}
+
+  private record Deleted(int tableId, byte[] rows, long at) {}
+
+  private record Places(List<Integer> all) {}
 
   private record Standings(List<Standing> all) {}
 
@@ -55,6 +76,7 @@ final class ReplayLookup {
   private final NodeContext node;
   private final ShardCall<Before, Standings> standings;
   private final ShardCall<After, Overtaken> overtaken;
+  private final ShardCall<Deleted, Places> outlived;
 
   ReplayLookup(NodeContext node) {
     this.node = node;
@@ -75,14 +97,18 @@ final class ReplayLookup {
                 After.class,
                 Overtaken.class,
                 (_, store, query) -> find(store, query));
+    outlived =
+        node.calls()
+            .json(
+                "replay-outlived",
+                pace,
+                Deleted.class,
+                Places.class,
+                (_, store, query) -> find(store, query));
   }
 
-  /**
-   * @param deletableFrom for each row, the event time from which a row of nulls stands against it
-   */
-  List<Standing> standings(int shard, int tableId, RowBatch rows, long[] deletableFrom, long at) {
-    return Futures.await(
-            standings.on(shard, at, new Before(tableId, rows.encode(), deletableFrom, at)))
+  List<Standing> standings(int shard, int tableId, RowBatch rows, List<Origin> origins, long at) {
+    return Futures.await(standings.on(shard, at, new Before(tableId, rows.encode(), origins, at)))
         .all();
   }
 
@@ -92,7 +118,40 @@ final class ReplayLookup {
         overtaken.on(shard, storedAt, new After(tableId, rows.encode(), checkedAt, storedAt)));
   }
 
+  /** The places of those of a view's deletions whose entity still has a value. */
+  List<Integer> outlived(int shard, int tableId, RowBatch deletions, long at) {
+    return Futures.await(outlived.on(shard, at, new Deleted(tableId, deletions.encode(), at)))
+        .all();
+  }
+
+  private Places find(ShardStore store, Deleted query) {
+    RowBatch rows = RowBatch.decode(query.rows());
+    Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
+    List<Integer> places = new ArrayList<>();
+    for (int row = 0; row < rows.size(); row++) {
+      int place = row;
+      long time = rows.eventTime(row);
+      store.history(
+          query.tableId(),
+          rows.entity(row),
+          new TimeRange(time, Times.NEVER),
+          sight,
+          stored -> {
+            // A patch that retracts the nulls lets an older value through.
+            boolean shows = stored.retraction() ? stored.eventTime() == time : hasValues(stored);
+            if (shows && stored.standing() == RowVersion.Standing.CURRENT) {
+              places.add(place);
+              return false;
+            }
+            return true;
+          });
+    }
+    return new Places(places);
+  }
+
   private Standings find(ShardStore store, Before query) {
+    boolean isView = !node.catalog().table(query.tableId()).schema().hasIds();
+    Map<EntityKey, List<RowVersion>> nullRows = new HashMap<>();
     RowBatch rows = RowBatch.decode(query.rows());
     Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
     List<Standing> all = new ArrayList<>();
@@ -109,8 +168,15 @@ final class ReplayLookup {
               ReplayNote.idOf(query.tableId(), rows, row));
       ReplayNote note = notes.isEmpty() ? null : ReplayNote.of(notes.getLast());
       if (versions.isEmpty()) {
-        TimeRange since = new TimeRange(query.deletableFrom()[row], rows.eventTime(row));
-        boolean deleted = hasNullRow(store, sight, query.tableId(), rows.entity(row), since);
+        long time = rows.eventTime(row);
+        boolean deleted =
+            isView
+                && nullRows
+                    .computeIfAbsent(
+                        rows.entity(row), entity -> nullRows(store, sight, query.tableId(), entity))
+                    .stream()
+                    .filter(nulls -> nulls.eventTime() < time)
+                    .anyMatch(query.origins().get(row)::mayPrecede);
         all.add(new Standing(deleted ? Match.OTHER : Match.ABSENT, Times.NEVER, note));
       } else {
         RowVersion newest = versions.getLast();
@@ -163,21 +229,25 @@ final class ReplayLookup {
     return found;
   }
 
-  private static boolean hasNullRow(
-      ShardStore store, Sight sight, int tableId, EntityKey entity, TimeRange range) {
-    boolean[] found = {false};
-    if (range.from() < range.to()) {
-      store.history(
-          tableId,
-          entity,
-          range,
-          sight,
-          stored -> {
-            found[0] = stored.values().stream().allMatch(Objects::isNull);
-            return !found[0];
-          });
-    }
-    return found[0];
+  private static List<RowVersion> nullRows(
+      ShardStore store, Sight sight, int tableId, EntityKey entity) {
+    List<RowVersion> found = new ArrayList<>();
+    store.history(
+        tableId,
+        entity,
+        TimeRange.ALL,
+        sight,
+        stored -> {
+          if (!hasValues(stored)) {
+            found.add(stored);
+          }
+          return true;
+        });
+    return found;
+  }
+
+  private static boolean hasValues(RowVersion row) {
+    return row.values().stream().anyMatch(Objects::nonNull);
   }
 
   private static boolean differs(RowVersion stored, RowBatch rows, int row) {

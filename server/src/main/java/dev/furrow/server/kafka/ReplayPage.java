@@ -11,10 +11,13 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.node.NodeContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
 /** Stores some rejects that are valid now, so that each row ends up as the topic last had it. */
@@ -41,6 +44,8 @@ final class ReplayPage {
   private final RowBatch.Builder rows;
   private final List<Reject> sources = new ArrayList<>();
   private final Map<Identity, Candidate> candidates = new LinkedHashMap<>();
+  private final BitSet deletions = new BitSet();
+  private final Queue<Reject> outlived = new ConcurrentLinkedQueue<>();
 
   ReplayPage(
       NodeContext node, ReplayLookup lookup, Table table, RejectReplay.OnConflict onConflict) {
@@ -55,7 +60,9 @@ final class ReplayPage {
     rows = RowBatch.builder(table.schema());
   }
 
-  void add(Reject reject, Row row) {
+  /** {@code nullsEntity} if it is a deletion in a view. */
+  void add(Reject reject, Row row, boolean nullsEntity) {
+    deletions.set(sources.size(), nullsEntity);
     sources.add(reject);
     rows.add(row);
   }
@@ -96,10 +103,21 @@ final class ReplayPage {
         .toList();
   }
 
+  /**
+   * The deletions among those that were stored whose entity still has a value, from a patch or a
+   * later row. A reject has no key to say whether that was meant too.
+   */
+  List<Reject> outlived() {
+    return List.copyOf(outlived);
+  }
+
   private List<Candidate> store(int shard, RowBatch all, List<Candidate> own, long time) {
-    long[] deletableFrom = own.stream().mapToLong(one -> deletableFrom(all, one)).toArray();
+    List<ReplayLookup.Origin> origins =
+        own.stream()
+            .map(one -> new ReplayLookup.Origin(one.latest.time(), one.latest.firstFiledAt()))
+            .toList();
     List<ReplayLookup.Standing> standings =
-        lookup.standings(shard, table.id(), rowsOf(all, own), deletableFrom, time);
+        lookup.standings(shard, table.id(), rowsOf(all, own), origins, time);
     List<Candidate> done = new ArrayList<>();
     List<Candidate> due = new ArrayList<>();
     RowBatch.Builder notes = RowBatch.builder(ReplayNote.SCHEMA);
@@ -129,13 +147,18 @@ final class ReplayPage {
       done.addAll(due);
     }
     write(shard, TableSchema.REPLAYED_ID, notes.build());
+    findOutlived(shard, all, done);
     return done;
   }
 
-  /** A view's row may be dated ahead of its record, and so of a tombstone that followed it. */
-  private long deletableFrom(RowBatch all, Candidate candidate) {
-    long eventTime = all.eventTime(candidate.row);
-    return table.schema().hasIds() ? eventTime : Math.min(eventTime, candidate.latest.time());
+  private void findOutlived(int shard, RowBatch all, List<Candidate> done) {
+    List<Candidate> deleted = done.stream().filter(one -> deletions.get(one.row)).toList();
+    if (!deleted.isEmpty()) {
+      long time = Futures.await(node.timeline().barrier());
+      lookup
+          .outlived(shard, table.id(), rowsOf(all, deleted), time)
+          .forEach(place -> outlived.add(deleted.get(place).latest));
+    }
   }
 
   private Row note(RowBatch all, Candidate candidate, long storedAt) {

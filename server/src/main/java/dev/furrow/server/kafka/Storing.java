@@ -88,9 +88,9 @@ final class Storing implements Destination {
   }
 
   @Override
-  public void doubtDeletion(long latestEvent) {
+  public void doubtDeletion(long latestEvent, String detail) {
     // A deletion is meant for an old row, so `max_lateness` does not bound it.
-    doubts.deletion(table, new TimeRange(Times.BEGINNING, latestEvent + 1));
+    doubts.deletion(table, new TimeRange(Times.BEGINNING, latestEvent + 1), detail);
   }
 
   @Override
