@@ -17,3 +17,6 @@ between the sealing and the comparison is in both the report and `hidden_rows`.
 **Attempt to break it.** A tester (a model) found that each streamed row was compared with all that its entity had at that event time, if a patch had a row there too. With
 dates for times, 60,000 rows held the shard's log for over a minute, and the write failed. Now only the patches are read, once for each entity and time of a write.
 `HiddenRowsTest.manyRowsAtThePatchedInstantAreStoredAndOnlyThePatchedOneIsHidden` shows it.
+
+A second tester (a model) found that each entry still walked all that patches have at its entity and time. With 400,000 such rows, another table's scores on that shard were refused.
+Ids are now found by bisection. `HiddenRowsTest.idsOfEveryKindAreFoundAmongManyPatchedAtOneInstant` checks the counts; only the tester's script shows the stall.

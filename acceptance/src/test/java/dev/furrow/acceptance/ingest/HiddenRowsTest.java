@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.Body;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Receipt;
@@ -14,6 +15,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -57,6 +59,29 @@ class HiddenRowsTest {
       assertThat(accounts.client.write("dated", lines(events)).hiddenRows()).isOne();
       assertThat(accounts.totals(1)).isEqualTo(new Totals(60_000, 60_000));
     }
+  }
+
+  @Test
+  void idsOfEveryKindAreFoundAmongManyPatchedAtOneInstant() {
+    try (Accounts accounts = new Accounts(CLUSTER, "mixed", "watermark: caught_up")) {
+      Load patch = accounts.client.begin(LoadRequest.patch("mixed"));
+      patch.stage(withIdsOfEveryKind(IntStream.range(0, 15_000).map(n -> 2 * n)));
+      patch.publish();
+
+      Body streamed = withIdsOfEveryKind(IntStream.range(0, 300).map(n -> 97 * n));
+      assertThat(accounts.client.write("mixed", streamed).hiddenRows()).isEqualTo(150);
+    }
+  }
+
+  private Body withIdsOfEveryKind(IntStream numbers) {
+    return Body.json(
+        numbers
+            .mapToObj(
+                n ->
+                    List.<Object>of(n, "é" + n, new UUID(n * 0x9E3779B97F4A7C15L, n).toString())
+                        .get(n % 3))
+            .map(id -> Map.of("borrower", 1, "id", id, "at", Times.format(time), "amount", 1))
+            .toList());
   }
 
   @Test

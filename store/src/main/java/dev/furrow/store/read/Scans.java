@@ -7,9 +7,11 @@ import dev.furrow.store.LoadComparison;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.block.RowId;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.table.Table;
@@ -20,11 +22,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The reads of one table that may take long, and so hold its segments open. */
 public final class Scans {
@@ -82,24 +84,30 @@ public final class Scans {
     return true;
   }
 
-  /** Visits the ids of the rows that some batches have for an entity at one event time. */
-  public void idsOfBatches(
-      LongPredicate batches, EntityKey entity, long time, Sight sight, Consumer<Object> visitor) {
+  /** Visits those of some ids that some batches have for an entity at one event time. */
+  public void findInBatches(
+      LongPredicate batches,
+      EntityKey entity,
+      long time,
+      NavigableSet<RowId> ids,
+      Consumer<RowId> found) {
     Predicate<Part> wanted =
         part -> part.overlaps(time, time + 1) && Arrays.stream(part.loadIds()).anyMatch(batches);
     try (Table.Pinned pinned = table.pin(health, wanted)) {
       BlockSet blocks = new BlockSet();
       blocks.reset(table.dictionaries(), time, time + 1);
       pinned.parts().forEach(part -> part.find(entity, blocks));
-      if (blocks.size() == 0) {
-        return;
-      }
-      Versions versions = versions(blocks, pinned, sight, new TimeRange(time, time + 1));
-      for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
-        if (IntStream.range(versions.from(), versions.to())
-            .mapToLong(versions::loadId)
-            .anyMatch(batches)) {
-          visitor.accept(versions.id());
+      for (int index = 0; index < blocks.size(); index++) {
+        BlockView block = blocks.get(index);
+        if (batches.test(block.loadId)) {
+          Columns rows = block.columns();
+          int from = rows.firstRowFrom(time, 0, block.rows);
+          int to = rows.firstRowFrom(time + 1, from, block.rows);
+          if (from < to) {
+            ids.subSet(RowId.of(rows, from), true, RowId.of(rows, to - 1), true).stream()
+                .filter(id -> id.isAmong(rows, from, to))
+                .forEach(found);
+          }
         }
       }
     }

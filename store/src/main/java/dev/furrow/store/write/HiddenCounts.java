@@ -4,8 +4,8 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.Loads;
-import dev.furrow.store.Sight;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.block.RowId;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.LoadIndex;
@@ -17,6 +17,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
@@ -76,13 +78,12 @@ final class HiddenCounts {
         Arrays.stream(table.parts())
             .filter(part -> Arrays.stream(part.loadIds()).anyMatch(isPatch))
             .toArray(Part[]::new);
-    Map<Place, Map<Object, List<Integer>>> rowsById = new HashMap<>();
+    Map<Place, NavigableMap<RowId, List<Integer>>> rowsById = new HashMap<>();
     for (int row = 0; row < rows.size(); row++) {
       if (reach(parts, rows.eventTime(row))) {
-        Object id = rows.hasTextId(row) ? rows.idText(row) : (Object) rows.numericId(row);
         rowsById
-            .computeIfAbsent(new Place(rows.entity(row), rows.eventTime(row)), _ -> new HashMap<>())
-            .computeIfAbsent(id, _ -> new ArrayList<>())
+            .computeIfAbsent(new Place(rows.entity(row), rows.eventTime(row)), _ -> new TreeMap<>())
+            .computeIfAbsent(RowId.of(rows, row), _ -> new ArrayList<>())
             .add(row);
       }
     }
@@ -90,11 +91,11 @@ final class HiddenCounts {
     Scans scans = new Scans(table, health);
     rowsById.forEach(
         (place, byId) ->
-            scans.idsOfBatches(
+            scans.findInBatches(
                 isPatch,
                 place.entity(),
                 place.time(),
-                Sight.at(at, loads),
+                byId.navigableKeySet(),
                 id -> byId.getOrDefault(id, List.of()).forEach(patched::set)));
     return patched;
   }

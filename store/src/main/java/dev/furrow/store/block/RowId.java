@@ -1,0 +1,52 @@
+package dev.furrow.store.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.furrow.core.rows.RowBatch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An event's id apart from any block, in the order of blocks: numbers, then texts. */
+public final class RowId implements Comparable<RowId> {
+  private final long number;
+  private final byte @Nullable [] text;
+
+  private RowId(long number, byte @Nullable [] text) {
+    this.number = number;
+    this.text = text;
+  }
+
+  public static RowId of(RowBatch rows, int row) {
+    return rows.hasTextId(row)
+        ? new RowId(0, rows.idText(row).getBytes(UTF_8))
+        : new RowId(rows.numericId(row), null);
+  }
+
+  public static RowId of(Columns rows, int row) {
+    return rows.hasNumericId(row)
+        ? new RowId(rows.cell(Columns.ID, row), null)
+        : new RowId(0, rows.spellId(row));
+  }
+
+  /** Whether one of the rows in {@code [from, to)}, which share a time, has this id. */
+  public boolean isAmong(Columns rows, int from, int to) {
+    for (int low = from, high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = of(rows, middle).compareTo(this);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public int compareTo(RowId other) {
+    int byText = Arrays.compareUnsigned(text, other.text);
+    return byText != 0 ? byText : Long.compare(number, other.number);
+  }
+}
