@@ -71,3 +71,131 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
 | | [large-cluster](large-cluster.md) | Three hundred nodes |
 | | [review](review.md) | A second reading of the speed work |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, its test and its cost. Those up to 104 were listed by outside checks of `7a663c9`,
+and the rest were found by testers, which were models.
+
+| Bug | |
+|---|---|
+| [1](bug-001-first-write-lost.md) | A partition's first write could be lost unnoticed |
+| [2](bug-002-unread-answers.md) | Answers that nobody read gave borrowers each other's scores |
+| [3](bug-003-python-fork.md) | A forked Python client got another borrower's score |
+| [4](bug-004-full-disk-opens-gate.md) | A full disk passed for an empty one |
+| [5](bug-005-two-leaders-in-a-drain.md) | A drain during a split gave two leaders |
+| [6](bug-006-copied-folder.md) | A copied folder got a second vote |
+| [7](bug-007-java-client-write-order.md) | The Java client lost the order of blocking writes |
+| [8](bug-008-replay-restores-old-values.md) | A replay restored values that had been corrected |
+| [9](bug-009-replay-closes-with-nothing.md) | A replay that stored nothing closed its gap |
+| [10](bug-010-start-from.md) | Editing `start_from` undid corrections, and hid compaction |
+| [11](bug-011-restore-loses-late-rows.md) | A restore's gap left out rows that had arrived late |
+| [12](bug-012-two-disks-of-three.md) | Nothing brought a cluster back from its last disk |
+| [13](bug-013-lost-decisions.md) | Decisions vanished in a crash, and nothing said so |
+| [14](bug-014-idle-batch-view.md) | A batch view that was no longer loaded passed as current |
+| [15](bug-015-stopped-batch-view.md) | A stopped batch view was served as fresh |
+| [16](bug-016-rollback-resumes-anothers-feed.md) | A rollback resumed another team's stopped feed |
+| [17](bug-017-stored-history-unknown.md) | A stored value passed as whole without the history that it needs |
+| [18](bug-018-deposed-broker-passed-as-fresh.md) | A deposed Kafka leader's end passed for the topic's |
+| [19](bug-019-added-partitions-hid-lag.md) | Added partitions hid the lag of a keyed topic's old ones |
+| [20](bug-020-producers-change.md) | A producer inherited another's heartbeat |
+| [21](bug-021-dropped-field.md) | A dropped field passed for null |
+| [22](bug-022-renamed-keeps-nulls.md) | A renamed field left nulls behind after its replay |
+| [23](bug-023-load-lacks-column.md) | A load that lacked a column stored nulls unsaid |
+| [24](bug-024-tombstone-and-partial-push.md) | A rejected tombstone left its value fresh, and a push blanked other columns |
+| [25](bug-025-deletion-not-applied.md) | Some deletions did nothing, unreported |
+| [26](bug-026-streamed-view-hole.md) | A streamed view's value from before a hole passed as whole |
+| [27](bug-027-imported-field-in-training.md) | Training ignored the import of a field that an earlier load lacked |
+| [28](bug-028-imports-hide-each-other.md) | A range that was imported twice was empty in training |
+| [29](bug-029-training-across-holes.md) | Training rows across a batch view's hole were not marked |
+| [30](bug-030-old-rows-blank-new-field.md) | A row from before a field existed blanked it in a covered range |
+| [31](bug-031-import-clears-stale.md) | An import cleared `_stale` and left the stale values |
+| [32](bug-032-fields-share-coverage.md) | A new field borrowed the coverage of the one before |
+| [33](bug-033-gap-ended-too-early.md) | A late record's timestamp ended a retention gap too early |
+| [34](bug-034-read-hides-lag.md) | A read of now hid its stream's lag |
+| [35](bug-035-most-clocks-leap.md) | Most clocks leap ahead |
+| [36](bug-036-suspended-machine.md) | A suspended machine serves an old model |
+| [37](bug-037-hidden-rows-unreported.md) | Streamed rows that never count, unreported |
+| [38](bug-038-small-lags-change.md) | A committed instant's lag changes |
+| [39](bug-039-backup-index.md) | A flipped bit in backup.json passed verification |
+| [40](bug-040-shortfalls-and-reverted-gaps.md) | Shortfalls left out derived features, and a gap outlived its load |
+| [41](bug-041-rollback-goes-forward.md) | A plain rollback went forward, to a holder that had been jumped over |
+| [42](bug-042-status-crowds-out-rehearsals.md) | Watching the status let a bad promotion through |
+| [43](bug-043-dead-node-turns-rollback-green.md) | A node's death made a rollback look safe |
+| [44](bug-044-gate-results.md) | A gate lost or hid failures |
+| [45](bug-045-gate-that-checks-nothing.md) | An owner alone could promote a model that ranks backwards |
+| [46](bug-046-max-lag-in-slow-time.md) | A promotion judged `max_lag` by slowed time |
+| [47](bug-047-served-scores.md) | Python registered models that were served with other scores |
+| [48](bug-048-label-columns.md) | A training set changed its labels' keys and columns |
+| [49](bug-049-resumed-loads.md) | A resumed load read its files differently, and a folder's name filled nulls |
+| [50](bug-050-python-values.md) | Python changed times, longs and decimals |
+| [51](bug-051-exported-decisions.md) | Exported decisions did not give back what the model saw |
+| [52](bug-052-spark-encoding.md) | Spark merged keys that were not UTF-8 |
+| [53](bug-053-unfinished-heads.md) | Unfinished request heads ended a node |
+| [54](bug-054-revoked-token.md) | A request that was held open outlived its token |
+| [54](bug-054-secrets-and-names.md) | A misplaced secret was shown, and a source took over a view's pushes |
+| [55](bug-055-console-sign-out.md) | A copy of the console's tab stayed signed in |
+| [56](bug-056-refusals-fill-the-registry.md) | Refused requests filled the registry |
+| [57](bug-057-catalog-fills-the-heap.md) | The catalog grew until no node could start |
+| [58](bug-058-chained-not-equal.md) | A chain of `!=` cost twice as much with each link |
+| [59](bug-059-small-apply-ends-a-node.md) | A small apply, by any token, ended a node |
+| [60](bug-060-apply-stalls-the-registry.md) | One apply stopped all scoring |
+| [61](bug-061-onnx-read-two-ways.md) | A small ONNX file passed for plain, and ended every node |
+| [62](bug-062-web-server-as-broker.md) | A Kafka definition that named an HTTPS port ended the nodes |
+| [63](bug-063-poison-records.md) | Large or odd records ended nodes, or stopped a topic |
+| [64](bug-064-merge-of-overlapping-blocks.md) | One busy entity ended every node that merged it |
+| [65](bug-065-wide-rows.md) | A wide view with a deep history ended every node |
+| [66](bug-066-dictionaries.md) | Many text fields filled the heap with dictionaries |
+| [67](bug-067-idle-readers.md) | Idle threads kept the blocks of their last read |
+| [68](bug-068-plan-caches.md) | Cached plans filled the heap |
+| [69](bug-069-replay-of-a-flood.md) | Replaying millions of rejects ended the node |
+| [70](bug-070-damaged-length.md) | A flipped bit in a length ended the node |
+| [71](bug-071-watchdog-ends-node.md) | The watchdog ended the node that it should repair |
+| [72](bug-072-reader-stayed-with-deposed-broker.md) | A reader stayed with a Kafka leader that had been replaced |
+| [73](bug-073-one-broken-link.md) | One broken link stopped all scoring |
+| [74](bug-074-stale-member-blocks-election.md) | A member that missed a change of seats blocked every election |
+| [75](bug-075-drain-ends-registry.md) | Draining a live member ended the registry |
+| [76](bug-076-mistaken-addresses.md) | Nodes were mistaken for one another |
+| [77](bug-077-founder-founds-again.md) | A founder on a new machine founded again |
+| [78](bug-078-unreachable-leader.md) | A leader that nobody could connect to kept leading |
+| [79](bug-079-slow-leader-disk.md) | A leader with a slow disk kept leading |
+| [80](bug-080-torn-log.md) | A torn entry stopped a lone member for good |
+| [81](bug-081-seats-stay-in-one-zone.md) | Seats stayed in one zone after an outage |
+| [82](bug-082-scoring-stops-for-nothing.md) | Scoring stopped though no event was missing |
+| [83](bug-083-retracted-history.md) | Reading past many retracted rows hung the event loops |
+| [84](bug-084-unreadable-small-file.md) | A small file that could not be read was never repaired |
+| [85](bug-085-backup-beside-a-bad-disk.md) | One full or hung disk failed a backup |
+| [86](bug-086-unmapping-under-readers.md) | Unmapping a file interrupted its readers |
+| [87](bug-087-training-holds-batch-threads.md) | One training call holds every batch thread |
+| [88](bug-088-rollback-behind-reads.md) | One team's reads of the catalog held up everyone's rollbacks |
+| [89](bug-089-slow-model-blocks-others.md) | One team's slow model held up other teams' rollbacks and gate runs |
+| [90](bug-090-committed-instant-refused.md) | A final refusal of a committed instant |
+| [91](bug-091-long-corrections.md) | Scores missed after a long correction was published |
+| [92](bug-092-giant-borrower.md) | Scores of one giant borrower held up the others, and rollbacks |
+| [93](bug-093-nightly-stalls-loads.md) | Loads stall for the whole nightly job |
+| [94](bug-094-silence-across-elections.md) | A new leader counted silence from zero |
+| [95](bug-095-deep-derivations.md) | Derived features within the limits overflowed the stack |
+| [96](bug-096-version.md) | Three builds with one version |
+| [97](bug-097-console-rollback.md) | The console repeated a refusal, and kept an old dry run green |
+| [98](bug-098-console-figures.md) | The console showed figures that were not so |
+| [99](bug-099-loose-ends.md) | Leftover files, and advice that led nowhere |
+| [99](bug-099-old-bad-records.md) | Old bad records opened a gap on a new table |
+| [100](bug-100-retry-goes-to-cut-off-node.md) | A write's retry goes to the cut-off node |
+| [101](bug-101-closing-node-answers-ping.md) | One ping misjudged a node |
+| [102](bug-102-checker-trusts-slow-time.md) | The checker takes slow time for real time |
+| [103](bug-103-checker-weakened.md) | Three checks had been weakened |
+| [104](bug-104-silent-skips.md) | Tests that skip silently, and fixes with no test |
+| [110](bug-110-renamed-debezium-date.md) | A renamed Debezium date was stored as a time in 1970 |
+| [120](bug-120-lost-list-of-members.md) | A founder that lost its list of members led alone |
+| [121](bug-121-member-left-alone-cuts-its-log.md) | A member that was left alone dropped confirmed entries |
+| [122](bug-122-disk-older-than-all-members.md) | A disk older than all the other members passed its gate |
+| [130](bug-130-idle-plans-keep-catalogs.md) | Each idle plan kept an old catalog alive |
+| [140](bug-140-retry-refused-before-the-registry.md) | The retry of a change that was made got a refusal |
+| [141](bug-141-many-backfills-fill-the-queue.md) | Publishing many backfills got other changes refused |
+| [150](bug-150-rows-of-megabytes.md) | Rows with megabytes of text ended a node |
+| [160](bug-160-java-null-components.md) | A Java record's null passed for a dropped column |
+| [161](bug-161-jdbc-times.md) | The Java client cut JDBC's times to milliseconds |
+| [162](bug-162-float-digits.md) | A 32-bit float differed between stream and batch |
+| [163](bug-163-parquet-columns.md) | DuckDB's view of a Parquet column was taken for the file's |
+| [164](bug-164-zone-names.md) | A zone's name gave the wrong instant |
+| [165](bug-165-rounded-keys.md) | A key that a float had rounded got another borrower's score |

@@ -16,6 +16,6 @@ a write that has ended takes no more effect.
 client's timeout to return, after the writes that it waits for. Speed was not measured.
 
 **A flaw in that fix.** A tester (a model) had twelve threads write different rows, with a timeout of 2 s, while every node was down. The last returned after 14.5 s, against 1.4 s
-in 0.2.0. Without the schema no rows can be told apart, so each write waited for all earlier ones, and then took its own timeout. Writes of one row did the same.
+in `7a663c9`. Without the schema no rows can be told apart, so each write waited for all earlier ones, and then took its own timeout. Writes of one row did the same.
 Now a write that has waited for its whole timeout fails unsent if the one before it failed for want of a node, so none takes much over two timeouts in an outage.
 Counting every timeout from the call would have failed long lines on a healthy cluster. `OrderOfWritesTest` has the case.

@@ -12,4 +12,4 @@
 
 **Cost.** Earlier releases refuse backups of format 2.
 
-**Attempt to break it.** A tester (a model) ran the original case again, and verified a backup that the 0.2.0 release took, which has no digest. Nothing was found.
+**Attempt to break it.** A tester (a model) ran the original case again, and verified a backup that `7a663c9` took, which has no digest. Nothing was found.

@@ -14,4 +14,4 @@ then jumped over nothing. The history checker's `Holders` had the same mistake, 
 
 **A flaw in that fix.** A tester (a model) read that each rollback left one more spell, which every later move scanned: a team that promoted and rolled back for minutes would hold
 the registry's thread for seconds. `rollbackTargets` is now one pass from the newest move back, and a transcription of it agreed with one of the former on 20,000 random histories.
-`LongAliasHistoryTest` shows it. A history with `--to` that 0.2.0 had stored replayed to the same moves.
+`LongAliasHistoryTest` shows it. A history with `--to` that `7a663c9` had stored replayed to the same moves.

@@ -19,7 +19,7 @@ rollback's warning. After a handover, the former team's failure did not stand. A
 **Who found it.** A tester (a model), who ran a gate on a holdout with first applicants.
 
 **How it showed.** A model that was right on 400 known borrowers and backwards on 3,600 first applicants passed with an AUC of 1, for 0.1. A group of newcomers
-that was always declined passed `adverse_impact`. The same 600 borrowers in the holdout and in live traffic failed `drift`. Release 0.2.0 had all three right.
+that was always declined passed `adverse_impact`. The same 600 borrowers in the holdout and in live traffic failed `drift`. Commit `7a663c9` had all three right.
 
 **Cause.** Serving scores unknown keys by default, yet they were left out of the holdout, and not out of live traffic.
 

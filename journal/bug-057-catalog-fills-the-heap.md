@@ -19,7 +19,7 @@ Gzipping alone did not let a cluster start that had died of 109 pending loads.
 to weigh it; not measured.
 
 **A flaw in that fix.** The limit was at first 100,000 names, whatever the heap. A tester (a model) upgraded 110 nightly loads of 1,000 files, and the newest ten lost their lists.
-It is now an eighth of the heap: about 450,000 names at 512 MiB, where 0.2.0 had died of 1,080,000. That dead cluster starts, keeps 45 or so lists whole, and takes new loads once it has more memory.
+It is now an eighth of the heap: about 450,000 names at 512 MiB, where `7a663c9` had died of 1,080,000. That dead cluster starts, keeps 45 or so lists whole, and takes new loads once it has more memory.
 Nodes with unlike heaps may then keep different lists, which no rule reads. `CatalogSizeTest` and `RegistrySizeTest` show both sides.
 
 **Tried since.** Another tester filled a node of 512 MiB with sources, fields, aggregates, derived features and gates, one kind at a time, until it said 409. It scored throughout, restarted, and rolled back.

@@ -12,4 +12,4 @@ expressions, which counted entries, now counts characters.
 **Cost.** Checkpoints and summaries are found by a filter's compiled form, so those of a filter with `!=` on something other than a field are
 not reused after the upgrade. Not measured.
 
-**Tried since.** A tester (a model) gave 150 random expressions with `!=`, as filters and as derived features, to 0.2.0 and then to this release on its data. Every value was the same.
+**Tried since.** A tester (a model) gave 150 random expressions with `!=`, as filters and as derived features, to `7a663c9` and then to this release on its data. Every value was the same.

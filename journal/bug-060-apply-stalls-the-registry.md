@@ -12,4 +12,4 @@ checks, and other lists and one apply at most 5,000 items.
 
 **Cost.** Files past those limits are refused, even if they were applied before.
 
-**Tried since.** A tester (a model) reran the reproduction, and applied 5,000 gates or views at a time while scoring. Scores went on, but that found bug 141. A gate of 150 checks that 0.2.0 had stored opened unchanged.
+**Tried since.** A tester (a model) reran the reproduction, and applied 5,000 gates or views at a time while scoring. Scores went on, but that found bug 141. A gate of 150 checks that `7a663c9` had stored opened unchanged.

@@ -12,7 +12,7 @@ Bounding the caches was not enough: the test's node still stopped answering, sin
 
 **Test.** `LargePlansTest`, on a node with a 128 MiB heap. Both its cases failed before.
 
-**Attempt to break it.** Two testers (models) found that the new limit also applied to what 0.2.0 had served. A champion of 600 features with filters of 1,900 characters got 413 for every score and replay after the upgrade. A feature that was defined before the upgrade now counts only when a read repeats it. `PlanLimitTest` failed before.
+**Attempt to break it.** Two testers (models) found that the new limit also applied to what `7a663c9` had served. A champion of 600 features with filters of 1,900 characters got 413 for every score and replay after the upgrade. A feature that was defined before the upgrade now counts only when a read repeats it. `PlanLimitTest` failed before.
 
 **Cost.** A read of many older features with long filters is as unbounded as it was. A plan that is larger than its cache is compiled for each read. Not measured.
 

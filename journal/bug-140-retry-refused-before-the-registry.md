@@ -1,6 +1,6 @@
 # The retry of a change that was made got a refusal
 
-**Who found it.** A tester (a model), who was trying the catalog's budget. Release 0.2.0 has it too.
+**Who found it.** A tester (a model), who was trying the catalog's budget. Commit `7a663c9` has it too.
 
 **How it showed.** An apply succeeded. Another tightened the same gate. The first was sent again under its `Idempotency-Key`, and got 403, as if it had never been made.
 A registration did the same once the model had been handed over. So would any change that had filled the catalog.

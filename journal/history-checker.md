@@ -233,6 +233,29 @@ reconstructed, so they are not exact repeats.
 
 Since those changes, 45 of 45 passed on two cores, eight of them beside a busy loop. One more beside a busy loop had not ended after three minutes, and was not examined.
 
+## The runs on separate machines
+
+Commit **`326f5ff`**, with the wide workload. No value was wrong and no acknowledged write was lost, but **one run of 15 failed.**
+
+| Runs | Seeds | Faults | Calls answered | Values checked |
+|---|---|---|---|---|
+| 14 of `local`, with 3 to 5 nodes, each for about 13 minutes on an 8-core virtual machine of its own | 41001 to 41014 | 352, of every kind: `FULL_DISK` 4 times, `LOST_NODES` 7, and the others at least 11 | 5.9 million | 43.4 million |
+| 1 of `watch`, for 10 minutes: five 2-core machines, with TLS | 41101 | 9 | 0.4 million | 2.8 million |
+
+In the local runs, summaries served 3.7 million reads and direct reads served 180,000 scores. Kafka records were lost 474 times, and 13 backups were restored.
+
+The machines under `watch` met five full, partial and one-way partitions, a power cut of one, and two of all. Then two were destroyed, and
+writes resumed after 15 s with no operator. The split of two nodes from three also paused writes for 15 s.
+
+| While one node was dead, frozen or cut off | Faults | Write pause: median | Longest | Scores refused |
+|---|---|---|---|---|
+| `local` | 144 | 0.6 s | 2.4 s | 0 of 359,068 |
+| `watch` | 5 | 1.9 s | 2.1 s | 0 of 21,555 |
+
+| Seed | Failure |
+|---|---|
+| 41011 | Three rollbacks were refused for a batch view's lag that the cluster's time did not show. Most clocks had been ahead, so that time [ran slow](../docs/timeline.md#wrong-clocks), and the lag was real by the checker's own clock. The checker allows this only around a `WRONG_MAJORITY` fault, so the mistake appears to be its own. |
+
 ## Wrong guesses
 
 - Two runs on 8 cores looked cheap. Ten restarting JVMs spent their time in the optimising compiler, and a fault took 30 s, not 9.
