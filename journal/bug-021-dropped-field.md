@@ -29,13 +29,14 @@ each row's fields; not measured. Gaps have a new cause.
 A tester (a model) also found that `furrow ingest` of a JSON file whose rows drop a field half-way opened no gap, since its binary batches named only
 the fields that no row had. They now also name those that some rows left out. `SavedFilesTest.aUsualFieldThatAnIngestedJsonFileDropsHalfWayOpensAGap` shows it.
 
-**Second attempt.** A tester (a model) found two more unmarked sums:
+**Second attempt.** A tester (a model) found three more unmarked sums:
 
 | What showed | Cause | Now |
 |---|---|---|
 | One stray row at one node closed the gap over 500 rows that another had seen without the field. | `Probation` sees only its own node's rows. | Many lacking rows open a gap that only `optional` or the team closes, whether the field is usual or sparse. A drop that starts slowly may thus have two gaps. |
 | A sparse field was renamed by 40% of the producers, with no gap. | `Absence` waited for a majority. | It waits for a tenth, which is twice what a sparse field may lack. |
+| A table's first request dropped a field half-way, with no gap. | Its "first 20 rows" were the whole request. | The census stops at the 20th, and judges the rest by those. |
 
-`VanishedFieldTest` has both. **Still open:** a sparse field that fewer than 20 rows in a row, and under a tenth of all, rename or drop
+`VanishedFieldTest` has each. **Still open:** a sparse field that fewer than 20 rows in a row, and under a tenth of all, rename or drop
 (`soDoesOneThatUnderATenthRename`). Lowering the share was the attempt, and it can't go much further: a sparse field may be absent from 5% of rows, so chance
 would mark right answers for good.

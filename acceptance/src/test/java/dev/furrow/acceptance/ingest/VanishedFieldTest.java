@@ -12,6 +12,7 @@ import dev.furrow.core.Times;
 import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -266,6 +267,26 @@ class VanishedFieldTest {
       accounts.client.write(accounts.name, Accounts.lines(without));
       assertThat(isDegraded(accounts)).isTrue();
     }
+  }
+
+  @Test
+  void aFieldThatATablesFirstRequestDropsHalfWayMarksAnswersAndASparseOneDoesNot() {
+    try (Accounts halved = new Accounts(KAFKA.cluster, "halved", "watermark: caught_up");
+        Accounts dotted = new Accounts(KAFKA.cluster, "dotted", "watermark: caught_up")) {
+      post(halved, 60, id -> id >= 50);
+      assertThat(isDegraded(halved)).isTrue();
+      post(dotted, 1_100, id -> id % 30 == 29);
+      assertThat(isDegraded(dotted)).isFalse();
+    }
+  }
+
+  private void post(Accounts accounts, int count, IntPredicate lacks) {
+    String rows =
+        IntStream.range(0, count)
+            .mapToObj(id -> lacks.test(id) ? dropped(event(id, 0)) : event(id, 0))
+            .collect(joining("\n"));
+    accounts.client.write(accounts.name, Accounts.lines(rows));
+    eventually().until(() -> accounts.totals(0).count() == count);
   }
 
   @Test

@@ -97,6 +97,26 @@ public final class FieldCensus {
     return new Findings(news, vanished);
   }
 
+  /** How many more rows are among the first. */
+  int firstRowsLeft() {
+    return periodEnd == Times.BEGINNING ? (int) Math.max(0, LEAST_ROWS - rows) : 0;
+  }
+
+  /** Call this amid a batch, once the first rows are counted. Gives {@code known} with any news. */
+  UsualFields afterFirstRows(UsualFields known) {
+    Set<String> usual = new HashSet<>();
+    for (int field = 0; field < runs.length; field++) {
+      String name = fields.get(field);
+      if (runs[field] >= LEAST_ROWS
+          && !known.fields().contains(name)
+          && !known.lacked().contains(name)) {
+        usual.add(name);
+        probations[field] = new Probation();
+      }
+    }
+    return known.plus(new UsualFields(usual, Set.of(), Set.of(), false));
+  }
+
   /** Call this after all fields of some rows were counted. Gives {@code known} with any news. */
   public UsualFields after(int count, long time, UsualFields known, Set<String> strangers) {
     rows += count;

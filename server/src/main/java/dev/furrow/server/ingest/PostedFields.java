@@ -9,6 +9,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.registry.Command;
 import dev.furrow.server.node.NodeContext;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -71,20 +72,19 @@ final class PostedFields {
                     : new FieldCensus(fields.stream().map(Field::name).toList()));
     Set<String> leftOut = Set.copyOf(body.leftOut());
     synchronized (census) {
-      for (int field = 0; field < census.fields().size(); field++) {
-        boolean isLeftOut = leftOut.contains(census.fields().get(field));
-        for (int row : events) {
-          // A binary batch can't tell a null from a field that is left out.
-          boolean isNull = isNull(rows, field, row);
-          census.count(field, !isNull, isNull && isLeftOut, rows.eventTime(row));
-        }
-      }
       UsualFields known = node.catalog().usualFields(table.id());
+      UsualFields found = known;
       // A topic's own records say what is usual.
-      UsualFields found =
-          stream.kafka() == null
-              ? census.after(events.length, node.timeline().now(), known, Set.of())
-              : known;
+      boolean learns = stream.kafka() == null;
+      int first = learns && events.length > census.firstRowsLeft() ? census.firstRowsLeft() : 0;
+      if (first > 0) {
+        count(census, rows, Arrays.copyOf(events, first), leftOut);
+        found = census.afterFirstRows(known);
+      }
+      count(census, rows, Arrays.copyOfRange(events, first, events.length), leftOut);
+      if (learns) {
+        found = census.after(events.length, node.timeline().now(), found, Set.of());
+      }
       if (!found.equals(known)) {
         learnt.merge(table.id(), found, UsualFields::plus);
         // A report that is lost is made again after the next period.
@@ -92,6 +92,17 @@ final class PostedFields {
         var _ = node.timeline().submit(Actor.CLUSTER, null, report);
       }
       return census.take(stream, field -> isUsual(table, field));
+    }
+  }
+
+  private static void count(FieldCensus census, RowBatch rows, int[] events, Set<String> leftOut) {
+    for (int field = 0; field < census.fields().size(); field++) {
+      boolean isLeftOut = leftOut.contains(census.fields().get(field));
+      for (int row : events) {
+        // A binary batch can't tell a null from a field that is left out.
+        boolean isNull = isNull(rows, field, row);
+        census.count(field, !isNull, isNull && isLeftOut, rows.eventTime(row));
+      }
     }
   }
 
