@@ -182,7 +182,7 @@ components:
           required: [kind, producers]
           properties: {kind: {enum: [event_time, producers, caught_up]}, producers: {type: array, items: {type: string}}}
         optional: {type: array, items: {type: string}, description: The fields that rows may leave out.}
-        usual: {type: array, items: {type: string}, description: 'Without a topic, the fields that its rows have been seen to have.'}
+        usual: {type: object, description: 'Without a topic, which fields its rows have been seen to have or lack.'}
         sparse: {type: array, items: {type: string}, description: 'The fields that were found to be sparse, which count as optional.'}
         lanes: {type: array, items: {type: object}, description: Where each writer's promises are kept after each change of its watermark.}
         restarts: {type: array, items: {type: integer}, description: 'When a topic came or went, or its watermark came to ask for more, in microseconds.'}
