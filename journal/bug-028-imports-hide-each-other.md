@@ -4,13 +4,19 @@
 
 **Cause.** The first import hid the load, the second hid the first, and the load hid the second.
 
-**Fix.** Where a simulated import replaces one that serving had, the replaced one hides nothing. So the load or the stream under it counts, as if only the
-second had been made. Snapshots from before the upgrade keep the old rule.
+**Fix.** A replaced import goes on hiding what it hid, and a load that it had replaced no longer hides the later import. That left a sibling: a row that had been
+streamed or loaded was hidden by the first import, and absent until the second's copy was available. So where the entity had such a row at the same event time (`Underlay`), the first
+import's row counts until the second's is available. Snapshots from before the upgrade keep the old rule.
 
-**Failed attempt.** The first fix had a later import yield to any that serving had. A tester (a model) compared it with an oracle of the documented rules, which
+**Failed attempts.** The first fix had a later import yield to any that serving had. A tester (a model) compared it with an oracle of the documented rules, which
 disagreed at every overlap: a second import no longer corrected the first, even with no circle.
 
-**Test.** `WholeOrMarkedTest.aSecondImportOfALoadedRangeDoesNotEmptyIt` and `aSecondImportCorrectsTheFirstInItsOwnRange`. They also check that an answer from before the
+The second had a replaced import hide nothing. A tester (a model) ran the same import twice, and got back the loaded, patched and streamed rows that it had corrected:
+5000 for 50, unmarked. The test had been given equal rows in the load and the imports, so it could not see that. Its load differs again.
+
+**Test.** `WholeOrMarkedTest.aSecondImportOfALoadedRangeDoesNotEmptyIt`, the other `aSecondImport...` tests there, and `aRowThatHadComeCountsAsFirstImportedUntilTheSecondImportsIsAvailable`.
+They also check that an answer from before the
 upgrade stays as it was. `StoreModelTest` compares the rule with a naive table.
 
-**Cost.** For labels from between the two imports, a simulated value has the load, patch or streamed rows that the first import had replaced.
+**Cost.** For labels from between the two imports, a simulated value also reads the entity's hidden rows where the imports overlap. A row of the first import that stood in
+for another cannot be removed by leaving it out of the second, just as a streamed row cannot.

@@ -146,12 +146,37 @@ class WholeOrMarkedTest {
   @Test
   void aSecondImportOfALoadedRangeDoesNotEmptyIt() {
     source("a");
-    batch("s", LOAD, -40, 0, row(1, -5, "a", 50));
+    batch("s", LOAD, -40, 0, row(1, -5, "a", 10));
     long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
     batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
     sum("a");
 
     assertUpgrade(train("a@v1:sum", label), "0", "50");
+  }
+
+  @Test
+  void aSecondImportDoesNotBringBackThePatchedOrStreamedRowsThatTheFirstReplaced() {
+    source("a");
+    shard.stream("s", row(1, -6, "a", 1000));
+    shard.load("s", PATCH, TimeRange.ALL, null, row(1, -5, "a", 100));
+    long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
+    batch("s", IMPORT, -40, 0, row(1, -5, "a", 50));
+    sum("a");
+
+    assertUpgrade(train("a@v1:sum", label), "50", "50");
+  }
+
+  @Test
+  void aRowThatHadComeCountsAsFirstImportedUntilTheSecondImportsIsAvailable() {
+    source("a");
+    shard.stream("s", row(1, -5, "a", 1000) + row(1, -1, "a", 1000));
+    String onlyImported = rowAt(1, day(-1) + 1, "a", 500);
+    long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 10) + row(1, -1, "a", 1) + onlyImported);
+    String corrected = row(1, -5, "a", 20) + row(1, -1, "a", 2) + onlyImported;
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), corrected);
+    sum("a");
+
+    assertUpgrade(train("a@v1:sum", label), "20", "21");
   }
 
   @Test

@@ -11,8 +11,8 @@ import java.util.function.LongPredicate;
  *     If not, {@link StoreReader#events} gives it that of any, and is faster.
  * @param givesWay the ids of the batches that serving had, but whose rows yield to a simulated
  *     import's, as the stream's do
- * @param replacedImportsHide whether an import still hides other rows where a simulated one
- *     replaces it
+ * @param beforeUpgrade whether the rule from before release 0.3.0 holds: a simulated import hides
+ *     all rows of an older one, and is hidden even by a load that the older one had replaced
  */
 public record Sight(
     long acceptedBy,
@@ -20,7 +20,7 @@ public record Sight(
     Loads loads,
     boolean seesEchoes,
     LongPredicate givesWay,
-    boolean replacedImportsHide) {
+    boolean beforeUpgrade) {
   public static final LongPredicate NO_BATCH = _ -> false;
 
   public Sight {
@@ -50,6 +50,6 @@ public record Sight(
 
   /** For a read that wants the same values, but no acceptance times. */
   public Sight withoutEchoes() {
-    return new Sight(acceptedBy, importsBy, loads, false, givesWay, replacedImportsHide);
+    return new Sight(acceptedBy, importsBy, loads, false, givesWay, beforeUpgrade);
   }
 }

@@ -94,15 +94,10 @@ final class NaiveTable {
     for (LoadState load : real) {
       List<LoadState> successors = load.kind() == Kind.IMPORT ? simulated : List.of();
       if (load.ownsRange()) {
-        state
-            .keySet()
-            .removeIf(
-                identity ->
-                    load.range().contains(identity.time)
-                        && (sight.replacedImportsHide() || !covered(successors, identity.time)));
+        state.keySet().removeIf(identity -> load.range().contains(identity.time));
       }
       for (Version version : log(entity)) {
-        boolean reimported = covered(successors, version);
+        boolean reimported = covered(successors, version) && !standsIn(entity, version, sight, real);
         Version before = state.get(version.identity());
         boolean yields =
             before != null && givesWay(sight, load.id()) && !givesWay(sight, before.loadId);
@@ -122,11 +117,6 @@ final class NaiveTable {
       List<LoadState> imports,
       Map<Identity, Version> state) {
     long at = sight.acceptedBy();
-    List<LoadState> realLoads =
-        real.stream()
-            .filter(load -> load.kind() == Kind.LOAD)
-            .filter(load -> !givesWay(sight, load.id()))
-            .toList();
     Set<Identity> fromRealBatches = new HashSet<>(state.keySet());
     fromRealBatches.removeIf(identity -> givesWay(sight, state.get(identity).loadId));
     for (int i = 0; i < imports.size(); i++) {
@@ -134,7 +124,7 @@ final class NaiveTable {
       for (Version version : log(entity)) {
         if (version.loadId != load.id()
             || covered(imports.subList(i + 1, imports.size()), version)
-            || covered(realLoads, version)
+            || isLoaded(version, sight, real)
             || fromRealBatches.contains(version.identity())) {
           continue;
         }
@@ -149,8 +139,29 @@ final class NaiveTable {
     }
   }
 
-  private static boolean givesWay(Sight sight, long loadId) {
-    return loadId == 0 || sight.givesWay().test(loadId);
+  /** Whether a row that is no import's had come for the same event time. */
+  private boolean standsIn(EntityKey entity, Version imported, Sight sight, List<LoadState> real) {
+    return !sight.beforeUpgrade()
+        && log(entity).stream()
+            .filter(other -> other.row.time() == imported.row.time())
+            .anyMatch(other -> other.loadId == 0 ? other.acceptedAt <= sight.acceptedBy()
+                : real.stream().anyMatch(load -> load.id() == other.loadId && load.kind() != Kind.IMPORT));
+  }
+
+  private boolean isLoaded(Version version, Sight sight, List<LoadState> real) {
+    boolean loaded = false;
+    for (LoadState load : real) {
+      if (load.ownsRange() && load.range().contains(version.row.time())) {
+        loaded = load.kind() == Kind.LOAD ? loaded || !givesWay(sight, load.id()) : loaded && sight.beforeUpgrade();
+      }
+    }
+    return loaded;
+  }
+
+  private boolean givesWay(Sight sight, long loadId) {
+    return loadId == 0
+        || sight.givesWay().test(loadId)
+        || loads.of(id).stream().anyMatch(load -> load.id() == loadId && load.kind() == Kind.IMPORT);
   }
 
   private static boolean covered(List<LoadState> owners, Version version) {

@@ -179,7 +179,7 @@ public final class Extent {
 
   /**
    * As the store chooses rows: a simulated import replaces older imports, and yields to a load that
-   * serving had with the field.
+   * serving had with the field, where no import had replaced it.
    */
   private Coverage fieldCoverage(Batches batches, Coverage streamed, long lastsUntil, int field) {
     Coverage below = overlay(streamed, batches.simulated(), Coverage.NONE, field);
@@ -198,10 +198,12 @@ public final class Extent {
     for (Load load : loads) {
       if (load.state().ownsRange()) {
         // A load from before the field existed hides whatever rows had it.
-        Coverage range =
-            (load.state().kind() == LoadState.Kind.IMPORT ? reimported : Coverage.NONE)
-                .lacking(load.state().range());
-        covered = load.lacks(field) ? covered.minus(range) : covered.plus(range);
+        TimeRange range = load.state().range();
+        covered = covered.minus(range);
+        if (!load.lacks(field)) {
+          boolean isImport = load.state().kind() == LoadState.Kind.IMPORT;
+          covered = covered.plus((isImport ? reimported : Coverage.NONE).lacking(range));
+        }
       }
     }
     return covered;

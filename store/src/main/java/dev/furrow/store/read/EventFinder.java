@@ -57,7 +57,7 @@ public final class EventFinder {
     if (from >= to) {
       return 0;
     }
-    visibility.reset(table, sight);
+    visibility.reset(table, sight).focus(table, entity, from, to, blocks.residentOnly());
     blocks.reset(table.dictionaries(), from, to);
     for (Part part : table.parts(visibility)) {
       if (part instanceof Run && part.maxTime() < from) {
@@ -77,7 +77,7 @@ public final class EventFinder {
   /** See {@link BlockSet#release}. */
   public long release() {
     count = 0;
-    return blocks.release() + overlaps.heldBytes();
+    return blocks.release() + overlaps.heldBytes() + visibility.heldBytes();
   }
 
   public BlockSlice winners(int index) {

@@ -57,8 +57,9 @@ public final class LatestFinder {
    */
   public @Nullable Slice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
-    visibility.reset(table, sight);
     long before = eventTime == Times.NEVER ? eventTime : eventTime + 1;
+    visibility.reset(table, sight);
+    visibility.focus(table, entity, Times.BEGINNING, before, blocks.residentOnly());
     isWalking = false;
     for (int searches = 0; searches < MAX_SEARCHES; searches++) {
       search(table, entity, before);
@@ -77,7 +78,7 @@ public final class LatestFinder {
 
   /** See {@link BlockSet#release}. */
   public long release() {
-    return blocks.release();
+    return blocks.release() + visibility.heldBytes();
   }
 
   private void search(Table table, EntityKey entity, long before) {

@@ -44,6 +44,7 @@ final class Versions {
 
   /** Starts on the entity whose blocks the set now holds. */
   void begin() {
+    visibility.focus(blocks);
     merge.reset();
     for (int i = 0; i < blocks.size(); i++) {
       merge.add(blocks.get(i));

@@ -1,6 +1,7 @@
 package dev.furrow.store.table;
 
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class LoadIndex {
   private final List<LoadState> source;
   private final Long2ObjectOpenHashMap<LoadState> byId = new Long2ObjectOpenHashMap<>();
 
+  private final List<LoadState> imports;
   private final Owners ownersEver;
   private final Owners ownersNow;
   private final long lastChange;
@@ -31,6 +33,7 @@ public final class LoadIndex {
     loads.forEach(load -> byId.put(load.id(), load));
     List<LoadState> owners =
         loads.stream().filter(load -> load.ownsRange() && isPublished(load)).toList();
+    imports = owners.stream().filter(load -> load.kind() == LoadState.Kind.IMPORT).toList();
     ownersEver = Owners.ever(owners);
     ownersNow = Owners.now(owners);
     hasPatches = loads.stream().anyMatch(load -> !load.ownsRange() && isPublished(load));
@@ -76,6 +79,27 @@ public final class LoadIndex {
   /** Whether any load or import owns a range, or once did. */
   public boolean hasOwners() {
     return ownersEver.claims().length > 0;
+  }
+
+  /** The part of a range in which an import that serving had may meet a simulated one, if any. */
+  @Nullable TimeRange reimported(long from, long to, long acceptedBy, long importsBy) {
+    long servedFrom = Long.MAX_VALUE;
+    long servedTo = Long.MIN_VALUE;
+    long simulatedFrom = Long.MAX_VALUE;
+    long simulatedTo = Long.MIN_VALUE;
+    for (int i = 0; i < imports.size(); i++) {
+      LoadState load = imports.get(i);
+      if (load.visibleAt(acceptedBy)) {
+        servedFrom = Math.min(servedFrom, load.range().from());
+        servedTo = Math.max(servedTo, load.range().to());
+      } else if (load.isSimulated(acceptedBy, importsBy)) {
+        simulatedFrom = Math.min(simulatedFrom, load.range().from());
+        simulatedTo = Math.max(simulatedTo, load.range().to());
+      }
+    }
+    long start = Math.max(from, Math.max(servedFrom, simulatedFrom));
+    long end = Math.min(to, Math.min(servedTo, simulatedTo));
+    return start < end ? new TimeRange(start, end) : null;
   }
 
   /** All that may hide rows from a sight at an acceptance time. */

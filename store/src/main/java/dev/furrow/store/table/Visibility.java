@@ -1,5 +1,8 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.TimeRange;
+import dev.furrow.store.block.BlockSet;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.Times;
@@ -32,7 +35,8 @@ public final class Visibility {
   private long acceptedBy;
   private long importsBy;
   private LongPredicate givesWay = Sight.NO_BATCH;
-  private boolean replacedImportsHide;
+  private boolean beforeUpgrade;
+  private Underlay underlay = Underlay.NONE;
 
   /** Blocks that are read together mostly come from one load. */
   private long recentId;
@@ -44,7 +48,8 @@ public final class Visibility {
     acceptedBy = newAcceptedBy;
     importsBy = newImportsBy;
     givesWay = Sight.NO_BATCH;
-    replacedImportsHide = false;
+    beforeUpgrade = false;
+    underlay = Underlay.NONE;
     recentId = LoadState.STREAMED;
     return this;
   }
@@ -52,8 +57,32 @@ public final class Visibility {
   public Visibility reset(Table table, Sight sight) {
     reset(table.loads(sight.loads()), sight.acceptedBy(), sight.importsBy());
     givesWay = sight.givesWay();
-    replacedImportsHide = sight.replacedImportsHide();
+    beforeUpgrade = sight.beforeUpgrade();
     return this;
+  }
+
+  /** Call it after a reset, before the entity's rows in {@code [from, to)} are judged. */
+  public void focus(Table table, EntityKey entity, long from, long to, boolean residentOnly) {
+    if (reimported(from, to) instanceof TimeRange range) {
+      underlay = Underlay.find(table, entity, range, this, residentOnly);
+    }
+  }
+
+  /** The same for a set that has all the entity's blocks, hidden or not. */
+  public void focus(BlockSet blocks) {
+    if (reimported(blocks.from(), blocks.to()) != null) {
+      underlay = Underlay.among(blocks, this);
+    }
+  }
+
+  private @Nullable TimeRange reimported(long from, long to) {
+    return importsBy > acceptedBy && !beforeUpgrade
+        ? loads.reimported(from, to, acceptedBy, importsBy)
+        : null;
+  }
+
+  public long heldBytes() {
+    return (long) Long.BYTES * (hidden.elements().length + underlay.size());
   }
 
   LoadIndex loads() {
@@ -103,8 +132,8 @@ public final class Visibility {
   /**
    * Among the versions of an identity that no load hides, the greatest precedence wins, and then
    * the newest. A batch beats the stream, and a later publication an earlier one. A simulated
-   * import yields to any batch that serving really had, unless that {@linkplain Sight#givesWay
-   * gives way}.
+   * import yields to a load or patch that serving really had, unless that {@linkplain
+   * Sight#givesWay gives way}.
    */
   public long precedence(long loadId) {
     if (loadId == LoadState.STREAMED) {
@@ -115,7 +144,8 @@ public final class Visibility {
       return UNSEEN;
     }
     if (load.visibleAt(acceptedBy)) {
-      return (givesWay.test(loadId) ? STREAMED : SIMULATED) + 1 + load.publishedAt();
+      boolean yields = load.kind() == Kind.IMPORT || givesWay.test(loadId);
+      return (yields ? STREAMED : SIMULATED) + 1 + load.publishedAt();
     }
     return isSimulated(load) ? SIMULATED : UNSEEN;
   }
@@ -207,8 +237,11 @@ public final class Visibility {
       if (to <= first || from >= to || !hides(claims[i].load(), load)) {
         continue;
       }
-      if (mayBeReplaced(claims[i].load())) {
-        hideUnlessReplaced(owners, Math.max(from, first), to, last);
+      LoadState owner = claims[i].load();
+      if (!beforeUpgrade && owner.kind() == Kind.LOAD && isSimulated(load)) {
+        hideUnlessReplaced(owners, owner, Math.max(from, first), to, last);
+      } else if (underlay.size() > 0 && isSimulated(owner) && !isSimulated(load)) {
+        hideAroundUnderlay(Math.max(from, first), to, last);
       } else {
         hide(from, to);
         if (to > last) {
@@ -219,15 +252,19 @@ public final class Visibility {
     return hidden;
   }
 
-  private boolean mayBeReplaced(LoadState owner) {
-    return importsBy > acceptedBy
-        && !replacedImportsHide
-        && owner.kind() == Kind.IMPORT
-        && owner.visibleAt(acceptedBy);
+  /** An import's rows that stand in for others count as those would, until they are replaced. */
+  private void hideAroundUnderlay(long from, long to, long last) {
+    for (long next = from; next < to && next <= last; ) {
+      long kept = Math.min(underlay.firstFrom(next), to);
+      if (kept > next) {
+        hide(next, kept);
+      }
+      next = kept < to ? kept + 1 : to;
+    }
   }
 
-  /** Where a simulated import replaces one that serving had, that one hides nothing. */
-  private void hideUnlessReplaced(Owners owners, long from, long to, long last) {
+  /** Where serving had an import in place of a load, the load has no say in a simulated one. */
+  private void hideUnlessReplaced(Owners owners, LoadState owner, long from, long to, long last) {
     Owners.Claim[] claims = owners.claims();
     long next = from;
     for (int i = owners.firstPast(from); i < claims.length; i++) {
@@ -235,7 +272,7 @@ public final class Visibility {
       if (claim.from() >= to || claim.from() > last) {
         break;
       }
-      if (claim.to() > next && claim.from() < claim.to() && isSimulated(claim.load())) {
+      if (claim.to() > next && claim.from() < claim.to() && replaces(claim.load(), owner)) {
         if (claim.from() > next) {
           hide(next, claim.from());
         }
@@ -245,6 +282,12 @@ public final class Visibility {
     if (next < to && next <= last) {
       hide(next, to);
     }
+  }
+
+  private boolean replaces(LoadState other, LoadState owner) {
+    return other.kind() == Kind.IMPORT
+        && other.visibleAt(acceptedBy)
+        && other.publishedAt() > owner.publishedAt();
   }
 
   /** Adds a range, joining those that it touches. It nearly always comes last. */
