@@ -16,3 +16,6 @@ blank a value.
 **Attempt to break it.** A tester (a model) restarted a reader between Debezium's deleted row and its tombstone. The tombstone was rejected, which
 now marked the whole table. A reader that starts at a tombstone looks at the record before it. A tombstone in a new view's backlog left its value
 plain; see [old bad records](bug-099-old-bad-records.md). `DeletionsTest` has both.
+
+Another found that a JSON retraction which named a column made it count as sent for the other rows too, so they erased it unrefused. Retractions
+no longer count. `SavedFilesTest.aRetractionThatNamesAFieldDoesNotGiveItToTheOtherRows` shows it, within a file's first call and past it.

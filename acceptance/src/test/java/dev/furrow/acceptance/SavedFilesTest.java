@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Files as other programs save them, through the command line. Each test has its own source. */
@@ -232,6 +233,21 @@ class SavedFilesTest {
     cli.write("new.csv", "borrower_id,event_id,event_time,type,amount\n1,b," + AT + ",fee,7\n");
 
     assertThat(cli.text("patch", source, "gone.csv", "new.csv")).contains("Published");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_000})
+  void aRetractionThatNamesAFieldDoesNotGiveItToTheOtherRows(int count) {
+    String row = "{\"borrower_id\":1,\"event_id\":%d,\"event_time\":\"" + AT + "\",%s}\n";
+    StringBuilder rows = new StringBuilder();
+    for (int id = 0; id < count; id++) {
+      rows.append(row.formatted(id, "\"type\":\"" + "x".repeat(500) + id + "\""));
+    }
+    cli.write("stored.jsonl", row.formatted(0, "\"type\":\"fee\",\"amount\":7"));
+    cli.write("erasing.jsonl", rows + row.formatted(count, "\"amount\":null,\"_deleted\":true"));
+    cli.json("ingest", source, "stored.jsonl");
+
+    assertThat(cli.refusal("ingest", source, "erasing.jsonl")).contains("amount", "erase");
   }
 
   @Test

@@ -171,7 +171,8 @@ class WholeOrMarkedTest {
     source("a");
     shard.stream("s", row(1, -5, "a", 1000) + row(1, -1, "a", 1000));
     String onlyImported = rowAt(1, day(-1) + 1, "a", 500);
-    long label = batch("s", IMPORT, -40, 0, row(1, -5, "a", 10) + row(1, -1, "a", 1) + onlyImported);
+    long label =
+        batch("s", IMPORT, -40, 0, row(1, -5, "a", 10) + row(1, -1, "a", 1) + onlyImported);
     String corrected = row(1, -5, "a", 20) + row(1, -1, "a", 2) + onlyImported;
     shard.load("s", IMPORT, since(-40), Duration.ofDays(2), corrected);
     sum("a");

@@ -18,6 +18,7 @@ import tools.jackson.core.JsonToken;
 final class JsonRowFile extends RowFile {
   private final JsonObjects objects;
   private final JsonRows rows;
+  private final RowReader flags;
   private final Runnable fillFromPartition = this::fillFromPartition;
   private boolean ended;
   private @Nullable List<String> absent;
@@ -27,17 +28,18 @@ final class JsonRowFile extends RowFile {
     if (file.size() == 0) {
       throw FurrowException.badInput("the file is empty");
     }
-    useFoldersWhereAbsent(name -> neverNamed(List.of(name)).isEmpty());
+    useFoldersWhereAbsent(name -> neverNamed(List.of(name), null).isEmpty());
     rows = new JsonRows(reader);
+    flags = new RowReader(reader.schema(), RowReader.Scope.FLAGS);
     objects = new JsonObjects(file, options);
   }
 
   /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */
-  private List<String> neverNamed(List<String> columns) {
+  private List<String> neverNamed(List<String> columns, @Nullable RowReader flags) {
     Set<String> left = new LinkedHashSet<>(columns);
     try (JsonObjects all = new JsonObjects(file, options)) {
-      all.strikeNamed(left);
-    } catch (JacksonException e) {
+      all.strikeNamed(left, flags);
+    } catch (JacksonException | FurrowException e) {
       return List.of(); // The reading itself gets there, and names the line.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -79,7 +81,7 @@ final class JsonRowFile extends RowFile {
   public List<String> absentFields() {
     if (absent == null) {
       List<String> soFar = notInFolders(rows.absent());
-      absent = ended || soFar.isEmpty() ? soFar : neverNamed(soFar);
+      absent = ended || soFar.isEmpty() ? soFar : neverNamed(soFar, flags);
     }
     return absent;
   }

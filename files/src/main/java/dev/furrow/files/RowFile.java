@@ -81,7 +81,10 @@ public abstract sealed class RowFile implements AutoCloseable
   /** The columns so far that the table does not declare. */
   public abstract Collection<String> ignoredColumns();
 
-  /** The table's fields that the file has no column for; in JSON, that no object names. */
+  /**
+   * The table's fields that the file has no column for; in JSON, that only retractions name, or
+   * none.
+   */
   public abstract List<String> absentFields();
 
   /** The fields that some rows so far have not named, which only JSON allows. */

@@ -97,7 +97,8 @@ final class NaiveTable {
         state.keySet().removeIf(identity -> load.range().contains(identity.time));
       }
       for (Version version : log(entity)) {
-        boolean reimported = covered(successors, version) && !standsIn(entity, version, sight, real);
+        boolean reimported =
+            covered(successors, version) && !standsIn(entity, version, sight, real);
         Version before = state.get(version.identity());
         boolean yields =
             before != null && givesWay(sight, load.id()) && !givesWay(sight, before.loadId);
@@ -144,15 +145,23 @@ final class NaiveTable {
     return !sight.beforeUpgrade()
         && log(entity).stream()
             .filter(other -> other.row.time() == imported.row.time())
-            .anyMatch(other -> other.loadId == 0 ? other.acceptedAt <= sight.acceptedBy()
-                : real.stream().anyMatch(load -> load.id() == other.loadId && load.kind() != Kind.IMPORT));
+            .anyMatch(
+                other ->
+                    other.loadId == 0
+                        ? other.acceptedAt <= sight.acceptedBy()
+                        : real.stream()
+                            .anyMatch(
+                                load -> load.id() == other.loadId && load.kind() != Kind.IMPORT));
   }
 
   private boolean isLoaded(Version version, Sight sight, List<LoadState> real) {
     boolean loaded = false;
     for (LoadState load : real) {
       if (load.ownsRange() && load.range().contains(version.row.time())) {
-        loaded = load.kind() == Kind.LOAD ? loaded || !givesWay(sight, load.id()) : loaded && sight.beforeUpgrade();
+        loaded =
+            load.kind() == Kind.LOAD
+                ? loaded || !givesWay(sight, load.id())
+                : loaded && sight.beforeUpgrade();
       }
     }
     return loaded;
@@ -161,7 +170,8 @@ final class NaiveTable {
   private boolean givesWay(Sight sight, long loadId) {
     return loadId == 0
         || sight.givesWay().test(loadId)
-        || loads.of(id).stream().anyMatch(load -> load.id() == loadId && load.kind() == Kind.IMPORT);
+        || loads.of(id).stream()
+            .anyMatch(load -> load.id() == loadId && load.kind() == Kind.IMPORT);
   }
 
   private static boolean covered(List<LoadState> owners, Version version) {

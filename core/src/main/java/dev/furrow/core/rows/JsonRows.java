@@ -45,6 +45,7 @@ public final class JsonRows {
   /** Per cell, the last row that gave it a value. */
   private final long[] givenIn;
 
+  private final BitSet named = new BitSet();
   private final BitSet leftOut = new BitSet();
   private long rowsBegun;
 
@@ -148,9 +149,12 @@ public final class JsonRows {
     return Collections.unmodifiableSet(undeclared);
   }
 
-  /** The table's fields that no object given to {@link #readAll} or {@link #read} has named. */
+  /**
+   * The table's fields that no object given to {@link #readAll} or {@link #read} has named, other
+   * than a retraction.
+   */
   public List<String> absent() {
-    return fieldsAmong(IntStream.range(0, cells.length).filter(index -> givenIn[index] == 0));
+    return fieldsAmong(IntStream.range(0, cells.length).filter(index -> !named.get(index)));
   }
 
   /** The fields that one or more of those objects, other than deletions, did not name. */
@@ -158,9 +162,11 @@ public final class JsonRows {
     return fieldsAmong(leftOut.stream());
   }
 
-  private void noteLeftOut() {
-    for (int index = 0; index < cells.length && !reader.isDeletion(); index++) {
-      if (givenIn[index] != rowsBegun) {
+  private void noteNames() {
+    for (int index = 0; index < cells.length && !reader.isRetraction(); index++) {
+      if (givenIn[index] == rowsBegun) {
+        named.set(index);
+      } else if (!reader.isDeletion()) {
         leftOut.set(index);
       }
     }
@@ -203,7 +209,7 @@ public final class JsonRows {
         parser.nextToken();
         parser.skipChildren();
       } else if (index == PropertyNameMatcher.MATCH_END_OBJECT) {
-        noteLeftOut();
+        noteNames();
         return reader.finish();
       } else {
         throw FurrowException.badInput("the JSON ends early");
@@ -226,7 +232,8 @@ public final class JsonRows {
     return name.length() > MAX_SHOWN_NAME ? name.substring(0, MAX_SHOWN_NAME) : name;
   }
 
-  private static void fill(Cell cell, JsonParser parser) {
+  /** Gives a cell the value of the member whose name the parser is at. */
+  public static void fill(Cell cell, JsonParser parser) {
     try {
       switch (parser.nextToken()) {
         case VALUE_STRING ->

@@ -139,6 +139,11 @@ public final class RowReader {
     return deletedUpstream || row.retraction;
   }
 
+  /** Whether the marks read so far make the current row a retraction. */
+  public boolean isRetraction() {
+    return row.retraction || (deletedUpstream && schema.hasIds());
+  }
+
   /** The row, which is valid until the next {@link #begin()}. */
   public Row finish() {
     Row.Text entity = row.entity;

@@ -1,13 +1,13 @@
 package dev.furrow.store.table;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.TimeRange;
-import dev.furrow.store.block.BlockSet;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.LoadState.Kind;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.BlockHeader;
+import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Part;
