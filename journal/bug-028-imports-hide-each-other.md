@@ -20,3 +20,7 @@ upgrade stays as it was. `StoreModelTest` compares the rule with a naive table.
 
 **Cost.** For labels from between the two imports, a simulated value also reads the entity's hidden rows where the imports overlap. A row of the first import that stood in
 for another cannot be removed by leaving it out of the second, just as a streamed row cannot.
+
+**Still open.** The same tester imported rows before their stated availability, with nothing under them, and then again. A label between the first import and that
+availability lacks them, unmarked, though serving had them. `Underlay` could keep these too. That was not tried: a second import could then no longer correct the
+first's availability for such labels, as it always could. `WholeOrMarkedTest.aSecondImportKeepsARowThatWasServedBeforeItsStatedAvailability` is the known bug.

@@ -15,6 +15,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Edition;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -178,6 +179,20 @@ class WholeOrMarkedTest {
     sum("a");
 
     assertUpgrade(train("a@v1:sum", label), "20", "21");
+  }
+
+  @Test
+  @KnownBug(failsWith = "a row that serving had from an import")
+  void aSecondImportKeepsARowThatWasServedBeforeItsStatedAvailability() {
+    source("a");
+    shard.upgrade();
+    long label = shard.load("s", IMPORT, since(-40), Duration.ofDays(2), row(1, -1, "a", 50));
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), row(1, -1, "a", 50));
+    sum("a");
+
+    assertThat(train("a@v1:sum", label).apply(shard.now()))
+        .as("a row that serving had from an import")
+        .isIn("50", "0 degraded");
   }
 
   @Test
