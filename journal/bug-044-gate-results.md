@@ -28,3 +28,18 @@ that was always declined passed `adverse_impact`. The same 600 borrowers in the 
 **Tests.** `FailingRowsTest.firstApplicantsCountUnlessTheVersionRefusesThem` and `firstApplicantsOnBothSidesAreNoDrift`.
 
 **Cost.** A second sample of up to 5,000 rows, and a look-up for each replayed request that meets no row. No row is scored twice. A pass has the whole holdout's figures again.
+
+## A flaw in the second fix
+
+**Who found it.** A tester (a model), whose champion and new version read different tables.
+
+**How it showed.** With one erased borrower in each table, a champion's AUC of 0.995 was measured as 0.497, and a model of 0.75 passed `max_drop: 0.01`. If the two
+versions knew unequal numbers of keys, the run got 500. No release had it.
+
+**Cause.** The champion's scores lacked its own unknown rows, and the labels lacked the new version's.
+
+**Fix.** The champion's scores are picked by the new version's rows, as the labels are.
+
+**Test.** `FailingRowsTest.theChampionIsComparedOnTheNewVersionsRows`, which has the unequal case.
+
+**Cost.** None.

@@ -124,6 +124,24 @@ class FailingRowsTest {
     assertThat(run(risk, "applicants", refusing, holdout).at("/metrics/auc").asDouble()).isOne();
   }
 
+  /** A champion that reads no table knows every key, and its rivals don't know the first. */
+  @Test
+  void theChampionIsComparedOnTheNewVersionsRows() {
+    owner.apply(
+        "views: [{name: form, version: 1, team: cards, inputs: {x: double}, features: {a: {expr: x}}}]");
+    owner.promote("paired", "features: ['form@v1:a']\nmodel: {kind: linear, weights: [1]}");
+    gate("paired", AUC);
+    int equal = register("paired", LINEAR);
+    int worse =
+        register("paired", INPUTS + "model: {kind: linear, weights: [0, 0]}\nunknown_entity: refuse");
+    List<?> holdout = rows(BORROWERS + 1, id -> id % 2).reversed();
+
+    assertThat(run(risk, "paired", equal, holdout).get("passed").asBoolean()).isTrue();
+    JsonNode failed = run(risk, "paired", worse, holdout);
+    assertThat(failed.get("passed").asBoolean()).isFalse();
+    assertThat(failed.at("/metrics/drop").asDouble()).isEqualTo(0.5);
+  }
+
   @Test
   void firstApplicantsOnBothSidesAreNoDrift() {
     gate("steady", "drift: {max_psi: 0.01}");

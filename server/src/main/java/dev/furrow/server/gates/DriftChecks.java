@@ -23,7 +23,7 @@ final class DriftChecks {
 
   static void judge(Check.Drift check, Evidence evidence, Report report) {
     Contest contest = evidence.contest();
-    Observations trained = evidence.onHoldout(contest.candidate());
+    Observations trained = evidence.onHoldout();
     Observations live = evidence.live();
     if (check.maxScorePsi() != null) {
       Bins bins = new Bins(trained.finiteScores());
@@ -75,7 +75,7 @@ final class DriftChecks {
             .formatted(
                 Report.show(rates[worst.getFirst()]), names.get(worst.getFirst()), live.origin()));
     if (check.maxIncrease() != null) {
-      Observations trained = evidence.onHoldout(evidence.contest().candidate());
+      Observations trained = evidence.onHoldout();
       double[] before = nullRates(trained, names.size());
       double[] rises =
           IntStream.range(0, rates.length).mapToDouble(i -> rates[i] - before[i]).toArray();

@@ -112,9 +112,15 @@ final class Evidence {
     return usedHoldout;
   }
 
-  /** What a version made of the {@link #rows}. */
-  Observations onHoldout(ModelVersion version) {
-    return knownOnly ? scored(version).knownRows() : scored(version).everyRow();
+  /** What the new version made of the {@link #rows}. */
+  Observations onHoldout() {
+    HoldoutScorer.Scored scored = scored(contest.candidate());
+    return knownOnly ? scored.knownRows() : scored.everyRow();
+  }
+
+  /** Another version's scores of the same rows, whichever of their keys its own tables know. */
+  double[] scoresOf(ModelVersion other) {
+    return Observations.pick(scored(other).everyRow().anyScores(), rows());
   }
 
   /** The holdout's rows that count. */

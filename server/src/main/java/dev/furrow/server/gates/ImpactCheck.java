@@ -16,7 +16,7 @@ final class ImpactCheck {
   private ImpactCheck() {}
 
   static void judge(Check.AdverseImpact check, Evidence evidence, Report report) {
-    Observations seen = evidence.onHoldout(evidence.contest().candidate());
+    Observations seen = evidence.onHoldout();
     double[] scores = seen.finiteScores();
     int[] rows = evidence.rows();
     Map<String, DoubleSummaryStatistics> groups = new TreeMap<>();

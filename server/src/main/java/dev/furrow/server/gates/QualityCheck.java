@@ -17,7 +17,7 @@ final class QualityCheck {
 
   static void judge(Check.Quality check, Evidence evidence, Report report) {
     Contest contest = evidence.contest();
-    Observations seen = evidence.onHoldout(contest.candidate());
+    Observations seen = evidence.onHoldout();
     LabelledScores ours = new LabelledScores(seen.finiteScores(), evidence.labels());
     double value = ours.measure(check.metric());
     report.metric(check.name(), value);
@@ -30,7 +30,7 @@ final class QualityCheck {
     if (check.maxDrop() != null && contest.champion() instanceof ModelVersion champion) {
       try {
         curves.add(
-            curve(check, champion, compare(check, ours, evidence.onHoldout(champion), report)));
+            curve(check, champion, compare(check, ours, evidence.scoresOf(champion), report)));
       } catch (Unmeasurable e) {
         throw new Unmeasurable(
             "for the champion, version %d, %s".formatted(champion.version(), e.getMessage()));
@@ -46,8 +46,7 @@ final class QualityCheck {
 
   /** On the rows that the champion can score, so that its faults don't block its replacement. */
   private static LabelledScores compare(
-      Check.Quality check, LabelledScores ours, Observations champion, Report report) {
-    double[] scores = champion.anyScores();
+      Check.Quality check, LabelledScores ours, double[] scores, Report report) {
     IntPredicate scored = row -> Double.isFinite(scores[row]);
     LabelledScores theirs = new LabelledScores(scores, ours.labels()).where(scored);
     if (theirs.scores().length == 0) {
