@@ -16,3 +16,6 @@ that only one offset has was turned down, since that set changes with the JDK's 
 **Attempt to break it.** A tester (a model) saw the test fail without the fix, and found no wrong instant, but needless refusals: ids without a slash, such as
 `Japan` under `VV`, the table's own `ET` under `v`, and `Greenwich Mean Time`. They now pass. Taking a year-round name under `z` too was tried and dropped,
 since it read July's `CET` as summer time. `TimeReaderTest` has each.
+
+**A flaw in that fix.** A tester (a model) found that a pattern which takes an id or a name, such as `[VV][z]`, had its names guessed again: 12:00 CST in Shanghai was stored as
+17:00Z. Any pattern with `VV` was taken to mean that the text had an id. Now the text must have it. `TimeReaderTest` has both kinds of text.

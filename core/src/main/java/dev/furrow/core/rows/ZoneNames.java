@@ -28,7 +28,7 @@ final class ZoneNames {
   static ZoneId meant(
       String text, String pattern, LocalDateTime local, ZoneId guessed, ZoneId declared) {
     boolean isRegion =
-        pattern.contains("VV") || (guessed.getId().contains("/") && has(text, guessed.getId()));
+        (pattern.contains("VV") || guessed.getId().contains("/")) && has(text, guessed.getId());
     if (isRegion || guessed.getRules().isFixedOffset()) {
       return guessed;
     }

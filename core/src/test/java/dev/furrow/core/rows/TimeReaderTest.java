@@ -42,6 +42,9 @@ class TimeReaderTest {
                         |    | d.M.yy HH:mm z   | 1.7.27 09:30 GMT+02:00        | 2027-07-01T07:30:00Z
                         |    | d.M.yy HH:mm VV  | 1.7.27 09:30 Asia/Tokyo       | 2027-07-01T00:30:00Z
                         |    | d.M.yy HH:mm VV  | 1.7.27 09:30 Japan            | 2027-07-01T00:30:00Z
+                        |    | d.M.yy H [VV][z] | 1.7.27 9 Japan                | 2027-07-01T00:00:00Z
+          Asia/Shanghai |    | d.M.yy H [VV][z] | 1.7.27 9 CST                  | 2027-07-01T01:00:00Z
+          Asia/Kolkata  |    | d.M.yy H [VV][z] | 1.7.27 9 IST                  | 2027-07-01T03:30:00Z
           US/Eastern    |    | d.M.yy HH:mm v   | 1.7.27 09:30 ET               | 2027-07-01T13:30:00Z
                         |    | d.M.yy H zzzz    | 1.7.27 9 Greenwich Mean Time  | 2027-07-01T09:00:00Z
                         | s  |                  | 1800000000.25                 | 2027-01-15T08:00:00.25Z
