@@ -40,3 +40,7 @@ the fields that no row had. They now also name those that some rows left out. `S
 `VanishedFieldTest` has each. **Still open:** a sparse field that fewer than 20 rows in a row, and under a tenth of all, rename or drop
 (`soDoesOneThatUnderATenthRename`). Lowering the share was the attempt, and it can't go much further: a sparse field may be absent from 5% of rows, so chance
 would mark right answers for good.
+
+**Also open: a drop among explicit nulls.** A tester (a model) sent one call, and one file, in which 1% of the rows said `null` and the last 15 dropped a field that had just become usual. The short sum
+was plain. A batch says only which fields some row left out, so `PostedFields` counts all its nulls as left out, and `Probation` finds the field sparse. No fix was tried, since it
+takes a mark on each row. `DropAmongNullsTest` shows it, beside the same rows without the nulls.

@@ -15,3 +15,7 @@
 field first came after 4 MB. A file now lacks a column only if it has rows that are no retractions, and none of them names it. That may take a second pass over a JSON file.
 `SavedFilesTest` has both. A misspelt column in one file of two is refused. One that only some objects of a JSON file or call misspell is still a null there, as JSON's
 nulls may be left out; the answer lists the name as ignored.
+
+**Still open.** A tester (a model) showed what that last rule costs. A JSON file renamed `grade` half-way. `load` and `patch` succeeded with a note, and half of the stored values
+became `missing`, unmarked, whereas `ingest` opens a gap for the same drop. Staging refuses only a field that no row names. No fix was tried: refusing a left-out field
+beside an undeclared name would also refuse sound files that have a sparse field and an extra one. `FreshOrMarkedTest.norMayItsLaterRowsRenameOne` shows it.

@@ -16,3 +16,7 @@ had nothing in its way.
 **After a restart of all nodes.** A tester (a model) saw a version promoted, with a warning, 22 s into a kill of all nodes. It needed an input that nobody sent, and six scores were refused.
 Such a promotion now gets 503 until some node has been current for a minute, if the alias was held before they started. `ForgottenCallersTest` shows it. A rollback can't wait, and
 still only warns. A caller that is silent for that minute is still forgotten: the decision log has it, but is not searched. It costs such a promotion up to a minute.
+
+**Still open: a rolling restart.** A tester (a model) restarted three nodes in turn, 28 s apart, while one caller was quiet. Two seconds later, a version that needed an input which only
+another caller sent was promoted with no warning, and the quiet caller's next score got 400. A restarted node does not fetch the recent requests from its peers, and the minute counts from the
+first node's restart. No fix was tried, since fetching them takes a new message between nodes. `RollingRestartCallersTest` shows the caller being forgotten.

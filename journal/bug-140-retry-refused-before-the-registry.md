@@ -13,3 +13,7 @@ Proposing the command itself would have put refused megabytes into the log again
 **Test.** `RetriedChangesTest`.
 
 **Cost.** One small entry in the log for each such refusal. The refusal itself is not remembered for its key, as before.
+
+**Still open: loads.** A tester (a model) retried every kind of change on three nodes. After a table was handed to another team, the retry of a `publish` or `revert` that had succeeded got 403. The
+registry remembers no key for the calls on a load, which are safe to repeat, so their rights are judged anew. The retry of `POST /v1/loads` describes the load as it is now. Nothing
+happens twice. No fix was tried. `RetriedLoadsTest` shows all three.

@@ -3,6 +3,7 @@ package dev.furrow.acceptance.ingest;
 import static dev.furrow.acceptance.ingest.Payments.BORROWER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Cli;
@@ -18,6 +19,7 @@ import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +129,26 @@ class FreshOrMarkedTest {
       assertThatThrownBy(() -> load.stage(Body.json(List.of(row))))
           .hasMessageContaining("no column amount");
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the patch that renames a field half-way")
+  void norMayItsLaterRowsRenameOne() {
+    apply(batchView("halved"));
+    TimeRange day = new TimeRange(NOW - Times.DAY, NOW);
+    String at = Times.format(day.from());
+    Map<String, Object> first = Map.of("borrower", 0, "at", at, "amount", 5);
+    publish(
+        LoadRequest.load("halved@v1", day),
+        Body.json(List.of(first, Map.of("borrower", 1, "at", at, "amount", 5))));
+    Body halfRenamed = Body.json(List.of(first, Map.of("borrower", 1, "at", at, "Amount", 6)));
+
+    Throwable refusal = catchThrowable(() -> publish(LoadRequest.patch("halved@v1"), halfRenamed));
+
+    assertThat(read("halved@v1:amount").values().getFirst().status())
+        .as("the value after the patch that renames a field half-way")
+        .isEqualTo(Reading.Status.PRESENT);
+    assertThat(refusal).hasMessageContaining("amount");
   }
 
   private static void importOutage(long from, long to) {
