@@ -26,3 +26,7 @@ refused, a `Binarizer` put a value equal to its threshold above it (0.515 for 0.
 a category of 2.5 was read otherwise than by `OneHotEncoder` and by LightGBM. `_cuts.py` now has converters of our own for bins, thresholds and one-hot
 categories, and LightGBM's categories are truncated. That `Normalizer`, bins inside an ensemble, `zero_as_missing` and nearest neighbours, whose ties fall
 differently, are refused. The new cases of `test_served_scores.py` failed before. Cost: two comparisons for each bin or category; not measured.
+
+**Still open.** A tester (a model) found that a `TargetEncoder` before a forest, or after bins, now fails in `register` with skl2onnx's `InvalidInputTypeException`. With 0.2.0's client both
+scored right on the rows tried. Such a pipeline is now converted in doubles, which that converter does not take. No fix was tried; it needs a converter of our own.
+`test_a_target_encoder_before_a_tree_is_served` is a strict expected failure.

@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
+from skl2onnx.common.utils import InvalidInputTypeException
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostingRegressor, VotingClassifier
@@ -24,6 +25,7 @@ from sklearn.preprocessing import (
     OneHotEncoder,
     OrdinalEncoder,
     StandardScaler,
+    TargetEncoder,
 )
 from sklearn.tree import DecisionTreeClassifier
 from xgboost import XGBClassifier
@@ -93,6 +95,13 @@ def test_a_fraction_among_categories_is_read_as_the_library_reads_it(client: fur
 
     assert_served_as_its_own(client, make_pipeline(encoder, LogisticRegression()), sample, rows)
     assert_served_as_its_own(client, trees, sample, rows, categorical_feature=[1])
+
+
+@pytest.mark.xfail(raises=InvalidInputTypeException, strict=True, reason="a known issue in the README")
+def test_a_target_encoder_before_a_tree_is_served(client: furrow.Client) -> None:
+    model = make_pipeline(TargetEncoder(), DecisionTreeClassifier(random_state=1))
+    sample = SAMPLE % 7
+    assert_served_as_its_own(client, model, sample)
 
 
 def assert_served_as_its_own(

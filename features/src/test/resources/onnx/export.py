@@ -54,3 +54,14 @@ save("forest", skl2onnx.to_onnx(model, whole[:1]), whole, model.predict_proba(wh
 network = MLPClassifier((4,), max_iter=2000, random_state=1)
 model = make_pipeline(SimpleImputer(), StandardScaler(), network).fit(holed, labels)
 save("network", skl2onnx.to_onnx(model, whole[:1]), holed, model.predict_proba(holed)[:, 1])
+
+graded = np.c_[random.integers(1, 6, 400), whole[:, 1:]].astype(np.float32)
+model = lightgbm.LGBMClassifier(n_estimators=4, num_leaves=6, min_data_per_group=5, verbose=-1)
+defaults = np.isin(graded[:, 0], [2, 5]) & (graded[:, 1] > -1)
+model.fit(graded, defaults.astype(int), categorical_feature=[0])
+save(
+    "categorical",
+    onnxmltools.convert_lightgbm(model, initial_types=row),
+    graded,
+    model.predict_proba(graded)[:, 1],
+)

@@ -53,7 +53,8 @@ class RetriedLoadsTest {
   @Test
   @KnownBug(failsWith = FIRST_ANSWER)
   void aPublishGetsItsFirstAnswerAfterAHandover() {
-    assertRetryOutlastsAHandover("published", once(staged("published") + "/publish", Map.of("rows", 1)));
+    assertRetryOutlastsAHandover(
+        "published", once(staged("published") + "/publish", Map.of("rows", 1)));
   }
 
   @Test
@@ -76,7 +77,8 @@ class RetriedLoadsTest {
   private static String staged(String source) {
     define(source, "cards");
     String load =
-        "/v1/loads/" + writer.post("/v1/loads", Map.of("target", source, "kind", "patch")).get("id");
+        "/v1/loads/"
+            + writer.post("/v1/loads", Map.of("target", source, "kind", "patch")).get("id");
     String at = Times.format(Times.wallClock() - Times.HOUR);
     writer.post(load + "/rows", List.of(Map.of("borrower", 1, "id", 1, "at", at, "amount", 5)));
     return load;

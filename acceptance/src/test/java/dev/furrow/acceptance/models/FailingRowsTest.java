@@ -133,7 +133,8 @@ class FailingRowsTest {
     gate("paired", AUC);
     int equal = register("paired", LINEAR);
     int worse =
-        register("paired", INPUTS + "model: {kind: linear, weights: [0, 0]}\nunknown_entity: refuse");
+        register(
+            "paired", INPUTS + "model: {kind: linear, weights: [0, 0]}\nunknown_entity: refuse");
     List<?> holdout = rows(BORROWERS + 1, id -> id % 2).reversed();
 
     assertThat(run(risk, "paired", equal, holdout).get("passed").asBoolean()).isTrue();

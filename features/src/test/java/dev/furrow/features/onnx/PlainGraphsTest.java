@@ -3,8 +3,10 @@ package dev.furrow.features.onnx;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,6 +15,14 @@ class PlainGraphsTest {
   @ValueSource(strings = {"xgboost", "lightgbm", "logistic", "linear", "forest", "network"})
   void theUsualExportsRunInTheNode(String name) throws IOException {
     assertThat(PlainGraphs.isPlain(graph(name))).isTrue();
+  }
+
+  @Test
+  @KnownBug(failsWith = "LightGBM with a categorical feature")
+  void soDoTreesThatSplitOnCategories() throws IOException {
+    assertThat(PlainGraphs.isPlain(graph("categorical")))
+        .as("LightGBM with a categorical feature runs in the node")
+        .isTrue();
   }
 
   @ParameterizedTest
