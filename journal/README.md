@@ -199,3 +199,4 @@ and the rest were found by testers, which were models.
 | [163](bug-163-parquet-columns.md) | DuckDB's view of a Parquet column was taken for the file's |
 | [164](bug-164-zone-names.md) | A zone's name gave the wrong instant |
 | [165](bug-165-rounded-keys.md) | A key that a float had rounded got another borrower's score |
+| [170](bug-170-categorical-trees-run-apart.md) | LightGBM with a categorical feature runs in a process of its own |
