@@ -32,3 +32,6 @@ a deletion an event time, when what matters is the order of arrival.
   (`aLoadThatEndsBeforeADeletionDoesNotUndoItUnmarked`). We tried a second row of nulls at the time when the deletion was written. That test then passed, but two others
   failed: every row that was inserted again with its old time stayed null, with no load at all. So it was undone. A gap at publication was not tried. It would mark
   the whole view after most nightly loads, and after a load that repairs rows of nulls.
+
+**Also open.** A tester (a model) found that a row which follows its tombstone with its old time stays null, unmarked, since `PendingDeletions` does not remember a tombstone's own nulls.
+No fix has been tried. `aRowThatFollowsItsTombstoneWithItsOldTimeCountsOrIsMarked` is expected to fail.

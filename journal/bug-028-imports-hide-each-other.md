@@ -24,3 +24,6 @@ for another cannot be removed by leaving it out of the second, just as a streame
 **Still open.** The same tester imported rows before their stated availability, with nothing under them, and then again. A label between the first import and that
 availability lacks them, unmarked, though serving had them. `Underlay` could keep these too. That was not tried: a second import could then no longer correct the
 first's availability for such labels, as it always could. `WholeOrMarkedTest.aSecondImportKeepsARowThatWasServedBeforeItsStatedAvailability` is the known bug.
+
+**Also open, and new with this rule.** A tester (a model) found that `Underlay` matches by event time alone. A bad row of the first import therefore outlives the second if another
+row shares its time: 1010 for 10. Matching by id too has not been tried. `aSecondImportRemovesARowThatSharesItsTimeWithAStreamedOne` is expected to fail.

@@ -26,3 +26,6 @@ After all the registry's machines have restarted, nothing has measured the time,
 three times meanwhile, and set all an hour back. That found one hole. Nodes that were killed within a second of a long outage had noted no
 entry near the log's end, so the gap counted as unknown and time leapt a day. An old note still bounds the gap, and now limits the leap.
 `FeedTest.aMemberThatLastNotedAnEntryLongAgoStillKnowsThatNoDayHasPassed` shows it.
+
+**Still open.** A tester (a model) froze a follower, killed the others, woke it after 14 s and restarted all three. It had dated its last entry by its waking, so as leader it took
+the right clocks to have leapt, and scores were refused until `confirm-time`. Dating the entry by its proof has not been tried. No test shows it yet, since that member must win the election.

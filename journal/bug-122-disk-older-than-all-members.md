@@ -33,3 +33,9 @@ then still refuse the restored process, unless they too have restarted.
 ## Cost
 
 A member that has lost its majority asks every node several times a second.
+
+## Still open
+
+A tester (a model) put two of five members back on disks from before the registry grew, and started them with the third founder, which had been drained. That one has no seat and
+answers with nothing, so the two elected a leader and served a model that had been rolled back. Its answer could carry the entry that it remembers; that has not been tried.
+`RecoveryTest.twoDisksFromBeforeTheRegistryGrewElectNobody` is expected to fail.

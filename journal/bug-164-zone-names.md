@@ -19,3 +19,5 @@ since it read July's `CET` as summer time. `TimeReaderTest` has each.
 
 **A flaw in that fix.** A tester (a model) found that a pattern which takes an id or a name, such as `[VV][z]`, had its names guessed again: 12:00 CST in Shanghai was stored as
 17:00Z. Any pattern with `VV` was taken to mean that the text had an id. Now the text must have it. `TimeReaderTest` has both kinds of text.
+
+A later tester (a model) found that with `VV (z)` the name overrode the zone's id. The id now counts, and `TimeReaderTest` shows it.

@@ -196,6 +196,23 @@ class WholeOrMarkedTest {
   }
 
   @Test
+  @KnownBug(failsWith = "a row that the second import took back")
+  void aSecondImportRemovesARowThatSharesItsTimeWithAStreamedOne() {
+    source("a");
+    shard.upgrade();
+    String sound = row(1, -5, "a", 10);
+    String bogus = row(1, -5, "a", 1000).replace("\"n\":1", "\"n\":2");
+    shard.stream("s", sound);
+    long label = shard.load("s", IMPORT, since(-40), Duration.ZERO, sound + bogus);
+    shard.load("s", IMPORT, since(-40), Duration.ZERO, sound);
+    sum("a");
+
+    assertThat(train("a@v1:sum", label).apply(shard.now()))
+        .as("a row that the second import took back")
+        .isEqualTo("10");
+  }
+
+  @Test
   void aPatchFromBeforeAFieldYieldsToItsImport() {
     source("a");
     long label = shard.load("s", PATCH, TimeRange.ALL, null, row(1, -5, "a", 10));

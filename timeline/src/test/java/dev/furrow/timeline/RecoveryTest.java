@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +91,40 @@ class RecoveryTest {
     }
     cluster.awaitOpenGates();
     return old;
+  }
+
+  @Test
+  @KnownBug(failsWith = "the old disks' own registry")
+  void twoDisksFromBeforeTheRegistryGrewElectNobody() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stopAll();
+      Path first = cluster.backUp("n1");
+      Path second = cluster.backUp("n2");
+      cluster.startAll().awaitOpenGates();
+      List.of("n4", "n5", "n6").forEach(name -> cluster.start(name).awaitCurrent());
+      cluster.node("n1").drain("n3");
+      cluster.awaitVoters("n1", "n2", "n4", "n5", "n6");
+      await().atMost(PATIENCE).until(() -> hasNoSeatOnDisk(cluster.folder("n3")));
+      cluster.stopAll();
+
+      cluster.restore("n1", first);
+      cluster.restore("n2", second);
+      List<TestNode> early = Stream.of("n1", "n2", "n3").map(cluster::start).toList();
+
+      BooleanSupplier leads = () -> early.stream().anyMatch(node -> node.timeline.isLeader());
+      long end = System.nanoTime() + PATIENCE.toNanos();
+      await().forever().until(() -> leads.getAsBoolean() || System.nanoTime() - end > 0);
+      assertThat(leads.getAsBoolean()).as("the old disks' own registry").isFalse();
+    }
+  }
+
+  private static boolean hasNoSeatOnDisk(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.noneMatch(file -> file.endsWith("raft-meta"));
+    } catch (UncheckedIOException beingDeleted) {
+      return false;
+    }
   }
 
   /** A needless word must not make it the heir of a majority that it takes for lost. */

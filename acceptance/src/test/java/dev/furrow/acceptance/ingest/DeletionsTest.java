@@ -112,6 +112,22 @@ class DeletionsTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "the row that followed its tombstone")
+  void aRowThatFollowsItsTombstoneWithItsOldTimeCountsOrIsMarked() {
+    try (TestTopic topic = KAFKA.topic("buried", 1);
+        Limits limits = reading(topic, KEYED)) {
+      String row = Limits.row(0, hourAgo, "'note':'','amount':5000");
+      topic.sendKeyed("0", row);
+      topic.sendKeyed("0", null);
+      topic.sendKeyed("0", row);
+      limits.awaitCaughtUp();
+      assertThat(limits.amount())
+          .as("the row that followed its tombstone")
+          .matches(value -> value.status() == Reading.Status.PRESENT || value.degraded());
+    }
+  }
+
   private void loadTheRow(Limits limits) {
     Load load =
         limits.client.begin(

@@ -7,6 +7,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -17,6 +18,8 @@ final class ZoneNames {
 
   /** Such as ET, which holds all year. */
   private static final List<DateTimeFormatter> GENERIC = formatters("v", "vvvv");
+
+  private static final Pattern REGION = Pattern.compile("[A-Z][A-Za-z]++(?:/[\\w+-]++)++");
 
   private ZoneNames() {}
 
@@ -31,6 +34,13 @@ final class ZoneNames {
         (pattern.contains("VV") || guessed.getId().contains("/")) && has(text, guessed.getId());
     if (isRegion || guessed.getRules().isFixedOffset()) {
       return guessed;
+    }
+    // The JDK keeps the last zone that it parsed, which may be the guess for a name after an id.
+    Matcher id = REGION.matcher(text);
+    while (pattern.contains("VV") && id.find()) {
+      if (ZoneId.getAvailableZoneIds().contains(id.group())) {
+        return ZoneId.of(id.group());
+      }
     }
     if (has(text, "GMT") || has(text, "Greenwich Mean Time")) {
       return ZoneOffset.UTC;

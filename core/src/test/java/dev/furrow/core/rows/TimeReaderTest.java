@@ -47,6 +47,7 @@ class TimeReaderTest {
           Asia/Kolkata  |    | d.M.yy H [VV][z] | 1.7.27 9 IST                  | 2027-07-01T03:30:00Z
           US/Eastern    |    | d.M.yy HH:mm v   | 1.7.27 09:30 ET               | 2027-07-01T13:30:00Z
                         |    | d.M.yy H zzzz    | 1.7.27 9 Greenwich Mean Time  | 2027-07-01T09:00:00Z
+          Asia/Shanghai |    | d.M.yy H VV (z)  | 1.7.27 12 America/Regina (CST) | 2027-07-01T18:00:00Z
                         | s  |                  | 1800000000.25                 | 2027-01-15T08:00:00.25Z
                         | ms |                  | 1800000000001                 | 2027-01-15T08:00:00.001Z
                         | ns |                  | 1800000000000001999           | 2027-01-15T08:00:00.000001Z
