@@ -38,3 +38,5 @@ members, not four.
 A tester (a model) ran the script and the models, which pass. Random runs of restarts, moves, drains, joins, pauses and old or empty disks
 on three to six processes under writers lost no acknowledged row. Seating a former member again hung, because of [the fix for
 copies](bug-006-copied-folder.md).
+
+**Still open.** A tester (a model) found that a cluster's first change of members is never audited if the leader dies within milliseconds of it. No fix has been tried, and no test shows it.
