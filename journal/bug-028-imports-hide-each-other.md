@@ -1,29 +1,24 @@
 # A range that was imported twice was empty in training
 
-**How it showed.** A loaded range was imported twice. A label from between the imports got a sum of 0 for 50, unmarked.
+**How it showed.** A loaded range was imported twice. A label from between the imports got a sum of 0 for 50, unmarked. So did one whose rows serving had
+before the availability that the imports state.
 
-**Cause.** The first import hid the load, the second hid the first, and the load hid the second.
+**Cause.** The first import hid the load, the second hid the first, and the load hid the second. The second also hid the first's rows before its own were available.
 
-**Fix.** A replaced import goes on hiding what it hid, and a load that it had replaced no longer hides the later import. That left a sibling: a row that had been
-streamed or loaded was hidden by the first import, and absent until the second's copy was available. So where the entity had such a row at the same event time (`Underlay`), the first
-import's row counts until the second's is available. Snapshots from before the upgrade keep the old rule.
+**Fix.** A simulation starts from the rows that serving had, and a replaced import goes on hiding what it hid. A later import removes the earlier one's rows that it lacks,
+and replaces each of the others once its own version is available (`Awaited`). A row that serving had cannot be too early, so nothing leaks, and repeating an import loses
+no row. Snapshots from before the upgrade keep the old rule.
 
-**Failed attempts.** The first fix had a later import yield to any that serving had. A tester (a model) compared it with an oracle of the documented rules, which
-disagreed at every overlap: a second import no longer corrected the first, even with no circle.
+**Failed attempts.** A tester (a model) broke each of three.
 
-The second had a replaced import hide nothing. A tester (a model) ran the same import twice, and got back the loaded, patched and streamed rows that it had corrected:
-5000 for 50, unmarked. The test had been given equal rows in the load and the imports, so it could not see that. Its load differs again.
+1. A later import yielded to any that serving had. A second import then no longer corrected the first, even with no circle.
+2. A replaced import hid nothing. Running the same import twice brought back the loaded, patched and streamed rows that it had corrected: 5000 for 50, unmarked. The test
+   had been given equal rows in the load and the imports, so it could not see that.
+3. The first import's row stayed wherever a streamed, loaded or patched row had the same event time. A bad row at such a time outlived the second import, 1010 for 10, and
+   rows with nothing under them still vanished. It asked what lay under the first import, when what matters is whether the second has the row.
 
-**Test.** `WholeOrMarkedTest.aSecondImportOfALoadedRangeDoesNotEmptyIt`, the other `aSecondImport...` tests there, and `aRowThatHadComeCountsAsFirstImportedUntilTheSecondImportsIsAvailable`.
-They also check that an answer from before the
+**Test.** `WholeOrMarkedTest.aSecondImportOfALoadedRangeDoesNotEmptyIt` and the eight tests after it, one of them on a stored view. Most also check that an answer from before the
 upgrade stays as it was. `StoreModelTest` compares the rule with a naive table.
 
-**Cost.** For labels from between the two imports, a simulated value also reads the entity's hidden rows where the imports overlap. A row of the first import that stood in
-for another cannot be removed by leaving it out of the second, just as a streamed row cannot.
-
-**Still open.** The same tester imported rows before their stated availability, with nothing under them, and then again. A label between the first import and that
-availability lacks them, unmarked, though serving had them. `Underlay` could keep these too. That was not tried: a second import could then no longer correct the
-first's availability for such labels, as it always could. `WholeOrMarkedTest.aSecondImportKeepsARowThatWasServedBeforeItsStatedAvailability` is the known bug.
-
-**Also open, and new with this rule.** A tester (a model) found that `Underlay` matches by event time alone. A bad row of the first import therefore outlives the second if another
-row shares its time: 1010 for 10. Matching by id too has not been tried. `aSecondImportRemovesARowThatSharesItsTimeWithAStreamedOne` is expected to fail.
+**Cost.** For labels from between the two imports, a simulated value first lists the entity's rows in the overlap that are not yet available. A second import that states a later
+availability does not take a row from labels at which serving really had it.

@@ -15,12 +15,12 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Edition;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,11 +178,10 @@ class WholeOrMarkedTest {
     shard.load("s", IMPORT, since(-40), Duration.ofDays(2), corrected);
     sum("a");
 
-    assertUpgrade(train("a@v1:sum", label), "20", "21");
+    assertUpgrade(train("a@v1:sum", label), "20", "521");
   }
 
   @Test
-  @KnownBug(failsWith = "a row that serving had from an import")
   void aSecondImportKeepsARowThatWasServedBeforeItsStatedAvailability() {
     source("a");
     shard.upgrade();
@@ -192,11 +191,10 @@ class WholeOrMarkedTest {
 
     assertThat(train("a@v1:sum", label).apply(shard.now()))
         .as("a row that serving had from an import")
-        .isIn("50", "0 degraded");
+        .isEqualTo("50");
   }
 
   @Test
-  @KnownBug(failsWith = "a row that the second import took back")
   void aSecondImportRemovesARowThatSharesItsTimeWithAStreamedOne() {
     source("a");
     shard.upgrade();
@@ -210,6 +208,58 @@ class WholeOrMarkedTest {
     assertThat(train("a@v1:sum", label).apply(shard.now()))
         .as("a row that the second import took back")
         .isEqualTo("10");
+  }
+
+  @Test
+  void norDoesARowOutliveTheSecondImportBesideOneThatIsNotYetAvailable() {
+    source("a");
+    String sound = row(1, -1, "a", 10);
+    String bogus = row(1, -1, "a", 1000).replace("\"n\":1", "\"n\":2");
+    long label = batch("s", IMPORT, -40, 0, sound + bogus);
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), sound);
+    sum("a");
+
+    assertUpgrade(train("a@v1:sum", label), "0", "10");
+  }
+
+  @Test
+  void onlyTheLastImportSaysWhichRowsStay() {
+    source("a");
+    String first = row(1, -1, "a", 10);
+    String second = rowAt(1, day(-1) + 1, "a", 1000);
+    long label = batch("s", IMPORT, -40, 0, first + second);
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), second);
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), first);
+    sum("a");
+
+    assertUpgrade(train("a@v1:sum", label), "0", "10");
+  }
+
+  @Test
+  void aRowFromBeforeAFieldIsMarkedUntilTheSecondImportsIsAvailable() {
+    source("a");
+    long label = batch("s", IMPORT, -40, 0, row(1, -1, "a", 10));
+    source("b");
+    shard.load("s", IMPORT, since(-40), Duration.ofDays(2), row(1, -1, "b", 3));
+    sum("b");
+
+    assertUpgrade(train("b@v1:sum", label), "0", "0 degraded");
+  }
+
+  @Test
+  void aSecondImportIntoAStoredViewKeepsCorrectsAndRemovesRowsAlike() {
+    view(1, "", "a");
+    String older = row(1, -9, "a", 1) + row(2, -9, "a", 1) + row(3, -9, "a", 1);
+    String served = row(1, -1, "a", 2) + row(2, -5, "a", 2) + row(3, -1, "a", 2);
+    long label = batch("v@v1", IMPORT, -40, 0, older + served);
+    view(1, "", "b");
+    String again = older + row(1, -1, "a", 3) + row(2, -5, "a", 3);
+    shard.load("v@v1", IMPORT, since(-40), Duration.ofDays(2), again.replace("\"a\"", "\"b\""));
+    long snapshot = shard.upgrade();
+    Plan plan = shard.plan("v@v1:b");
+
+    assertThat(LongStream.of(1, 2, 3).mapToObj(k -> shown(shard.train(plan, k, label, snapshot))))
+        .containsExactly("missing degraded", "3", "1");
   }
 
   @Test

@@ -97,12 +97,13 @@ final class NaiveTable {
         state.keySet().removeIf(identity -> load.range().contains(identity.time));
       }
       for (Version version : log(entity)) {
-        boolean reimported =
-            covered(successors, version) && !standsIn(entity, version, sight, real);
+        boolean takenBack =
+            covered(successors, version)
+                && (sight.beforeUpgrade() || !isImportedAgain(entity, version, successors));
         Version before = state.get(version.identity());
         boolean yields =
             before != null && givesWay(sight, load.id()) && !givesWay(sight, before.loadId);
-        if (version.loadId == load.id() && !reimported && !yields) {
+        if (version.loadId == load.id() && !takenBack && !yields) {
           state.put(version.identity(), new Version(version.row, load.publishedAt(), load.id()));
         }
       }
@@ -140,18 +141,16 @@ final class NaiveTable {
     }
   }
 
-  /** Whether a row that is no import's had come for the same event time. */
-  private boolean standsIn(EntityKey entity, Version imported, Sight sight, List<LoadState> real) {
-    return !sight.beforeUpgrade()
-        && log(entity).stream()
-            .filter(other -> other.row.time() == imported.row.time())
-            .anyMatch(
-                other ->
-                    other.loadId == 0
-                        ? other.acceptedAt <= sight.acceptedBy()
-                        : real.stream()
-                            .anyMatch(
-                                load -> load.id() == other.loadId && load.kind() != Kind.IMPORT));
+  /** Whether the last of the imports that cover its time has the row too, available or not. */
+  private boolean isImportedAgain(EntityKey entity, Version version, List<LoadState> imports) {
+    LoadState last =
+        imports.stream()
+            .filter(load -> load.range().contains(version.row.time()))
+            .toList()
+            .getLast();
+    return log(entity).stream()
+        .anyMatch(
+            other -> other.loadId == last.id() && other.identity().equals(version.identity()));
   }
 
   private boolean isLoaded(Version version, Sight sight, List<LoadState> real) {

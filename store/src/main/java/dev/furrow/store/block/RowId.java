@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An event's id apart from any block, in the order of blocks: numbers, then texts. */
 public final class RowId implements Comparable<RowId> {
+  public static final RowId LEAST = new RowId(Long.MIN_VALUE, null);
+
   private final long number;
   private final byte @Nullable [] text;
 

@@ -66,6 +66,9 @@ public final class BlockSlice implements Slice {
         drop(row);
       }
     }
+    if (visibility.standsIn(load)) {
+      dropTakenBack();
+    }
     if (!visibility.acceptsAll(load, source)) {
       dropUnaccepted();
     }
@@ -96,6 +99,15 @@ public final class BlockSlice implements Slice {
   /** Whether it is known to share no identity with a streamed row accepted by some time. */
   public boolean isSettledAfter(long time) {
     return load == null && block.isSettled() && block.earliestAccepted() > time;
+  }
+
+  private void dropTakenBack() {
+    Columns rows = block.columns();
+    for (int row = from; row < to; row++) {
+      if (isLive(row) && visibility.isTakenBack(load, rows, row)) {
+        drop(row);
+      }
+    }
   }
 
   private void dropUnaccepted() {

@@ -167,7 +167,8 @@ final class Versions {
   }
 
   private boolean isHidden(int row) {
-    return visibility.isHidden(visibility.load(loadId(row)), time());
+    LoadState load = visibility.load(loadId(row));
+    return visibility.isHidden(load, time()) || visibility.isTakenBack(load, rows(), row);
   }
 
   @Nullable Object value(int column, int row) {

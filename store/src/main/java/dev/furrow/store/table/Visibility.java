@@ -36,7 +36,7 @@ public final class Visibility {
   private long importsBy;
   private LongPredicate givesWay = Sight.NO_BATCH;
   private boolean beforeUpgrade;
-  private Underlay underlay = Underlay.NONE;
+  private Awaited awaited = Awaited.NONE;
 
   /** Blocks that are read together mostly come from one load. */
   private long recentId;
@@ -49,7 +49,7 @@ public final class Visibility {
     importsBy = newImportsBy;
     givesWay = Sight.NO_BATCH;
     beforeUpgrade = false;
-    underlay = Underlay.NONE;
+    awaited = Awaited.NONE;
     recentId = LoadState.STREAMED;
     return this;
   }
@@ -64,14 +64,14 @@ public final class Visibility {
   /** Call it after a reset, before the entity's rows in {@code [from, to)} are judged. */
   public void focus(Table table, EntityKey entity, long from, long to, boolean residentOnly) {
     if (reimported(from, to) instanceof TimeRange range) {
-      underlay = Underlay.find(table, entity, range, this, residentOnly);
+      awaited = Awaited.find(table, entity, range, this, residentOnly);
     }
   }
 
   /** The same for a set that has all the entity's blocks, hidden or not. */
   public void focus(BlockSet blocks) {
     if (reimported(blocks.from(), blocks.to()) != null) {
-      underlay = Underlay.among(blocks, this);
+      awaited = Awaited.among(blocks, this);
     }
   }
 
@@ -82,7 +82,7 @@ public final class Visibility {
   }
 
   public long heldBytes() {
-    return (long) Long.BYTES * (hidden.elements().length + underlay.size());
+    return (long) Long.BYTES * hidden.elements().length + awaited.heldBytes();
   }
 
   LoadIndex loads() {
@@ -240,8 +240,8 @@ public final class Visibility {
       LoadState owner = claims[i].load();
       if (!beforeUpgrade && owner.kind() == Kind.LOAD && isSimulated(load)) {
         hideUnlessReplaced(owners, owner, Math.max(from, first), to, last);
-      } else if (underlay.size() > 0 && isSimulated(owner) && !isSimulated(load)) {
-        hideAroundUnderlay(Math.max(from, first), to, last);
+      } else if (isSimulated(owner) && standsIn(load)) {
+        hideAroundAwaited(Math.max(from, first), to, last);
       } else {
         hide(from, to);
         if (to > last) {
@@ -252,10 +252,22 @@ public final class Visibility {
     return hidden;
   }
 
-  /** An import's rows that stand in for others count as those would, until they are replaced. */
-  private void hideAroundUnderlay(long from, long to, long last) {
+  /** Whether it is an import that serving had, and some of whose rows may be {@link Awaited}. */
+  public boolean standsIn(@Nullable LoadState load) {
+    return !awaited.isEmpty() && load != null && load.kind() == Kind.IMPORT && !isSimulated(load);
+  }
+
+  /**
+   * Whether a simulated import leaves out this row of an older one, though it spares the row's
+   * time, which is all that {@link #hiddenRanges} can tell.
+   */
+  public boolean isTakenBack(@Nullable LoadState load, Columns rows, int row) {
+    return standsIn(load) && awaited.isBeside(rows, row);
+  }
+
+  private void hideAroundAwaited(long from, long to, long last) {
     for (long next = from; next < to && next <= last; ) {
-      long kept = Math.min(underlay.firstFrom(next), to);
+      long kept = Math.min(awaited.firstFrom(next), to);
       if (kept > next) {
         hide(next, kept);
       }
