@@ -17,6 +17,13 @@ had nothing in its way.
 Such a promotion now gets 503 until some node has been current for a minute, if the alias was held before they started. `ForgottenCallersTest` shows it. A rollback can't wait, and
 still only warns. A caller that is silent for that minute is still forgotten: the decision log has it, but is not searched. It costs such a promotion up to a minute.
 
-**Still open: a rolling restart.** A tester (a model) restarted three nodes in turn, 28 s apart, while one caller was quiet. Two seconds later, a version that needed an input which only
-another caller sent was promoted with no warning, and the quiet caller's next score got 400. A restarted node does not fetch the recent requests from its peers, and the minute counts from the
-first node's restart. No fix was tried, since fetching them takes a new message between nodes. `RollingRestartCallersTest` shows the caller being forgotten.
+**A rolling restart.** A tester (a model) restarted three nodes in turn, 28 s apart, while one caller was quiet. Two seconds later, a version that needed an input which only
+another caller sent was promoted with no warning, and the quiet caller's next score got 400. Requests were only in memory, and a restarted node never asked its peers for them.
+
+A node now keeps them in the file `recent-calls`, and fetches those of its shards from every live node when it starts, gains a shard, or sees that node return. The file alone would
+have lost the callers of a shard that moves, and fetching alone those of a restart of all. The minute's wait stays only for nodes that all start without the file, as after a restore or an
+upgrade from 0.2.0. Reading the code showed a third way to forget: one caller with many sets of inputs pushed the oldest requests of all others out of the 4 MiB. It now loses its own.
+
+`RollingRestartCallersTest` restarts each node without its file, and then kills all. `RecentCallsTest` has the caller of many ways.
+
+It costs a synced write of up to 4 MiB, usually a few KiB, every 1 to 10 s while requests come. Not measured. A caller whose only request came in the second before all copies crashed is still forgotten.

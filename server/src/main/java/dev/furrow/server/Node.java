@@ -182,7 +182,7 @@ final class Node implements AutoCloseable {
 
     new DefinitionRoutes(node, routes);
 
-    Rehearsals rehearsals = new Rehearsals(node, models, evaluators, scoring);
+    Rehearsals rehearsals = own(new Rehearsals(node, models, evaluators, scoring));
     new ModelRoutes(node, routes, models, rehearsals);
     new AliasRoutes(node, routes, models, rehearsals);
     DecisionSearch decisions = new DecisionSearch(node);

@@ -24,7 +24,7 @@ class ForgottenCallersTest {
       "features: ['asked@v1:%s']\nmodel: {kind: linear, weights: [1]}";
 
   @Test
-  void justAfterARestartAVersionThatNeedsAnotherInputWaitsForTheCallers() {
+  void onNodesThatStartWithNoCallersAVersionThatNeedsAnotherInputWaitsForThem() {
     Owner owner = Owner.of(CLUSTER);
     try (FurrowClient client = owner.client()) {
       owner.apply(

@@ -10,7 +10,9 @@ import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.core.FurrowException;
-import dev.furrow.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -24,8 +26,7 @@ class RollingRestartCallersTest {
       "features: ['asked@v1:%s']\nmodel: {kind: linear, weights: [1]}";
 
   @Test
-  @KnownBug(failsWith = "the promotion that would refuse a quiet caller")
-  void aCallerThatIsQuietWhileTheNodesRestartInTurnStillCounts() {
+  void aCallerThatIsQuietWhileTheNodesRestartStillCounts() throws IOException {
     Owner owner = Owner.of(CLUSTER);
     try (FurrowClient client = owner.client()) {
       owner.apply(
@@ -39,18 +40,22 @@ class RollingRestartCallersTest {
       client.post("/v1/models/risk/score", Map.of("entity", 1, "inputs", Map.of("x", 1)));
       assertThat(verdict(client, tryIt).json().toString()).contains("inputs lacks 'y'");
 
+      // Each comes back knowing no caller, like a node that takes over a shard.
       for (var node : CLUSTER.nodes().nodes()) {
+        Path kept = Path.of(node.dataDir(), "recent-calls");
         CLUSTER.nodes().process(node.name()).stop();
+        Files.deleteIfExists(kept);
         CLUSTER.nodes().startMissing();
+        await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(kept));
       }
+      assertThat(verdict(client, tryIt).json().toString()).contains("inputs lacks 'y'");
 
-      assertThat(verdict(client, tryIt).status())
-          .as("the promotion that would refuse a quiet caller")
-          .isEqualTo(409);
+      CLUSTER.nodes().nodes().forEach(node -> CLUSTER.nodes().kill(node.name()));
+      CLUSTER.nodes().startMissing();
+      assertThat(verdict(client, tryIt).json().toString()).contains("inputs lacks 'y'");
     }
   }
 
-  /** Waits out the minute in which restarted nodes put such a promotion off. */
   private static Response verdict(FurrowClient client, Request promotion) {
     return await()
         .atMost(Duration.ofMinutes(3))

@@ -4,16 +4,18 @@ import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 
-/** A node starts with no {@link RecentCalls}, and callers need a while to come back. */
+/** Callers need a while to come back to a node that has no {@link RecentCalls} on its disk. */
 final class FirstMinute {
   private static final Duration LENGTH = Duration.ofMinutes(1);
   private static final Duration CURRENT = Duration.ofSeconds(5);
 
+  private final boolean remembers;
   private volatile long beganNanos;
   private volatile long beganAt = Times.NEVER;
 
   /** It begins once the node is current, and so can answer callers. */
-  FirstMinute(Timeline timeline) {
+  FirstMinute(Timeline timeline, boolean remembers) {
+    this.remembers = remembers;
     timeline.subscribe(
         _ -> {
           long time = timeline.time();
@@ -28,6 +30,6 @@ final class FirstMinute {
   long forgottenBefore() {
     long at = beganAt;
     boolean isOver = at != Times.NEVER && System.nanoTime() - beganNanos > LENGTH.toNanos();
-    return isOver ? Times.BEGINNING : at;
+    return remembers || isOver ? Times.BEGINNING : at;
   }
 }

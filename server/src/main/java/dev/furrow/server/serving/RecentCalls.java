@@ -1,12 +1,16 @@
 package dev.furrow.server.serving;
 
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.HashMap;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,7 +20,13 @@ import tools.jackson.databind.JsonNode;
 final class RecentCalls {
   private static final long REFRESHED_AFTER = Times.SECOND;
   private static final long SHARED_AFTER = 5 * Times.SECOND;
+  private static final long REVISED_AFTER = 10 * Times.SECOND;
   private static final long MAX_BYTES = 4 << 20;
+
+  /** A call as it goes to another node, or to disk. */
+  record Heard(Question question, long time) {}
+
+  record Digest(List<Heard> calls) {}
 
   private record Way(String model, String alias, String caller, int inputNames) {
     static Way of(Question question) {
@@ -56,11 +66,13 @@ final class RecentCalls {
   }
 
   private final Map<Way, Call> calls = new ConcurrentHashMap<>();
-  private volatile ObjLongConsumer<Question> sharing = (_, _) -> {};
+  private volatile Consumer<Heard> sharing = _ -> {};
   private long bytes;
+  private long revision;
+  private long revisedAt;
 
   /** Names who is told of each new way at once, and of a known one every few seconds. */
-  void shareWith(ObjLongConsumer<Question> listener) {
+  void shareWith(Consumer<Heard> listener) {
     sharing = listener;
   }
 
@@ -73,18 +85,35 @@ final class RecentCalls {
     Call last = calls.get(way);
     if (last == null || time - last.sharedAt > SHARED_AFTER) {
       keep(way, new Call(question, way, time, time));
-      sharing.accept(question, time);
+      sharing.accept(new Heard(question, time));
     } else if (time - last.time > REFRESHED_AFTER) {
       keep(way, new Call(question, way, time, last.sharedAt));
     }
   }
 
   /** Takes a request that another node has answered. */
-  void learn(Question question, long time) {
-    Way way = Way.of(question);
-    if (!(calls.get(way) instanceof Call last) || last.time < time) {
-      keep(way, new Call(question, way, time, time));
+  void learn(Heard heard) {
+    Way way = Way.of(heard.question());
+    if (!(calls.get(way) instanceof Call last) || last.time < heard.time()) {
+      keep(way, new Call(heard.question(), way, heard.time(), heard.time()));
     }
+  }
+
+  void learn(Digest digest) {
+    digest.calls().forEach(this::learn);
+  }
+
+  Digest digest(Predicate<Heard> wanted) {
+    return new Digest(
+        calls.values().stream()
+            .map(call -> new Heard(call.question(), call.time))
+            .filter(wanted)
+            .toList());
+  }
+
+  /** Rises with a way that is new or long unused, and every few seconds while others come. */
+  synchronized long revision() {
+    return revision;
   }
 
   List<Call> of(String model, String alias) {
@@ -98,15 +127,34 @@ final class RecentCalls {
   private synchronized void keep(Way way, Call call) {
     Call replaced = calls.put(way, call);
     bytes += call.question.length - (replaced == null ? 0 : replaced.question.length);
-    if (bytes > MAX_BYTES) {
-      List<Map.Entry<Way, Call>> oldestFirst =
-          calls.entrySet().stream()
-              .sorted(Comparator.comparingLong(entry -> entry.getValue().time))
-              .toList();
-      for (int i = 0; bytes > MAX_BYTES / 2; i++) {
-        calls.remove(oldestFirst.get(i).getKey());
-        bytes -= oldestFirst.get(i).getValue().question.length;
-      }
+    if (replaced == null || call.time - Math.min(replaced.time, revisedAt) > REVISED_AFTER) {
+      revision++;
+      revisedAt = Math.max(revisedAt, call.time);
     }
+    if (bytes > MAX_BYTES) {
+      makeRoom();
+    }
+  }
+
+  /** Those who call in most ways lose their oldest, so that no caller pushes a quiet one out. */
+  private void makeRoom() {
+    Map<List<String>, Long> ofCaller = new HashMap<>();
+    Map<Way, Long> depth = new HashMap<>();
+    List<Way> ways = new ArrayList<>(calls.keySet());
+    ways.sort(Comparator.comparingLong((Way way) -> call(way).time).reversed());
+    for (Way way : ways) {
+      long size = call(way).question.length;
+      depth.put(way, ofCaller.merge(List.of(way.model(), way.caller()), size, Long::sum));
+    }
+    ways.sort(Comparator.comparing(depth::get));
+    while (bytes > MAX_BYTES / 2) {
+      Way way = ways.removeLast();
+      bytes -= call(way).question.length;
+      calls.remove(way);
+    }
+  }
+
+  private Call call(Way way) {
+    return Objects.requireNonNull(calls.get(way));
   }
 }

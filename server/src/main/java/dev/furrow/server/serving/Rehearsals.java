@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every live node what an alias's holder refuses, and what a move's target would. */
-public final class Rehearsals {
+public final class Rehearsals implements AutoCloseable {
   private static final MessageType REHEARSE = new MessageType(75, MessageType.Lane.DATA);
 
   /**
@@ -43,12 +43,16 @@ public final class Rehearsals {
 
   private final NodeContext node;
   private final Models models;
+  private final CallKeeping keeping;
+  private final CallSharing sharing;
 
   public Rehearsals(NodeContext node, Models models, Evaluators evaluators, Scoring scoring) {
     this.node = node;
     this.models = models;
-    Stage stage = new Stage(node, models, evaluators, scoring.recentCalls());
-    CallSharing.start(node, scoring.recentCalls());
+    RecentCalls calls = scoring.recentCalls();
+    keeping = new CallKeeping(node.dataFolder(), calls);
+    sharing = new CallSharing(node, calls);
+    Stage stage = new Stage(node, models, evaluators, calls, new FirstMinute(node.timeline(), keeping.remembers()));
     node.transport()
         .on(
             REHEARSE,
@@ -221,5 +225,11 @@ public final class Rehearsals {
     return loading.state() == Future.State.SUCCESS
         ? loading.resultNow().plan().inputs()
         : List.of();
+  }
+
+  @Override
+  public void close() {
+    sharing.close();
+    keeping.close();
   }
 }

@@ -1,0 +1,31 @@
+package dev.furrow.server.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Json;
+import dev.furrow.core.Times;
+import org.junit.jupiter.api.Test;
+
+class RecentCallsTest {
+  @Test
+  void aCallerOfManyWaysPushesOutOnlyItsOwn() {
+    RecentCalls calls = new RecentCalls();
+    calls.note(question("branch", "x"), 1);
+    for (int i = 0; i < 1_000; i++) {
+      calls.note(question("web", "field_" + i), 2 + i);
+    }
+
+    assertThat(calls.of("risk", "champion"))
+        .extracting(RecentCalls.Call::time)
+        .contains(1L, 1_001L)
+        .doesNotContain(2L);
+  }
+
+  private static Question question(String caller, String input) {
+    var inputs = Json.MAPPER.createObjectNode().put(input, "x".repeat(10_000));
+    var request =
+        new ScoreRequest(EntityKey.of(1), "champion", inputs, null, false, Times.NEVER, false);
+    return new Question("risk", caller, request, null);
+  }
+}
