@@ -14,6 +14,11 @@ Proposing the command itself would have put refused megabytes into the log again
 
 **Cost.** One small entry in the log for each such refusal. The refusal itself is not remembered for its key, as before.
 
-**Still open: loads.** A tester (a model) retried every kind of change on three nodes. After a table was handed to another team, the retry of a `publish` or `revert` that had succeeded got 403. The
-registry remembers no key for the calls on a load, which are safe to repeat, so their rights are judged anew. The retry of `POST /v1/loads` describes the load as it is now. Nothing
-happens twice. No fix was tried. `RetriedLoadsTest` shows all three.
+**Loads.** A tester (a model) retried every kind of change on three nodes. After a table was handed to another team, the retry of a `publish` or `revert` that had succeeded got 403, and
+the retry of `POST /v1/loads` described the load as it was by then. The registry kept no key for a load's steps, since one call gives its key to several.
+
+The last step of a call now goes into the log as `Answering`, which is bound to the key. Binding the bare steps would have changed how old entries apply. A publish that is refused
+for any reason recalls its key, and so gives a report only to the token that published that load under that key. Its refusals are not kept, since it compares again after some. The count of
+conflicting duplicates, which only the first answer had, is kept with the report. A beginning is described as it began.
+
+`RetriedLoadsTest` shows it. It costs a second remembered key for each load.

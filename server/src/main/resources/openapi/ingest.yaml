@@ -196,7 +196,9 @@ paths:
       tags: [Ingest]
       summary: Compare a load, and publish it on all shards at once
       security: [{token: [writer]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+        - {$ref: '#/components/parameters/IdempotencyKey'}
       requestBody:
         content:
           application/json:
@@ -237,7 +239,9 @@ paths:
       tags: [Ingest]
       summary: Drop an unpublished load
       security: [{token: [writer]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+        - {$ref: '#/components/parameters/IdempotencyKey'}
       responses:
         '200':
           description: The change is committed.
@@ -253,7 +257,9 @@ paths:
       tags: [Ingest]
       summary: Undo a published load from now on
       security: [{token: [writer]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+        - {$ref: '#/components/parameters/IdempotencyKey'}
       requestBody:
         content:
           application/json:
@@ -327,6 +333,7 @@ components:
             streamed: {type: integer}
             stream_mismatches: {type: integer}
             fields: {type: array, items: {$ref: '#/components/schemas/FieldDifference'}}
+            conflicting_duplicates: {type: integer}
     FieldDifference:
       type: object
       required: [field, changed, examples]

@@ -147,7 +147,7 @@ final class Shard implements AutoCloseable {
   }
 
   long publishLoad(long id) {
-    LoadReport report = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+    LoadReport report = LoadReport.EMPTY;
     submit(new Command.PublishLoad(id, now(), report, 1, true));
     return now();
   }

@@ -294,7 +294,7 @@ class WholeOrMarkedTest {
     shard.load("s", LOAD, since(-40), null, row(1, -5, "b", 3) + row(2, -5, "b", 3));
     sum("b");
     shard.submit(new Command.SealLoad(1));
-    LoadReport report = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+    LoadReport report = LoadReport.EMPTY;
     shard.submit(new Command.PublishLoad(1, shard.now(), report, 1, true));
 
     assertUpgrade(read("b@v1:sum", 1), "0", "0 degraded");

@@ -49,6 +49,7 @@ public record CatalogBudget(long bytes) {
   private boolean hasRoom(CatalogSize size, Actor actor, Command command) {
     long own = size.of(actor.team());
     return switch (command) {
+      case Command.Answering answering -> hasRoom(size, actor, answering.step());
       // Each undoes something that was admitted, and only once.
       case Command.Rollback _, Command.RevokeToken _, Command.AbandonLoad _, Command.RevertLoad _ ->
           true;

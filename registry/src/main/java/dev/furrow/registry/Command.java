@@ -39,6 +39,11 @@ public sealed interface Command {
     return this;
   }
 
+  /** Whether a retry gets a refusal too, rather than being judged anew. */
+  default boolean keepsRefusal() {
+    return true;
+  }
+
   /** A command that only {@link Actor#CLUSTER} may give. */
   sealed interface Internal extends Command {
     @Override
@@ -141,6 +146,11 @@ public sealed interface Command {
     public static Recall of(Command refused) {
       return new Recall(RememberedResults.Request.hash(Objects.requireNonNull(refused.request())));
     }
+
+    @Override
+    public boolean keepsRefusal() {
+      return false;
+    }
   }
 
   /** Starts, or calls off, moving everything away from a node. */
@@ -241,6 +251,32 @@ public sealed interface Command {
   record AbandonLoad(long id) implements OnLoad {}
 
   record RevertLoad(long id, @Nullable String reason) implements OnLoad {}
+
+  /**
+   * The step that answers a call, and so is bound to its key. A bare step is not, since a call
+   * gives its key to several.
+   */
+  record Answering(OnLoad step) implements OnLoad {
+    @Override
+    public long id() {
+      return step.id();
+    }
+
+    @Override
+    public Object request() {
+      return step instanceof PublishLoad publish
+          ? new Answering(
+              new PublishLoad(
+                  id(), 0, LoadReport.EMPTY, publish.maxRemoved(), publish.hidePatches()))
+          : this;
+    }
+
+    /** A publish compares again after some refusals. */
+    @Override
+    public boolean keepsRefusal() {
+      return !(step instanceof PublishLoad);
+    }
+  }
 
   /**
    * Records that a table's stream lacks rows. Under a key that the table has already, it can only

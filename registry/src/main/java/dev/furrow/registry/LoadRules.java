@@ -101,16 +101,19 @@ final class LoadRules {
     Load load = decision.catalog.load(command.id());
     Table table = decision.catalog.table(load.tableId());
     decision.actor.require(Role.WRITER, table.team(), table.name());
-    long acceptedAt =
-        switch (command) {
-          case Command.RenewLoad _ -> renew(decision, load);
-          case Command.CountLoad counted -> count(decision, load, counted.count());
-          case Command.SealLoad _ -> seal(decision, load);
-          case Command.PublishLoad publish -> publish(decision, load, publish);
-          case Command.AbandonLoad _ -> abandon(decision, load);
-          case Command.RevertLoad revert -> revert(decision, load, revert.reason());
-        };
-    return new Result.LoadChanged(load.id(), acceptedAt);
+    return new Result.LoadChanged(load.id(), take(decision, load, command));
+  }
+
+  private static long take(Decision decision, Load load, Command.OnLoad step) {
+    return switch (step) {
+      case Command.Answering answering -> take(decision, load, answering.step());
+      case Command.RenewLoad _ -> renew(decision, load);
+      case Command.CountLoad counted -> count(decision, load, counted.count());
+      case Command.SealLoad _ -> seal(decision, load);
+      case Command.PublishLoad publish -> publish(decision, load, publish);
+      case Command.AbandonLoad _ -> abandon(decision, load);
+      case Command.RevertLoad revert -> revert(decision, load, revert.reason());
+    };
   }
 
   static Result expire(Decision decision) {

@@ -53,7 +53,8 @@ public final class Registry {
     } catch (RuntimeException e) {
       outcome = Rules.undecidable(decision, command, e);
     }
-    if (request != null && !(command instanceof Command.Recall)) {
+    if (request != null
+        && (command.keepsRefusal() || !(outcome.result() instanceof Result.Refused))) {
       remembered.add(request, outcome.result());
     }
     return outcome;

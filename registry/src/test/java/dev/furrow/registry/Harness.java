@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Harness {
   static final long START = Times.parse("2027-03-01T00:00:00Z");
   static final Actor ADMIN = new Actor("admin", "admin", Set.of(Role.ADMINISTRATOR));
-  static final LoadReport NO_DIFFERENCE = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+  static final LoadReport NO_DIFFERENCE = LoadReport.EMPTY;
 
   static final String LENDING =
       """

@@ -95,7 +95,8 @@ class LoadsTest {
             1,
             0,
             0,
-            List.of(new LoadReport.FieldDifference("score", 8, List.of(example))));
+            List.of(new LoadReport.FieldDifference("score", 8, List.of(example))),
+            0);
     assertThat(cluster.refused(cluster.publishing(id, report)).message())
         .contains("2.00%", "--max-removed", "--hide-patches");
     cluster.run(new Command.PublishLoad(id, cluster.now(), report, 0.02, true));

@@ -7,7 +7,6 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -20,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 class RetriedLoadsTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
 
-  private static final String FIRST_ANSWER = "the retry's answer";
+  private static final String AT = Times.format(Times.wallClock() - Times.HOUR);
 
   private static FurrowClient admin;
   private static FurrowClient writer;
@@ -40,25 +39,22 @@ class RetriedLoadsTest {
   }
 
   @Test
-  @KnownBug(failsWith = FIRST_ANSWER)
   void aBeginningGetsItsFirstAnswerOnceTheLoadHasEnded() {
     define("begun", "cards");
     Request begin = once("/v1/loads", Map.of("target", "begun", "kind", "patch"));
     JsonNode first = writer.send(begin).orThrow().json();
     writer.post("/v1/loads/" + first.get("id") + "/abandon", Map.of());
 
-    assertThat(writer.send(begin).json().toString()).as(FIRST_ANSWER).isEqualTo(first.toString());
+    assertThat(writer.send(begin).json().toString()).isEqualTo(first.toString());
   }
 
   @Test
-  @KnownBug(failsWith = FIRST_ANSWER)
   void aPublishGetsItsFirstAnswerAfterAHandover() {
     assertRetryOutlastsAHandover(
         "published", once(staged("published") + "/publish", Map.of("rows", 1)));
   }
 
   @Test
-  @KnownBug(failsWith = FIRST_ANSWER)
   void soDoesARevert() {
     String load = staged("reverted");
     writer.post(load + "/publish", Map.of("rows", 1));
@@ -66,11 +62,53 @@ class RetriedLoadsTest {
     assertRetryOutlastsAHandover("reverted", once(load + "/revert", Map.of("reason", "wrong")));
   }
 
+  @Test
+  void soDoesAnAbandonment() {
+    assertRetryOutlastsAHandover("dropped", once(staged("dropped") + "/abandon", Map.of()));
+  }
+
+  @Test
+  void aPublishGetsItsFirstAnswerAfterARevert() {
+    String load = staged("twice");
+    stage(load, 6);
+    Request publish = once(load + "/publish", Map.of("rows", 1, "keep_last_duplicate", true));
+    JsonNode first = writer.send(publish).orThrow().json();
+    writer.post(load + "/revert", Map.of());
+
+    assertThat(first.path("conflicting_duplicates").asLong()).isOne();
+    assertThat(writer.send(publish).json()).isEqualTo(first);
+  }
+
+  @Test
+  void aRefusedRevertStaysRefusedAndARefusedPublishIsJudgedAnew() {
+    String load = staged("early");
+    Request revert = once(load + "/revert", Map.of());
+    assertThat(writer.send(revert).status()).isEqualTo(409);
+    assertThat(writer.send(once(load + "/publish", Map.of())).status()).isEqualTo(409);
+
+    assertThat(writer.send(once(load + "/publish", Map.of("rows", 1))).status()).isEqualTo(200);
+    assertThat(writer.send(revert).status()).isEqualTo(409);
+  }
+
+  @Test
+  void aKeyGivesNoOtherTokenAndNoOtherLoadAReport() {
+    String own = staged("own");
+    String foreign = staged("foreign");
+    Request publish = once(own + "/publish", Map.of("rows", 1));
+    writer.send(publish).orThrow();
+    Request byAdmin = once(foreign + "/publish", Map.of("rows", 1));
+    admin.send(byAdmin).orThrow();
+    define("foreign", "loans");
+
+    assertThat(writer.send(byAdmin).status()).isEqualTo(403);
+    assertThat(writer.send(byAdmin.withIdempotencyKey(own + "/publish")).status()).isEqualTo(403);
+  }
+
   private static void assertRetryOutlastsAHandover(String source, Request change) {
     JsonNode first = writer.send(change).orThrow().json();
     define(source, "loans");
 
-    assertThat(writer.send(change).json().toString()).as(FIRST_ANSWER).isEqualTo(first.toString());
+    assertThat(writer.send(change).json().toString()).isEqualTo(first.toString());
   }
 
   /** The path of a patch of one row. */
@@ -79,9 +117,13 @@ class RetriedLoadsTest {
     String load =
         "/v1/loads/"
             + writer.post("/v1/loads", Map.of("target", source, "kind", "patch")).get("id");
-    String at = Times.format(Times.wallClock() - Times.HOUR);
-    writer.post(load + "/rows", List.of(Map.of("borrower", 1, "id", 1, "at", at, "amount", 5)));
+    stage(load, 5);
     return load;
+  }
+
+  private static void stage(String load, int amount) {
+    writer.post(
+        load + "/rows", List.of(Map.of("borrower", 1, "id", 1, "at", AT, "amount", amount)));
   }
 
   private static Request once(String path, Object body) {

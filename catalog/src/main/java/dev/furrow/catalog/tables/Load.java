@@ -74,12 +74,17 @@ public record Load(
     return !state.abandoned() && state.publishedAt() == Times.NEVER;
   }
 
+  /** As it was when it began, but for its expiry. */
+  public Load asBegun() {
+    return withCount(null).with(Times.NEVER, Times.NEVER, Times.NEVER, false, null);
+  }
+
   public Load renewed(long until) {
     return new Load(
         state, tableId, author, begunAt, until, fieldCount, files, options, count, report);
   }
 
-  public Load withCount(Count count) {
+  public Load withCount(@Nullable Count count) {
     return new Load(
         state, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
   }

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Micros;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param streamMismatches streamed rows that the load changes or removes, and rows that it adds
  *     where the stream claimed to be complete
  * @param fields the fields in which some changed row differs
+ * @param conflictingDuplicates staged rows that lost to a different row of the same identity
  */
 public record LoadReport(
     long added,
@@ -21,7 +23,10 @@ public record LoadReport(
     long hiddenPatches,
     long streamed,
     long streamMismatches,
-    List<FieldDifference> fields) {
+    List<FieldDifference> fields,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long conflictingDuplicates) {
+
+  public static final LoadReport EMPTY = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of(), 0);
 
   /** The most examples that are kept for a field. */
   public static final int MAX_EXAMPLES = 3;

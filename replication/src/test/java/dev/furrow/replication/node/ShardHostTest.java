@@ -309,7 +309,7 @@ class ShardHostTest {
     long sealedAt = cluster.commit(new Command.SealLoad(load)).time();
     Receipt late =
         Futures.await(cluster.host("a").write(0, ShardWrite.staged(TABLE, load, rows(-9, 1))));
-    LoadReport report = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+    LoadReport report = LoadReport.EMPTY;
     long publishedAt =
         cluster.commit(new Command.PublishLoad(load, sealedAt, report, 1, false)).time();
 

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Writers who stream rows and stage loads, and tell {@link History} what they are told. */
 final class Workload {
-  private static final LoadReport NO_DIFFERENCE = new LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+  private static final LoadReport NO_DIFFERENCE = LoadReport.EMPTY;
 
   /** About as long as a write takes, so that some meet their deadline and some miss it. */
   private static final long ALLOWANCE = 60 * Times.MILLISECOND;

@@ -88,7 +88,9 @@ public final class LoadRoutes {
         .post("/v1/loads/{id}/rows", writer, request -> stager.stage(request, owned(request)))
         .bodyLimit(RowBodies.LIMIT);
     routes.post(
-        "/v1/loads/{id}/publish", writer, request -> publisher.publish(request, owned(request)));
+        "/v1/loads/{id}/publish",
+        writer,
+        request -> publisher.publish(request, () -> owned(request)));
     routes.post("/v1/loads/{id}/abandon", writer, this::abandon);
     routes.post("/v1/loads/{id}/revert", writer, this::revert);
     routes.get("/v1/loads", Access.ANY_TOKEN, this::list).takes("target", "limit");
@@ -122,18 +124,19 @@ public final class LoadRoutes {
             body.reason(),
             body.options());
     long id = node.submit(request, begin, Result.LoadChanged.class).id();
-    return describe(node.catalog().load(id), null, null);
+    return describe(node.catalog().load(id).asBegun(), null, null);
   }
 
   private Result.LoadChanged abandon(Request request) {
-    Command abandon = new Command.AbandonLoad(request.intParameter("id"));
-    return node.submit(request, abandon, Result.LoadChanged.class);
+    var abandon = new Command.AbandonLoad(request.intParameter("id"));
+    return node.submit(request, new Command.Answering(abandon), Result.LoadChanged.class);
   }
 
   private Result.LoadChanged revert(Request request) {
-    Command revert =
+    var revert =
         new Command.RevertLoad(request.intParameter("id"), request.json(RevertBody.class).reason());
-    Result.LoadChanged reverted = node.submit(request, revert, Result.LoadChanged.class);
+    Result.LoadChanged reverted =
+        node.submit(request, new Command.Answering(revert), Result.LoadChanged.class);
     visibility.awaitAll(reverted.acceptedAt());
     return reverted;
   }

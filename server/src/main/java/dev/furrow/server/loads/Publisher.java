@@ -16,6 +16,7 @@ import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.node.NodeContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Seals a load, compares it on every shard, and makes it visible with one registry entry. */
@@ -30,20 +31,29 @@ final class Publisher {
       boolean keepLastDuplicate,
       boolean allowEmpty,
       @Nullable Long rows,
-      boolean rowsMayRepeat) {}
+      boolean rowsMayRepeat) {
+    Options {
+      if (maxRemoved != null && !(maxRemoved >= 0 && maxRemoved <= 1)) {
+        throw FurrowException.badInput("max_removed is a share from 0 to 1");
+      }
+    }
+
+    Command command(long id, long comparedAt, LoadReport report) {
+      double limit = Objects.requireNonNullElse(maxRemoved, PublishLoad.DEFAULT_MAX_REMOVED);
+      return new Command.Answering(new PublishLoad(id, comparedAt, report, limit, hidePatches));
+    }
+  }
 
   /**
    * A load's outcome.
    *
    * @param acceptedAt null in a dry run
-   * @param conflictingDuplicates staged rows that lost to a different row of the same identity
    */
   record Reply(
       long id,
       @Micros long acceptedAt,
       @Nullable Boolean dryRun,
-      @JsonUnwrapped LoadReport report,
-      @Nullable Long conflictingDuplicates) {}
+      @JsonUnwrapped LoadReport report) {}
 
   private final NodeContext node;
   private final Visibility visibility;
@@ -57,45 +67,39 @@ final class Publisher {
     reconciler = new Reconciler(node);
   }
 
-  Reply publish(Request request, Load load) {
+  /**
+   * @param owned gives the load, or throws if the caller may not publish it now
+   */
+  Reply publish(Request request, Supplier<Load> owned) {
     Options options = request.json(Options.class);
-    double maxRemoved =
-        Objects.requireNonNullElse(options.maxRemoved(), PublishLoad.DEFAULT_MAX_REMOVED);
-    if (!(maxRemoved >= 0 && maxRemoved <= 1)) {
-      throw FurrowException.badInput("max_removed is a share from 0 to 1");
-    }
-    recordCount(request, load, options);
+    long id = request.intParameter("id");
     if (options.dryRun()) {
-      return preview(load.id());
+      recordCount(request, owned.get(), options);
+      return preview(id);
     }
+    try {
+      sealAndPublish(request, owned.get(), options);
+    } catch (FurrowException refusal) {
+      node.recall(
+          request, options.command(id, 0, LoadReport.EMPTY), Result.LoadChanged.class, refusal);
+    }
+    // An earlier call may have published it, so the reply comes from what the registry recorded.
+    Load done = node.catalog().load(id);
+    visibility.awaitAll(done.state().publishedAt());
+    return new Reply(id, done.state().publishedAt(), null, Objects.requireNonNull(done.report()));
+  }
+
+  private void sealAndPublish(Request request, Load load, Options options) {
+    recordCount(request, load, options);
     Completeness.requireLoaderFinished(node.currentCatalog().load(load.id()));
     node.submit(request, new Command.SealLoad(load.id()), Result.LoadChanged.class);
     foresight.prepareFor(load.id());
-    Long conflicts = null;
-    for (int attempt = 1; node.catalog().load(load.id()).pending(); attempt++) {
+    for (int attempt = 1; ; attempt++) {
       long comparedAt = node.timeline().time();
-      Reconciler.Findings found = reconciler.compare(load, comparedAt);
-      Load compared = node.catalog().load(load.id());
-      if (!compared.pending()) {
-        break;
-      }
-      Completeness.requireCount(compared, found);
-      if (!options.allowEmpty()) {
-        Completeness.requireRows(compared, found);
-      }
-      conflicts = found.conflicts();
-      if (conflicts != null && !options.keepLastDuplicate()) {
-        // Unless the writer kept its chunks in order, which row came last was left to chance.
-        throw FurrowException.refused(
-            "load %d was not published: %d of its rows differ from another with the same entity, time and id (remove the duplicates, or run `furrow loads publish %d --keep-last-duplicate`)"
-                .formatted(load.id(), conflicts, load.id()));
-      }
+      Command publish = options.command(load.id(), comparedAt, report(load, comparedAt, options));
       try {
-        node.submit(
-            request,
-            new PublishLoad(
-                load.id(), comparedAt, found.report(), maxRemoved, options.hidePatches()),
-            Result.LoadChanged.class);
+        node.submit(request, publish, Result.LoadChanged.class);
+        return;
       } catch (FurrowException e) {
         if (attempt == ATTEMPTS || !e.reasons().equals(List.of(PublishLoad.COMPARE_AGAIN))) {
           throw e;
@@ -103,13 +107,31 @@ final class Publisher {
         Futures.await(node.timeline().barrier());
       }
     }
-    // An earlier call may have published it, so the reply comes from what the registry recorded.
-    Load done = node.catalog().load(load.id());
-    if (done.status() != Load.Status.PUBLISHED || done.report() == null) {
-      throw FurrowException.refused("load " + load.id() + " was abandoned or reverted");
+  }
+
+  /** Compares the load, unless another call has published it. */
+  private LoadReport report(Load load, long time, Options options) {
+    Reconciler.Findings found =
+        node.catalog().load(load.id()).pending() ? reconciler.compare(load, time) : null;
+    Load compared = node.catalog().load(load.id());
+    if (found == null || !compared.pending()) {
+      if (compared.status() != Load.Status.PUBLISHED || compared.report() == null) {
+        throw FurrowException.refused("load " + load.id() + " was abandoned or reverted");
+      }
+      return compared.report();
     }
-    visibility.awaitAll(done.state().publishedAt());
-    return new Reply(load.id(), done.state().publishedAt(), null, done.report(), conflicts);
+    Completeness.requireCount(compared, found);
+    if (!options.allowEmpty()) {
+      Completeness.requireRows(compared, found);
+    }
+    long conflicts = found.report().conflictingDuplicates();
+    if (conflicts > 0 && !options.keepLastDuplicate()) {
+      // Unless the writer kept its chunks in order, which row came last was left to chance.
+      throw FurrowException.refused(
+          "load %d was not published: %d of its rows differ from another with the same entity, time and id (remove the duplicates, or run `furrow loads publish %d --keep-last-duplicate`)"
+              .formatted(load.id(), conflicts, load.id()));
+    }
+    return found.report();
   }
 
   private void recordCount(Request request, Load load, Options options) {
@@ -132,6 +154,6 @@ final class Publisher {
     }
     Reconciler.Findings found = reconciler.compare(load, time);
     Completeness.requireCount(load, found);
-    return new Reply(id, Times.NEVER, true, found.report(), found.conflicts());
+    return new Reply(id, Times.NEVER, true, found.report());
   }
 }

@@ -39,13 +39,8 @@ final class Reconciler {
    *
    * @param staged the identities that it has a row for
    * @param duplicates staged rows that lost to a later row of the same identity
-   * @param conflictingDuplicates those among them that lost to a different row
    */
-  record Findings(LoadReport report, long staged, long duplicates, long conflictingDuplicates) {
-    @Nullable Long conflicts() {
-      return conflictingDuplicates == 0 ? null : conflictingDuplicates;
-    }
-  }
+  record Findings(LoadReport report, long staged, long duplicates) {}
 
   private final NodeContext node;
   private final ShardCall<Question, Findings> comparison;
@@ -79,10 +74,10 @@ final class Reconciler {
             sum(reports, LoadReport::hiddenPatches),
             sum(reports, LoadReport::streamed),
             sum(reports, LoadReport::streamMismatches),
-            List.copyOf(fields.values())),
+            List.copyOf(fields.values()),
+            sum(reports, LoadReport::conflictingDuplicates)),
         sum(shards, Findings::staged),
-        sum(shards, Findings::duplicates),
-        sum(shards, Findings::conflictingDuplicates));
+        sum(shards, Findings::duplicates));
   }
 
   private Findings compareHere(ShardStore store, Question question) {
@@ -105,8 +100,9 @@ final class Reconciler {
             found.streamedChanged() + found.streamedRemoved() + found.addedWhereStreamed(),
             found.fields().stream()
                 .map(field -> named(table.schema().fields().get(field.field()), field))
-                .toList());
-    return new Findings(report, found.staged(), found.duplicates(), found.conflictingDuplicates());
+                .toList(),
+            found.conflictingDuplicates());
+    return new Findings(report, found.staged(), found.duplicates());
   }
 
   /** Where the stream claims to have everything. What a lagging one lacks is no mismatch. */

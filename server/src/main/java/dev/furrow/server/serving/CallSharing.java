@@ -20,7 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Has every copy of a shard know its {@link RecentCalls}. Otherwise a node's death would make a
- * caller's older way of calling look like its newest, and a shard that moved would lose its callers.
+ * caller's older way of calling look like its newest, and a shard that moved would lose its
+ * callers.
  */
 final class CallSharing implements AutoCloseable {
   private static final MessageType SHARE = new MessageType(76, MessageType.Lane.DATA);

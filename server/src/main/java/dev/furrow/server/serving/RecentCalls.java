@@ -1,13 +1,13 @@
 package dev.furrow.server.serving;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.HashMap;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -52,7 +52,9 @@ public final class Rehearsals implements AutoCloseable {
     RecentCalls calls = scoring.recentCalls();
     keeping = new CallKeeping(node.dataFolder(), calls);
     sharing = new CallSharing(node, calls);
-    Stage stage = new Stage(node, models, evaluators, calls, new FirstMinute(node.timeline(), keeping.remembers()));
+    Stage stage =
+        new Stage(
+            node, models, evaluators, calls, new FirstMinute(node.timeline(), keeping.remembers()));
     node.transport()
         .on(
             REHEARSE,

@@ -144,7 +144,12 @@ final class Stage {
   private final Cache<Costly, Take> costly =
       Caffeine.newBuilder().maximumSize(1_000).expireAfterWrite(COSTLY_KEPT).build();
 
-  Stage(NodeContext node, Models models, Evaluators evaluators, RecentCalls calls, FirstMinute firstMinute) {
+  Stage(
+      NodeContext node,
+      Models models,
+      Evaluators evaluators,
+      RecentCalls calls,
+      FirstMinute firstMinute) {
     this.node = node;
     this.models = models;
     this.evaluators = evaluators;
