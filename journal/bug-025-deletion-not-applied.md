@@ -21,17 +21,21 @@ that keys were not entities.
 - 30,000 tombstones held their partition up for 10 s, against 1.3 s before the fix. A round's deletions now take one call to each shard
   (`PendingDeletions`). `DeletionsTest` shows their order, but not the time.
 
-**Second attempt.** A tester (a model) mixed Debezium's deletions with loads, and found two faults that pull against each other. Both come from giving
+**Second attempt.** A tester (a model) mixed Debezium's deletions with loads, and found two faults that pull against each other. Both came from giving
 a deletion an event time, when what matters is the order of arrival.
 
-- A loaded row that was deleted, and inserted again with its old time, stayed null and plain: the nulls past the load are the newer. A reader now remembers its last
-  50,000 such entities (`LaterNulls`), and opens a `deletion` gap when one has a hidden row. It does not take the nulls back, since the load's value
-  would show, and that need not be the inserted one. **Still open** if the reader changes in between, or the row comes over HTTP or as a patch
-  (`DeletionsTest.soIsOneWhoseDeletionAnotherReaderApplied`). The store can't tell these nulls from a real row of nulls.
-- **Still open:** a load that ends before a deletion, but is published after it, hides the nulls and brings the value back, unmarked
-  (`aLoadThatEndsBeforeADeletionDoesNotUndoItUnmarked`). We tried a second row of nulls at the time when the deletion was written. That test then passed, but two others
-  failed: every row that was inserted again with its old time stayed null, with no load at all. So it was undone. A gap at publication was not tried. It would mark
-  the whole view after most nightly loads, and after a load that repairs rows of nulls.
+- A loaded row that was deleted, and inserted again with its old time, stayed null and plain: the nulls past the load are the newer. So did a row that followed
+  its tombstone. A reader's memory of such nulls, with a gap, only marked the first case, and not after a change of reader.
+- A load that ended before a deletion, but was published after it, hid the nulls and brought the value back. A second row of nulls, at the time when the deletion
+  was written, cured that, but then every row that was inserted again with its old time stayed null. So it was undone.
 
-**Also open.** A tester (a model) found that a row which follows its tombstone with its old time stays null, unmarked, since `PendingDeletions` does not remember a tombstone's own nulls.
-No fix has been tried. `aRowThatFollowsItsTombstoneWithItsOldTimeCountsOrIsMarked` is expected to fail.
+**Fix of both.** That second row is back, but nulls that are dated after their row now have a `Stamp`, so the store can tell them from data. One rule, in
+`ValueFinder`, does the rest: a deletion hides what came before it, and gives way to what came after, whatever its event time. Rows of one instant need an order too, so a
+tombstone and the records of a `keyed_by_entity` view are stamped with their partition and offset. No reader remembers anything, and the gap is gone.
+
+We rejected two other ways. Taking the nulls back shows the load's value, which need not be the inserted one. Dating the new row anew defeats `ttl`, and hides its corrections.
+
+**Test:** `DeletionsTest` has the three cases, which failed before, and `DeletedRowsTest` the orders of arrival.
+
+**Cost:** a `__deleted` row is stored twice, and a keyed view's row has one more column. A read of a deleted entity searches up to three times; not measured. Nulls from before
+the last node was upgraded have no stamp, and hide as they did. Nor does a replayed deletion get the second row.

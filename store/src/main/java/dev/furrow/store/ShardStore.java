@@ -93,6 +93,9 @@ public interface ShardStore extends AutoCloseable {
   void history(
       int tableId, EntityKey entity, TimeRange range, Sight sight, Predicate<RowVersion> visitor);
 
+  /** A copy of the row that {@link StoreReader#latest} finds. */
+  @Nullable RowVersion latest(int tableId, EntityKey entity, long eventTime, Sight sight);
+
   /** Visits the visible rows of all entities, in hash order, until the visitor returns false. */
   void scan(int tableId, TimeRange range, Sight sight, Predicate<RowVersion> visitor);
 

@@ -10,7 +10,6 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -68,20 +67,7 @@ class DeletionsTest {
   }
 
   @Test
-  void oneThatALoadBroughtIsMarked() {
-    try (TestTopic topic = KAFKA.topic("reinserted", 1);
-        Limits limits = reading(topic, "")) {
-      loadTheRow(limits);
-      deleteTheRow(topic);
-      insertTheRow(topic);
-      limits.awaitCaughtUp();
-      assertThat(limits.amount().degraded()).isTrue();
-    }
-  }
-
-  @Test
-  @KnownBug(failsWith = "the row that was inserted again")
-  void soIsOneWhoseDeletionAnotherReaderApplied() {
+  void soIsOneThatALoadBroughtWithItsNewValuesWhicheverReaderTakesIt() {
     try (TestTopic topic = KAFKA.topic("handed", 1);
         Limits limits = reading(topic, "")) {
       loadTheRow(limits);
@@ -89,49 +75,59 @@ class DeletionsTest {
       limits.awaitCaughtUp();
       limits.define(topic.stream("caught_up", "properties: {client.id: another}"));
       limits.awaitCaughtUp();
-      insertTheRow(topic);
+      topic.sendKeyed("Struct{borrower=0}", Limits.row(0, hourAgo, "'note':'','amount':6000"));
       limits.awaitCaughtUp();
-      assertThat(limits.amount())
-          .as("the row that was inserted again")
-          .matches(value -> value.status() == Reading.Status.PRESENT || value.degraded());
+      assertIsPlain(limits.amount(), 6000);
+
+      deleteTheRow(topic);
+      limits.awaitCaughtUp();
+      assertIsGone(limits.amount());
+      limits.client.write(limits.target, lines(Limits.row(0, hourAgo, "'note':'','amount':7000")));
+      eventually().untilAsserted(() -> assertIsPlain(limits.amount(), 7000));
     }
   }
 
   @Test
-  @KnownBug(failsWith = "the row that was deleted after the load's end")
-  void aLoadThatEndsBeforeADeletionDoesNotUndoItUnmarked() {
+  void aLoadThatEndsBeforeADeletionDoesNotUndoIt() {
     try (TestTopic topic = KAFKA.topic("nightly", 1);
         Limits limits = reading(topic, "")) {
       insertTheRow(topic);
       deleteTheRow(topic);
       limits.awaitCaughtUp();
       loadTheRow(limits);
-      assertThat(limits.amount())
-          .as("the row that was deleted after the load's end")
-          .matches(value -> value.status() == Reading.Status.MISSING || value.degraded());
+      assertIsGone(limits.amount());
+
+      loadTheRow(limits, Times.wallClock() - Times.MILLISECOND);
+      assertIsPlain(limits.amount(), 5000);
     }
   }
 
   @Test
-  @KnownBug(failsWith = "the row that followed its tombstone")
-  void aRowThatFollowsItsTombstoneWithItsOldTimeCountsOrIsMarked() {
-    try (TestTopic topic = KAFKA.topic("buried", 1);
-        Limits limits = reading(topic, KEYED)) {
+  void aRowThatFollowsItsTombstoneWithItsOldTimeCounts() {
+    try (TestTopic topic = KAFKA.topic("buried", 1)) {
       String row = Limits.row(0, hourAgo, "'note':'','amount':5000");
       topic.sendKeyed("0", row);
       topic.sendKeyed("0", null);
       topic.sendKeyed("0", row);
-      limits.awaitCaughtUp();
-      assertThat(limits.amount())
-          .as("the row that followed its tombstone")
-          .matches(value -> value.status() == Reading.Status.PRESENT || value.degraded());
+      try (Limits limits = reading(topic, KEYED)) {
+        limits.awaitCaughtUp();
+        assertIsPlain(limits.amount(), 5000);
+
+        topic.sendKeyed("0", null);
+        topic.sendKeyed("0", row);
+        topic.sendKeyed("0", null);
+        limits.awaitCaughtUp();
+        assertIsGone(limits.amount());
+      }
     }
   }
 
   private void loadTheRow(Limits limits) {
-    Load load =
-        limits.client.begin(
-            LoadRequest.load(limits.target, new TimeRange(hourAgo, hourAgo + Times.MINUTE)));
+    loadTheRow(limits, hourAgo + Times.MINUTE);
+  }
+
+  private void loadTheRow(Limits limits, long end) {
+    Load load = limits.client.begin(LoadRequest.load(limits.target, new TimeRange(hourAgo, end)));
     load.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':5000")));
     load.publish();
   }

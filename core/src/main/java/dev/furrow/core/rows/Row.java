@@ -123,6 +123,11 @@ public final class Row {
     return this;
   }
 
+  /** Gives a view's streamed row a {@link Stamp}, or none with {@link Times#NEVER}. */
+  public Row stamp(long stamp) {
+    return availableAt(stamp);
+  }
+
   public long entityHash() {
     return entityHash;
   }

@@ -78,20 +78,24 @@ record RowsBehind(
     TimeRange span = new TimeRange(firstInstant(catalog, refs, table, then), then + 1);
     // An explanation has two lists for each table.
     long maxBytes = History.MAX_BYTES / 2 / Math.max(4, catalog.tablesBehind(refs).size());
-    Tail seen = new Tail(table, stored ? 1 : limit, maxBytes);
-    store.history(
-        table.id(),
-        decision.entity(),
-        span,
-        Sight.at(then, catalog::loadStates),
-        row -> {
-          if (row.standing() == RowVersion.Standing.CURRENT && !row.retraction()) {
-            seen.add(row);
-          }
-          return true;
-        });
-    if (stored && seen.count > 0) {
-      span = new TimeRange(seen.rows.firstEntry().getKey().eventTime(), span.to());
+    Tail seen = new Tail(table, limit, maxBytes);
+    Sight served = Sight.at(then, catalog::loadStates);
+    if (!stored) {
+      store.history(
+          table.id(),
+          decision.entity(),
+          span,
+          served,
+          row -> {
+            if (row.standing() == RowVersion.Standing.CURRENT && !row.retraction()) {
+              seen.add(row);
+            }
+            return true;
+          });
+    } else if (store.latest(table.id(), decision.entity(), then, served)
+        instanceof RowVersion row) {
+      seen.add(row);
+      span = new TimeRange(row.eventTime(), span.to());
     }
     Tail later = new Tail(table, limit, maxBytes);
     store.history(
@@ -107,12 +111,7 @@ record RowsBehind(
           }
           return true;
         });
-    return new RowsBehind(
-        table.name(),
-        stored ? seen.rows.size() : seen.count,
-        seen.shown(),
-        later.count,
-        later.shown());
+    return new RowsBehind(table.name(), seen.count, seen.shown(), later.count, later.shown());
   }
 
   private static long firstInstant(Catalog catalog, List<FeatureRef> refs, Table table, long time) {

@@ -1,7 +1,6 @@
 package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses streamed rows that lack a whole column, if a row that they replace has a value in it. A
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Erasures {
   /** Keeps each call short, since scoring may be waiting for its thread. */
   private static final int ROWS_PER_ROUND = 2048;
-
-  /** How far back each search for a view's earlier row goes, until one finds it. */
-  private static final long[] REACHES = {Times.MINUTE, Times.DAY, 100 * Times.DAY};
 
   /**
    * @param hiding those of the absent fields whose value in an earlier row must not be hidden
@@ -129,7 +124,7 @@ final class Erasures {
             return true;
           });
       if (lost.isEmpty() && !query.hiding().isEmpty()) {
-        RowVersion newest = newestUpTo(store, now, query.table(), rows.entity(row), time);
+        RowVersion newest = store.latest(query.table(), rows.entity(row), time, now);
         if (newest != null && newest.eventTime() < time) {
           lost.addAll(nullsOf(rows, row, query.hiding()));
           lost.removeIf(field -> newest.value(field) == null);
@@ -140,29 +135,6 @@ final class Erasures {
       }
     }
     return new Loss("", lost);
-  }
-
-  private static @Nullable RowVersion newestUpTo(
-      ShardStore store, Sight sight, int table, EntityKey entity, long time) {
-    List<RowVersion> newest = new ArrayList<>();
-    long end = time + 1;
-    for (int step = 0; step <= REACHES.length && newest.isEmpty(); step++) {
-      long start = step < REACHES.length ? time - REACHES[step] : Times.BEGINNING;
-      store.history(
-          table,
-          entity,
-          new TimeRange(start, end),
-          sight,
-          stored -> {
-            if (stored.standing() == RowVersion.Standing.CURRENT && !stored.retraction()) {
-              newest.clear();
-              newest.add(stored);
-            }
-            return true;
-          });
-      end = start;
-    }
-    return newest.isEmpty() ? null : newest.getFirst();
   }
 
   /** A streamed row never beats one from a load. */

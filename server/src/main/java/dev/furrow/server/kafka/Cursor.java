@@ -195,8 +195,7 @@ final class Cursor implements AutoCloseable {
         && (record.value() == null || context.decoder().saidDeleted())) {
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
     } else {
-      deletions.noteRow(row, now);
-      feed.add(row);
+      feed.add(context.decoder().stamped(row, record.partition(), record.offset()));
     }
     if (feed.holdsLargeWrite()) {
       endRound();

@@ -6,6 +6,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -25,7 +26,8 @@ import java.util.stream.LongStream;
 /**
  * Works out where a stored view needs rows of nulls for a deletion to show. One at the deletion's
  * own time does nothing if the entity has a later row, or if a load or patch has that time. A
- * deletion may be read long after it was written, and must spare what has come since.
+ * deletion may be read long after it was written, and must spare what has come since. Nulls that
+ * are dated after its row get a {@link Stamp}, by which they give way to the rows that follow.
  */
 final class Deletions {
   /**
@@ -43,10 +45,11 @@ final class Deletions {
   /**
    * @param sparedInDoubt the time of the latest row that it spares, though that may have been
    *     written before it and dated ahead; or {@link Times#BEGINNING}
+   * @param areStamped false while some node may be of a release that reads no stamps
    */
-  record Nulls(long[] times, long sparedInDoubt) {
+  record Nulls(long[] times, long sparedInDoubt, boolean areStamped) {
     static Nulls at(long time) {
-      return new Nulls(new long[] {time}, Times.BEGINNING);
+      return new Nulls(new long[] {time}, Times.BEGINNING, false);
     }
   }
 
@@ -92,13 +95,14 @@ final class Deletions {
         node.catalog().loadStates(query.tableId()).stream()
             .filter(load -> load.visibleAt(asOf))
             .toList();
+    boolean stamps = node.catalog().cluster().isUpgraded(asOf);
     List<Nulls> all = new ArrayList<>();
     for (Deletion deletion : query.deletions()) {
       List<Held> rows = stored(store, query.tableId(), deletion, asOf);
       for (long time : query.unconfirmed().getOrDefault(deletion.entityHash(), List.of())) {
         rows.add(new Held(time, Times.NEVER, LoadState.STREAMED, true));
       }
-      all.add(nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture));
+      all.add(nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture, stamps));
     }
     return new Answer(all);
   }
@@ -129,7 +133,7 @@ final class Deletions {
   }
 
   private static Nulls nulls(
-      Deletion deletion, List<Held> rows, List<LoadState> loads, long maxFuture) {
+      Deletion deletion, List<Held> rows, List<LoadState> loads, long maxFuture, boolean stamps) {
     Coverage owned = Coverage.NONE;
     Set<Long> loadIds = new HashSet<>();
     for (LoadState load : loads) {
@@ -139,12 +143,14 @@ final class Deletions {
     Set<Long> loaded = new HashSet<>();
     LongStream.Builder times = LongStream.builder().add(deletion.time());
     long sparedInDoubt = Times.BEGINNING;
+    boolean sparesAny = false;
     for (Held row : rows) {
       boolean isStreamed = row.loadId() == LoadState.STREAMED;
       boolean isEarlier =
           isStreamed
               ? deletion.inOrder() || Math.min(row.time(), row.acceptedAt()) <= deletion.writtenAt()
               : loadIds.contains(row.loadId());
+      sparesAny |= !isEarlier && row.hasValues();
       if (isEarlier && !isStreamed) {
         loaded.add(row.time());
       }
@@ -158,6 +164,10 @@ final class Deletions {
         }
       }
     }
+    if (stamps && !sparesAny && deletion.writtenAt() > deletion.time()) {
+      // Beyond any load that is yet to come, and can't know of the deletion.
+      times.add(deletion.writtenAt());
+    }
     List<TimeRange> ranges = owned.ranges();
     // Each row is also nulled at its own time, for when its load is reverted.
     return new Nulls(
@@ -166,7 +176,8 @@ final class Deletions {
             .flatMap(at -> LongStream.of(at, firstFree(at, ranges, loaded)))
             .distinct()
             .toArray(),
-        sparedInDoubt);
+        sparedInDoubt,
+        stamps);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */

@@ -8,6 +8,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.server.ingest.Watermarks;
 import dev.furrow.server.kafka.Deletions.Deletion;
 import dev.furrow.server.kafka.Deletions.Nulls;
@@ -26,7 +27,17 @@ final class PendingDeletions {
   /** Keeps each call short, since scoring may be waiting for its thread. */
   private static final int MOST = 2_048;
 
-  private record Pending(Deletion deletion, ConsumerRecord<ByteBuffer, ByteBuffer> record) {}
+  private record Pending(Deletion deletion, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    long stampAt(long time) {
+      if (record.value() == null) {
+        return Stamp.tombstone(record.partition(), record.offset());
+      }
+      if (time == deletion.time()) {
+        return Times.NEVER;
+      }
+      return deletion.wholeEntity() ? Stamp.ENTITY_DELETED : Stamp.ROW_DELETED;
+    }
+  }
 
   private final Cursor.Context context;
   private final Table table;
@@ -34,7 +45,6 @@ final class PendingDeletions {
   private final BadRecords bad;
   private final Map<ShardFeed, List<Pending>> byFeed = new LinkedHashMap<>();
   private final LongSet entities = new LongOpenHashSet();
-  private final LaterNulls laterNulls = new LaterNulls();
   private long now;
 
   PendingDeletions(Cursor.Context context, BadRecords bad) {
@@ -53,11 +63,6 @@ final class PendingDeletions {
     if (!entities.isEmpty() && (entities.size() >= MOST || entities.contains(row.entityHash()))) {
       settle();
     }
-  }
-
-  /** Takes a row that is no deletion. */
-  void noteRow(Row row, long now) {
-    laterNulls.check(row, now);
   }
 
   void add(
@@ -106,17 +111,13 @@ final class PendingDeletions {
         });
     byFeed.clear();
     entities.clear();
-    laterNulls.settle(context.destination());
   }
 
   private void apply(Pending pending, Nulls nulls, ShardFeed feed) {
     Row row =
         new Row(table.schema().fields().size()).entity(EntityKey.of(pending.deletion().entity()));
     for (long time : nulls.times()) {
-      feed.add(row.time(time));
-      if (time > pending.deletion().time()) {
-        laterNulls.add(row);
-      }
+      feed.add(row.time(time).stamp(nulls.areStamped() ? pending.stampAt(time) : Times.NEVER));
     }
     if (nulls.sparedInDoubt() != Times.BEGINNING) {
       bad.addDeletion(

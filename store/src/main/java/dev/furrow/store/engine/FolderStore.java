@@ -202,6 +202,11 @@ public final class FolderStore implements ShardStore {
   }
 
   @Override
+  public @Nullable RowVersion latest(int tableId, EntityKey entity, long eventTime, Sight sight) {
+    return new Scans(tableAt(tableId, sight), health).latest(entity, eventTime, sight);
+  }
+
+  @Override
   public void scan(int tableId, TimeRange range, Sight sight, Predicate<RowVersion> visitor) {
     new Scans(tableAt(tableId, sight), health).scan(range, sight, visitor);
   }

@@ -12,8 +12,8 @@ import dev.furrow.store.SummaryRecord;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.read.EventFinder;
-import dev.furrow.store.read.LatestFinder;
 import dev.furrow.store.read.Prefetcher;
+import dev.furrow.store.read.ValueFinder;
 import dev.furrow.store.segment.ExtentFinder.Want;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.summary.SummaryFinder;
@@ -34,7 +34,7 @@ public final class Reader implements StoreReader {
   private final Prefetcher prefetcher;
   private final boolean residentOnly;
   private EventFinder events;
-  private LatestFinder latest;
+  private ValueFinder latest;
   private SummaryFinder summarised;
   private Runnable onLongWork = () -> {};
 
@@ -62,7 +62,7 @@ public final class Reader implements StoreReader {
 
   private void makeFinders() {
     events = new EventFinder(residentOnly);
-    latest = new LatestFinder(residentOnly);
+    latest = new ValueFinder(residentOnly);
     summarised = new SummaryFinder(residentOnly, events);
   }
 

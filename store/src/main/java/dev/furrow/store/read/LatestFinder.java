@@ -4,11 +4,11 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.Block;
 import dev.furrow.store.Sight;
-import dev.furrow.store.Slice;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.segment.Run;
+import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
 import java.util.ArrayList;
@@ -16,13 +16,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the latest visible row of a stored view. Each row found rules out every older block and
  * segment, so the cost does not depend on the depth of history. Only retracted rows are passed one
- * by one.
+ * by one, and those that its owner has no use for.
  */
 public final class LatestFinder {
   /** After this many retractions, listing all the older blocks costs less than searching again. */
@@ -37,6 +38,12 @@ public final class LatestFinder {
   /** A slice whose last row is live, with that row's time. */
   private record Tail(BlockSlice slice, long time) {}
 
+  /** A test of one row of a block. */
+  interface RowTest {
+    boolean test(BlockView block, int row);
+  }
+
+  private final Predicate<BlockSlice> passesLast;
   private final Visibility visibility = new Visibility();
   private final BlockSet blocks;
   private BlockSlice best;
@@ -45,6 +52,14 @@ public final class LatestFinder {
   private boolean isWalking;
 
   public LatestFinder(boolean residentOnly) {
+    this(residentOnly, _ -> false);
+  }
+
+  /**
+   * @param passesLast whether a slice's last row is passed like a retraction; asked once for each
+   */
+  LatestFinder(boolean residentOnly, Predicate<BlockSlice> passesLast) {
+    this.passesLast = passesLast;
     blocks = new BlockSet(residentOnly, this::consider);
     best = new BlockSlice(visibility, blocks.draft());
     candidate = new BlockSlice(visibility, blocks.draft());
@@ -55,10 +70,36 @@ public final class LatestFinder {
    *
    * @param onLongWork runs, and may throw to end the search, all through one that passes many rows
    */
-  public @Nullable Slice find(
+  public @Nullable BlockSlice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
-    long before = eventTime == Times.NEVER ? eventTime : eventTime + 1;
     visibility.reset(table, sight);
+    return find(table, entity, eventTime, onLongWork);
+  }
+
+  /** The same among the stream's rows, and those of the patches that came after a time. */
+  @Nullable BlockSlice findWithoutLoads(
+      Table table, EntityKey entity, long eventTime, Sight sight, long since, Runnable onLongWork) {
+    LoadIndex patches = table.loads(sight.loads()).patchesAfter(since);
+    visibility.reset(patches, sight.acceptedBy(), sight.acceptedBy());
+    return find(table, entity, eventTime, onLongWork);
+  }
+
+  /** Tests the rows at the time of the one that was just found, whether they are visible or not. */
+  boolean anyVersion(long time, RowTest test) {
+    for (int i = 0; i < blocks.size(); i++) {
+      BlockView block = blocks.get(i);
+      for (int row = block.firstRowFrom(time); row < block.firstRowFrom(time + 1); row++) {
+        if (test.test(block, row)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private @Nullable BlockSlice find(
+      Table table, EntityKey entity, long eventTime, Runnable onLongWork) {
+    long before = eventTime == Times.NEVER ? eventTime : eventTime + 1;
     visibility.focus(table, entity, Times.BEGINNING, before, blocks.residentOnly());
     isWalking = false;
     for (int searches = 0; searches < MAX_SEARCHES; searches++) {
@@ -66,7 +107,7 @@ public final class LatestFinder {
       if (!found) {
         return null;
       }
-      if (!best.block().columns().isRetraction(best.from())) {
+      if (!isPassed(best)) {
         return best;
       }
       before = blocks.from();
@@ -95,7 +136,7 @@ public final class LatestFinder {
   }
 
   /** Passes each time of the set's blocks once, from the newest, until a row wins there. */
-  private @Nullable Slice walkBack(Runnable onLongWork) {
+  private @Nullable BlockSlice walkBack(Runnable onLongWork) {
     List<BlockView> unopened =
         IntStream.range(0, blocks.size()).mapToObj(blocks::get).sorted(NEWEST_FIRST).toList();
     Queue<Tail> tails = new PriorityQueue<>((a, b) -> Long.compare(b.time, a.time));
@@ -122,7 +163,7 @@ public final class LatestFinder {
         BlockSlice rival = tied.getLast().slice;
         winner = rival.beats(rival.to() - 1, winner, winner.to() - 1) ? rival : winner;
       }
-      if (!winner.block().columns().isRetraction(winner.to() - 1)) {
+      if (!isPassed(winner)) {
         winner.keepLast();
         return winner;
       }
@@ -131,6 +172,10 @@ public final class LatestFinder {
         offer(tail.slice, tails);
       }
     }
+  }
+
+  private boolean isPassed(BlockSlice slice) {
+    return slice.block().columns().isRetraction(slice.to() - 1) || passesLast.test(slice);
   }
 
   private static void offer(BlockSlice slice, Queue<Tail> tails) {

@@ -2,6 +2,7 @@ package dev.furrow.store.read;
 
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.LoadComparison.Example;
 import dev.furrow.store.LoadComparison.FieldDifference;
@@ -145,7 +146,15 @@ final class LoadComparer {
   }
 
   private boolean exists(int row) {
-    return row != Versions.NONE && !versions.rows().isRetraction(row);
+    return row != Versions.NONE && !versions.rows().isRetraction(row) && !repeatsDeletion(row);
+  }
+
+  /** Whether these nulls only repeat the deletion of an earlier row. No load would have them. */
+  private boolean repeatsDeletion(int row) {
+    Rows rows = versions.rows();
+    return versions.loadId(row) == LoadState.STREAMED
+        && rows.isPresent(Columns.AVAILABLE, row)
+        && Stamp.repeatsDeletion(rows.cell(Columns.AVAILABLE, row));
   }
 
   private boolean sameContent(int row, int other) {

@@ -6,6 +6,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.Sight;
+import dev.furrow.store.Slice;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
@@ -24,9 +25,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The reads of one table that may take long, and so hold its segments open. */
 public final class Scans {
@@ -82,6 +85,27 @@ public final class Scans {
       }
     } while (versions.nextPiece());
     return true;
+  }
+
+  public @Nullable RowVersion latest(EntityKey entity, long eventTime, Sight sight) {
+    Slice found = new ValueFinder(false).find(table, entity, eventTime, sight, health::check);
+    if (found == null) {
+      return null;
+    }
+    long time = found.block().time(found.from());
+    long loadId = found.block().loadId();
+    AtomicReference<RowVersion> last = new AtomicReference<>();
+    history(
+        entity,
+        new TimeRange(time, time + 1),
+        sight,
+        row -> {
+          if (row.loadId() == loadId) {
+            last.set(row);
+          }
+          return true;
+        });
+    return last.get();
   }
 
   /** Visits those of some ids that some batches have for an entity at one event time. */

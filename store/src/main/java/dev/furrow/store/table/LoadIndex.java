@@ -58,6 +58,14 @@ public final class LoadIndex {
     return hasPatches;
   }
 
+  /** Only the patches that were published after a time. */
+  public LoadIndex patchesAfter(long time) {
+    return hasPatches
+        ? new LoadIndex(
+            source.stream().filter(load -> !load.ownsRange() && load.publishedAt() > time).toList())
+        : EMPTY;
+  }
+
   public static boolean isPublished(LoadState load) {
     return load.publishedAt() != Times.NEVER;
   }

@@ -1,0 +1,145 @@
+package dev.furrow.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.LoadState.Kind;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Stamp;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A view's deletion hides what came before it, and gives way to what came after. */
+class DeletedRowsTest {
+  private static final int TABLE = 16;
+  private static final List<FieldType> TYPES = List.of(FieldType.LONG);
+  private static final EntityKey ENTITY = EntityKey.of("1");
+
+  /** By acceptance time. */
+  private final Map<Long, Long> answers = new LinkedHashMap<>();
+
+  private Harness harness;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    harness = new Harness(folder);
+  }
+
+  @AfterEach
+  void noAnswerChangesWithLaterRowsOrOnDisk() {
+    try (Harness _ = harness) {
+      harness.flush();
+      harness.store.compact().join();
+      harness.restart();
+      answers.forEach((at, value) -> assertThat(valueAt(at)).isEqualTo(value));
+    }
+  }
+
+  @Test
+  void onlyALaterRecordOfItsPartitionFollowsATombstone() {
+    stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+    expect(null);
+    stream(record(10, 6, 1, 3));
+    expect(null);
+    stream(row(10, 7));
+    expect(null);
+    stream(record(10, 8, 0, 3));
+    expect(8L);
+    stream(row(10, 9));
+    expect(9L);
+    stream(nulls(40, Stamp.tombstone(0, 4)));
+    expect(null);
+  }
+
+  @Test
+  void manyDeletionsInOneInstantKeepTheirOrder() {
+    Written[] rows = new Written[200];
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = i % 2 == 0 ? record(10, i, 0, i) : nulls(50 + i, Stamp.tombstone(0, i));
+    }
+    stream(rows);
+    expect(null);
+    stream(record(10, 5, 0, rows.length));
+    expect(5L);
+  }
+
+  @Test
+  void aLoadThatEndsEarlierHasNoSayButALaterPatchHas() {
+    stream(row(10, 5));
+    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    expect(null);
+    stream(row(10, 6));
+    expect(6L);
+    batch(Kind.PATCH, TimeRange.ALL, row(10, 7));
+    expect(7L);
+    batch(Kind.PATCH, TimeRange.ALL, row(10, 0).retracted());
+    expect(null);
+  }
+
+  @Test
+  void aRowThatALoadRemovedDoesNotComeBackWithADeletion() {
+    stream(row(15, 4));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    expect(null);
+  }
+
+  @Test
+  void aLaterRowOfSuchALoadOutlivesTheDeletionOfARowButNotOfItsEntity() {
+    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5), row(15, 6));
+    expect(6L);
+    stream(nulls(10, Times.NEVER), nulls(51, Stamp.ENTITY_DELETED));
+    expect(null);
+  }
+
+  @Test
+  void aLoadPastADeletionIsNotSaidToRemoveItsRepetition() {
+    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    long load = harness.loads.begin(TABLE, Kind.LOAD, new TimeRange(20, 60), null);
+    assertThat(harness.store.compare(TABLE, load, harness.sight()).removed()).isZero();
+  }
+
+  private static Written row(long time, long value) {
+    return Written.row(1, time, 0L, value);
+  }
+
+  private static Written record(long time, long value, int partition, long offset) {
+    return new Written(ENTITY, time, 0L, false, Stamp.record(partition, offset), List.of(value));
+  }
+
+  private static Written nulls(long time, long stamp) {
+    return new Written(ENTITY, time, 0L, false, stamp, List.of());
+  }
+
+  private void stream(Written... rows) {
+    harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(rows));
+  }
+
+  private void batch(Kind kind, TimeRange range, Written... rows) {
+    long load = harness.loads.begin(TABLE, kind, range, null);
+    harness.write(TABLE, load, TYPES, List.of(rows));
+    harness.loads.publish(load, harness.tick(1));
+  }
+
+  private void expect(Long value) {
+    assertThat(valueAt(harness.now)).isEqualTo(value);
+    answers.put(harness.now, value);
+  }
+
+  private Object valueAt(long at) {
+    Sight sight = Sight.at(at, harness.loads);
+    return requireNonNull(harness.store.latest(TABLE, ENTITY, Times.NEVER, sight)).value(0);
+  }
+}
