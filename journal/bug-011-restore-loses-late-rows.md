@@ -15,7 +15,7 @@ or accepting it, is no more work than before.
 
 **Still open.** A load, patch or revert that came after the backup is lost unmarked, if its rows are in a batch view, in a range that a load
 owns, or in a table that only Kafka feeds. `RestoreGapTest.aPatchAfterTheBackupIsNotLostUnsaid` shows it, and is expected to fail. A recovery from one
-disk has the same limit for the entries that the disk lacks.
+disk [does mark them](bug-012-two-disks-of-three.md#tables-that-got-no-gap).
 
 A backup is the same bytes whether or not a patch followed it, so a restore can only mark both cases or neither. Marking both was built: a restore opened an
 accepted gap on every such table, which only later loads or the team's `gaps close` ended. That test then passed. But every value of every loaded or Kafka table was
@@ -28,3 +28,27 @@ comes within that time. Ending the gap that much later would keep it from being 
 
 The random histories also found that a gap which now starts at the source's `origin` refused a total read before that origin, which has no rows to lose. It is
 whole from the upgrade on (`WholeOrMarkedTest.aGapFromTheOriginTakesNothingFromATotalBeforeIt`).
+
+## Why a restore can't mark lost batches
+
+Take two histories that are the same up to a backup. In A, nothing follows. In B, a patch changes a loaded value from 1 to 2. In both, every machine is then lost, and the operator
+runs the same `init --restore` at the same time.
+
+1. The restored cluster's inputs are the backup's files, the command and the clocks. The files were finished before the histories parted, and no node can write to them
+   later: the command line downloads them to a machine that the cluster doesn't know. So the inputs are the same, and so is the answer to a read of that value.
+2. In A the value is whole, and the released manual has it plain with no further step: only tables that take HTTP rows get a gap, and Kafka tables resume exactly.
+3. In B a plain 1 is wrong.
+
+So no rule is right in B and keeps the promise in A. That covers the rules that were proposed:
+
+| Rule | Why it fails |
+|---|---|
+| Mark only tables that have taken loads or patches | A's table has, so it is marked. And any table can take its first patch after the backup. |
+| Mark or refuse until an operator confirms | In A nobody confirms, since no manual asked for it. Every Kafka and batch value would be marked or refused until someone did. |
+| Ask the original | It is gone in both. |
+| Refuse batches until a new backup covers them, or copy each to the backup | Corrections would depend on a second store's being up. That is continuous archiving, a feature that Furrow lacks. |
+| An option that marks everything | It is right only if the operator knows to give it, who could as well repeat the patch. |
+
+The same holds with "its first HTTP row" for a Kafka table in place of the patch. A recovery from one disk is new in 0.3.0, so nothing was promised for its A, and it marks both.
+
+This is a trade-off, and [the guarantees](../docs/guarantees.md#their-limits) state it: a restore goes back to the backup's instant, and whoever published a later batch repeats it.

@@ -36,8 +36,8 @@ Losing two disks under six writers, with the leader or a follower surviving, los
 `LostDisksTest.membersThatWereCalledLostAndComeBackUndoNothing` fails without either half of that.
 
 `LostDisksTest`: `theLastDiskOfThreeCarriesOnAtAnOperatorsWord` and the two after it; `RestoreTest`. The reproduction script passes. So did
-a variant whose survivor had an older registry folder than its shards: all three nodes gave the same sums, before and after a new write. The
-change to `furrow backup` has no test.
+a variant whose survivor had an older registry folder than its shards: all three nodes gave the same sums, before and after a new write. `LeaderlessBackupTest`
+shows that `furrow backup` fails, now after 20 s.
 
 ## Cost
 
@@ -54,19 +54,40 @@ Another tester (a model) stalled the survivor for half a second before the other
 entry was a few seconds stale. Both nodes held rows with acceptance times that the recovered registry lacked. It gave the same positions to other
 rows, so one `as_of` had two answers, and later writes were lost. The claim above that no copy can disagree was wrong.
 
-A node now stops before it serves anything if its write-ahead log has a cut in a lost time. `LastDiskTest` shows that, and fails without it.
+At first such a node stopped, and if it was the survivor the cluster stayed down. Now `RecoverRegistry` starts an epoch on every shard, at the registry's
+position, which names the lost time. A copy that adopts it drops that time's cuts, as it drops the entries past the start. It does so at each start, since
+the write-ahead log keeps them. So the survivor goes back to where its registry is, and the gaps mark the rows.
 
-**Still open.** If that node is the survivor, the cluster does not come back, as before the fix. Dropping those cuts was designed and not built: a store may have
-flushed past them, and the recovered registry reuses epoch numbers, so entries of a lost epoch would pass for the new one's. It would need both
-a jump in epochs and the survivor's positions in `RecoverRegistry`. `LastDiskTest` has the expected failure.
+Taking the survivor's positions instead would keep those rows, and was not built. They may belong to tables and fields that only the lost entries defined,
+and the next `apply` gives those ids to others.
 
-Until it had stopped, such a survivor also handed those cuts to the empty nodes, which then stopped too. They now ignore them. The tester's script shows that; no test does.
+A store can't go back behind a flush. One that was flushed in the lost time, past the epoch's start, still stops its node, and if that is the survivor a
+backup must be restored. Stores flush only when memory or the log fills, or for upkeep, so that takes a flush between the stall and the crash.
+
+Tests: `LastDiskTest`, and in `ShardHostTest` `aCopyDropsTheEpochsAndCutsThatTheRegistryLost` and `aCopyThatHasFlushedRowsWhichTheRegistryLostStops`.
+
+While such a survivor still stopped, it also handed those cuts to the empty nodes, which then stopped too. They now ignore them. The tester's script shows that; no test does.
 
 ## Ids that were given out twice
 
 A third tester (a model) began a patch while the survivor was cut off. After the recovery another table's patch got the same id, and the first loader published it.
-Load ids now go on from the next million after a recovery or a restore: `RestoreTest.noLoadTakesTheIdOfOneThatARecoveryLost`. Model versions and gaps are still
-numbered without holes.
+A fourth tester (a model) had a lost version's reviewer pass the model that took its number.
 
-**Still open, and not yet attempted.** A fourth tester (a model) had a lost version's reviewer pass the model that took its number. It also showed that a Kafka table
-whose first HTTP row came in the lost time is not marked. `RestoreTest` has an expected failure for each.
+Gaps had the same flaw: `furrow gaps close` for a lost gap closed another. So had epochs, which an engineer (a model) found by reading. An entry of a lost epoch that the
+survivor had logged, but not seen cut, passed for the new epoch's entry at that position. That copy stored the old rows in place of an acknowledged write
+(`ShardHostTest.aCopyDropsALostEpochsEntryThatWasNeverCut`).
+
+All four now go on from one number, which a recovery or restore raises by a million and by the seconds that were lost. The seconds keep two restores of one backup
+apart, unless the first gave out more numbers than there were seconds between them. Table ids and gate versions don't skip: no caller holds one, and rows that name a lost table are dropped.
+
+**Cost.** Versions such as 1000124. After a recovery, even a new model starts there. A program must take numbers from the answers, as `BackupTest` now does.
+
+**Still open.** After a restore, a model of which the backup has neither a version nor a gate starts at 1, and the original may have had such a model. Skipping there would break every
+program that registers a new model and promotes version 1, on every restored cluster for good. The backup is the same whether or not there was one; see
+[the argument for batches](bug-011-restore-loses-late-rows.md#why-a-restore-cant-mark-lost-batches). `RestoreTest` has the expected failure.
+
+## Tables that got no gap
+
+The fourth tester also showed that a Kafka table whose first HTTP row came in the lost time was not marked. Nor were lost loads, patches and reverts, or rows that were dated ahead.
+A recovery now gives every table a gap of its own cause, `recovery`. It runs from the start of the table's history to `max_future` ahead, and loads from before it don't fill it.
+The cost is that every team must close one gap for each table. Scoring goes on meanwhile. `RestoreTest` has the tests, and one that entries of earlier builds apply as they did.

@@ -139,7 +139,9 @@ class BackupTest {
     List<Integer> atBackup = eventCounts(readEveryone(original, backupTime));
     Path away = Files.move(backup, CLUSTER.dir().resolve("moved-away"));
     try {
-      restored.post("/v1/gaps/1/accept", Map.of("reason", "the later events are not needed"));
+      long gap = restored.get("/v1/gaps").at("/gaps/0/id").asLong();
+      restored.post(
+          "/v1/gaps/" + gap + "/accept", Map.of("reason", "the later events are not needed"));
       restoredNodes.stop();
       restoredNodes.startMissing();
       long acceptedAt = restored.write("payments", eventForEveryone()).acceptedAt();

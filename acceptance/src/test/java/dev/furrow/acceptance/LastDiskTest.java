@@ -1,6 +1,7 @@
 package dev.furrow.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.client.Body;
@@ -9,7 +10,6 @@ import dev.furrow.client.Request;
 import dev.furrow.core.Times;
 import dev.furrow.faults.nemesis.Disks;
 import dev.furrow.local.LocalCluster;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,9 +17,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
 /** Two disks of three are lost, and the third's shards hold a row that its registry log lacks. */
 class LastDiskTest {
@@ -43,8 +45,7 @@ class LastDiskTest {
       nodes.process(SURVIVOR).stop();
       Disks.replace(older, timeline);
       nodes.startMissing();
-      Object row = Map.of("k", 1, "at", Times.format(Times.wallClock()), "grade", 7);
-      long accepted = client.write("grades@v1", Body.json(List.of(row))).acceptedAt();
+      long accepted = client.write("grades@v1", grade(1, 7)).acceptedAt();
       await()
           .atMost(PATIENCE)
           .ignoreExceptions()
@@ -66,16 +67,40 @@ class LastDiskTest {
   }
 
   @Test
-  void itNeverServesACopyThatOthersCouldContradict() {
-    assertThat(Path.of(CLUSTER.nodes().node(SURVIVOR).log()))
-        .content()
-        .contains("which the registry lost with most of its disks");
+  void itCarriesTheClusterOn() {
+    assertThat(CLUSTER.nodes().process(SURVIVOR).isAlive()).as("the survivor runs").isTrue();
   }
 
   @Test
-  @KnownBug(failsWith = "the survivor runs")
-  void itCarriesTheClusterOn() {
-    assertThat(CLUSTER.nodes().process(SURVIVOR).isAlive()).as("the survivor runs").isTrue();
+  void itNeverServesACopyThatOthersCouldContradict() {
+    try (FurrowClient client = Owner.of(CLUSTER).client()) {
+      long accepted = client.write("grades@v1", grade(3, 9)).acceptedAt();
+      for (var node : CLUSTER.nodes().nodes()) {
+        URI url = URI.create(node.url());
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> hasApplied(client, url, accepted));
+
+        assertThat(IntStream.of(1, 2, 3).mapToObj(key -> read(client, url, key, accepted)))
+            .as(node.name())
+            .extracting(
+                value -> value.path("value").asInt(0), value -> value.path("degraded").asBoolean())
+            .containsExactly(tuple(0, true), tuple(8, true), tuple(9, true));
+      }
+    }
+  }
+
+  private static JsonNode read(FurrowClient client, URI node, int key, long asOf) {
+    Object body =
+        Map.of("entity", key, "features", List.of("grades@v1:grade"), "as_of", Times.format(asOf));
+    return client
+        .send(Request.post("/v1/read", Body.json(body)).onlyTo(node))
+        .orThrow()
+        .json()
+        .requiredAt("/values/0");
+  }
+
+  private static Body grade(int key, int grade) {
+    return Body.json(
+        List.of(Map.of("k", key, "at", Times.format(Times.wallClock()), "grade", grade)));
   }
 
   private static boolean hasApplied(FurrowClient client, URI node, long instant) {
@@ -89,8 +114,7 @@ class LastDiskTest {
   }
 
   private static boolean isWritable(FurrowClient client) {
-    Object row = Map.of("k", 1, "at", Times.format(Times.wallClock()), "grade", 8);
-    Request write = Request.post("/v1/views/grades@v1/rows", Body.json(List.of(row)));
+    Request write = Request.post("/v1/views/grades@v1/rows", grade(2, 8));
     return client.send(write.withTimeout(Duration.ofSeconds(2))).succeeded();
   }
 }

@@ -251,7 +251,6 @@ public final class Catalog {
     return tableId < TableSchema.FIRST_USER_ID ? List.of() : history(tableId).loadStates();
   }
 
-  /** Ids count from 1, without holes. */
   public List<Load> loads() {
     return loads.values();
   }
@@ -270,9 +269,12 @@ public final class Catalog {
     return load != null ? load : found(null, "load", id);
   }
 
-  /** Ids count from 1, without holes. */
   public List<Gap> gaps() {
     return gaps.values();
+  }
+
+  public long lastGapId() {
+    return gaps().isEmpty() ? 0 : gaps().getLast().id();
   }
 
   public Gap gap(long id) {

@@ -1,11 +1,13 @@
 package dev.furrow.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is fixed when a cluster is created, and what has befallen its time.
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
  * @param lost for each restore in its history, the acceptance times from the backup to the restore
  * @param upgradedAt the acceptance time from which answers follow the rules of release 0.3.0.
  *     Earlier instants and snapshots keep those that they were answered by.
+ * @param lostNumbers absent until a restore or recovery
  */
 public record ClusterRecord(
     String id,
@@ -21,23 +24,35 @@ public record ClusterRecord(
     @Micros long createdAt,
     List<TimeRange> lost,
     ClockHistory clock,
-    @Micros long upgradedAt) {
+    @Micros long upgradedAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostNumbers lostNumbers) {
   public ClusterRecord {
     lost = lost == null ? List.of() : List.copyOf(lost);
     clock = clock == null ? ClockHistory.NONE : clock;
   }
 
   public ClusterRecord withClock(ClockHistory changed) {
-    return new ClusterRecord(id, shards, copies, createdAt, lost, changed, upgradedAt);
+    return new ClusterRecord(id, shards, copies, createdAt, lost, changed, upgradedAt, lostNumbers);
   }
 
   public ClusterRecord without(TimeRange forgotten) {
     List<TimeRange> all = Stream.concat(lost.stream(), Stream.of(forgotten)).toList();
-    return new ClusterRecord(id, shards, copies, createdAt, all, clock, upgradedAt);
+    return new ClusterRecord(id, shards, copies, createdAt, all, clock, upgradedAt, lostNumbers);
+  }
+
+  /** Gives up every number that the lost times may have used. */
+  public ClusterRecord withoutLostNumbers(boolean ofNewModels) {
+    LostNumbers numbers = LostNumbers.in(lost, ofNewModels);
+    return new ClusterRecord(id, shards, copies, createdAt, lost, clock, upgradedAt, numbers);
+  }
+
+  /** The id, version or epoch that follows {@code last}. */
+  public long numberAfter(long last) {
+    return Math.max(last, lostNumbers == null ? 0 : lostNumbers.through()) + 1;
   }
 
   public ClusterRecord upgraded(long time) {
-    return new ClusterRecord(id, shards, copies, createdAt, lost, clock, time);
+    return new ClusterRecord(id, shards, copies, createdAt, lost, clock, time, lostNumbers);
   }
 
   /** Whether an instant or snapshot is answered by today's rules. See {@link #upgradedAt}. */

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       "  furrow backup /mnt/backups/monday --verify"
     })
 final class BackupCommand extends Subcommand implements Callable<Integer> {
+  private static final Duration REGISTRY_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PLANNING_TIMEOUT = Duration.ofMinutes(10);
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
@@ -73,7 +74,7 @@ final class BackupCommand extends Subcommand implements Callable<Integer> {
       closeToOthers();
     }
     // Planning is retried for minutes, so first see that the registry works at all.
-    client().get("/v1/gaps");
+    client().send(Request.get("/v1/gaps").withTimeout(REGISTRY_TIMEOUT)).orThrow();
     Request begin = Request.post("/v1/backups", Body.json(object())).withTimeout(PLANNING_TIMEOUT);
     BackupPlan plan = client().send(begin).orThrow().as(BackupPlan.class);
     long bytes = plan.leases().stream().mapToLong(Lease::totalBytes).sum();

@@ -39,7 +39,8 @@ final class ClusterRules {
             decision.time,
             List.of(),
             ClockHistory.NONE,
-            decision.since(Edition.THIRD) ? Times.BEGINNING : Times.NEVER),
+            decision.since(Edition.THIRD) ? Times.BEGINNING : Times.NEVER,
+            null),
         Token.FIRST_ADMINISTRATOR);
     return decision.done();
   }

@@ -73,16 +73,28 @@ public sealed interface Command {
 
   /**
    * Creates the cluster around a restored catalog, with each shard where it was at {@code time}.
+   *
+   * @param thorough false in the entries of earlier builds, which gave up no numbers
    */
   record RestoreCluster(
-      CreateCluster create, ClusterRecord origin, @Micros long time, List<Long> positions)
+      CreateCluster create,
+      ClusterRecord origin,
+      @Micros long time,
+      List<Long> positions,
+      boolean thorough)
       implements Internal {}
 
   /**
    * Records that the registry carries on from one member's disk, whose log ended at {@code after}.
    * The lost members may have acknowledged more.
+   *
+   * @param thorough false in the entries of earlier builds, which minded only rows sent over HTTP
    */
-  record RecoverRegistry(@Micros long after, String reason) implements Internal {}
+  record RecoverRegistry(@Micros long after, String reason, boolean thorough) implements Internal {
+    public RecoverRegistry(long after, String reason) {
+      this(after, reason, true);
+    }
+  }
 
   /** Adds a node, or updates its address and zone. A draining node goes on draining. */
   record JoinNode(String name, String host, int port, String zone) implements Internal {}

@@ -47,10 +47,9 @@ final class GapRules {
           Math.min(known.latest().lostAfter(), lostAfter),
           command.detail());
     } else if (from < to && !isForOptionalField(table, command.key())) {
-      long id = decision.catalog.gaps().size() + 1L;
       add(
           decision,
-          id,
+          nextId(decision),
           table,
           command.key(),
           command.cause(),
@@ -59,6 +58,10 @@ final class GapRules {
           command.detail());
     }
     return decision.done();
+  }
+
+  private static long nextId(Decision decision) {
+    return decision.catalog.cluster().numberAfter(decision.catalog.lastGapId());
   }
 
   static void add(
@@ -102,9 +105,9 @@ final class GapRules {
     }
     TimeRange span = new TimeRange(known.start(), known.end());
     for (Gap gap : history.gaps()) {
-      known = known.plus(gap.latest().range());
+      known = gap.cause() == Gap.Cause.UNLOADED ? known.plus(gap.latest().range()) : known;
     }
-    long id = decision.catalog.gaps().size();
+    long id = nextId(decision);
     for (TimeRange hole : known.gaps(span).reversed().stream().limit(MAX_NEW_HOLES).toList()) {
       // In training, imported rows count from long before they were published.
       long lostAfter =
@@ -116,7 +119,7 @@ final class GapRules {
               decision.time, hole, lostAfter, "found with load " + changed.id(), acceptance);
       Gap gap =
           new Gap(
-              ++id,
+              id++,
               table.id(),
               "unloaded " + hole,
               Gap.Cause.UNLOADED,

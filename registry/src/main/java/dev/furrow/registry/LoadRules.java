@@ -21,6 +21,7 @@ final class LoadRules {
   /** How long a load may go without being published or renewed. */
   static final long LIFETIME = 2 * Times.DAY;
 
+  /** For losses that were logged before the cluster kept its {@code lostNumbers}. */
   private static final long IDS_BETWEEN_LOSSES = 1_000_000;
 
   private static final int MAX_FILES = 10_000;
@@ -82,7 +83,8 @@ final class LoadRules {
   private static long nextId(Decision decision) {
     List<Load> loads = decision.catalog.loads();
     int losses = decision.since(Edition.THIRD) ? decision.catalog.cluster().lost().size() : 0;
-    return Math.max(loads.isEmpty() ? 0 : loads.getLast().id(), losses * IDS_BETWEEN_LOSSES) + 1;
+    long last = loads.isEmpty() ? 0 : loads.getLast().id();
+    return decision.catalog.cluster().numberAfter(Math.max(last, losses * IDS_BETWEEN_LOSSES));
   }
 
   private static TimeRange ownedRange(Decision decision, TimeRange range) {

@@ -2,7 +2,9 @@ package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.LostNumbers;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
@@ -28,7 +30,7 @@ final class ModelRules {
         ErrorCode.BAD_INPUT,
         "model " + spec.name() + " was not registered",
         manifestProblems(decision.catalog, spec));
-    int number = model == null ? 1 : model.versions().size() + 1;
+    int number = nextNumber(decision.catalog, spec.name());
     ModelVersion version =
         new ModelVersion(spec, number, spec.digest(), decision.actor.name(), decision.time);
     decision.change(new Change.AddModelVersion(version));
@@ -38,6 +40,26 @@ final class ModelRules {
         "version %d for team %s, digest %s".formatted(number, spec.team(), version.digest()),
         null);
     return new Result.Registered(spec.name(), number, version.digest());
+  }
+
+  /** A review or a promotion names only a number, so that of a lost version is never used again. */
+  private static int nextNumber(Catalog catalog, String name) {
+    Model model = catalog.findModel(name);
+    int last = model == null ? 0 : model.latest().version();
+    return mayHaveLostVersions(catalog, name)
+        ? Math.toIntExact(catalog.cluster().numberAfter(last))
+        : last + 1;
+  }
+
+  private static boolean mayHaveLostVersions(Catalog catalog, String name) {
+    if (!(catalog.cluster().lostNumbers() instanceof LostNumbers lost)) {
+      return false;
+    }
+    long lostUntil = catalog.cluster().lost().getLast().to();
+    return lost.ofNewModels()
+        || (catalog.findModel(name) instanceof Model model
+            ? model.latest().registeredAt() < lostUntil
+            : catalog.findGate(name) instanceof Gate gate && gate.changedAt() < lostUntil);
   }
 
   private static List<String> manifestProblems(Catalog catalog, ModelSpec spec) {

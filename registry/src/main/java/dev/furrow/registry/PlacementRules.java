@@ -56,7 +56,8 @@ final class PlacementRules {
       return shard;
     }
     List<Epoch> epochs = new ArrayList<>(shard.epochs());
-    epochs.add(new Epoch(epochs.size() + 1, step.primary(), step.processId(), cutPosition));
+    int number = Math.toIntExact(catalog.cluster().numberAfter(shard.epochNumber()));
+    epochs.add(new Epoch(number, step.primary(), step.processId(), cutPosition));
     List<String> holders =
         Stream.concat(shard.retiring().stream(), shard.members().stream()).toList();
     return new ShardPlacement(

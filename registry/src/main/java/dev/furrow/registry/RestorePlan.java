@@ -22,7 +22,8 @@ public final class RestorePlan {
   public RestorePlan(
       Command.CreateCluster create, Catalog backup, long time, List<Long> positions) {
     changes = backup.asChanges().stream().flatMap(RestorePlan::withoutOldNodes).toList();
-    last = new Command.RestoreCluster(create, backup.cluster(), time, positions);
+    last =
+        new Command.RestoreCluster(create, backup.cluster(), time, positions, /* thorough= */ true);
   }
 
   private static Stream<Change> withoutOldNodes(Change change) {

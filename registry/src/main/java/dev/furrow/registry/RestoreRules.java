@@ -4,9 +4,12 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.catalog.shards.Epoch;
+import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -16,6 +19,9 @@ import java.util.Objects;
 
 /** A cluster's start from a backup, or from the one disk that outlived the others. */
 final class RestoreRules {
+  /** Keeps a gap's end within the years that can be written, whatever {@code max_future} is. */
+  private static final long FURTHEST_AHEAD = 1_000 * 365 * Times.DAY;
+
   private RestoreRules() {}
 
   static Result addPart(Decision decision, Command.RestorePart part) {
@@ -39,9 +45,7 @@ final class RestoreRules {
     }
     List<TimeRange> lost = new ArrayList<>(command.origin().lost());
     lost.add(new TimeRange(command.time() + 1, decision.time));
-    ClusterRules.found(
-        decision,
-        create,
+    ClusterRecord cluster =
         new ClusterRecord(
             create.id(),
             create.shards(),
@@ -51,14 +55,19 @@ final class RestoreRules {
             command.origin().clock(),
             Math.min(
                 command.origin().upgradedAt(),
-                decision.since(Edition.THIRD) ? decision.time : Times.NEVER)),
-        unusedAdministratorName(decision));
+                decision.since(Edition.THIRD) ? decision.time : Times.NEVER),
+            null);
+    if (command.thorough()) {
+      // Programs count on a restored cluster's new models to start at version 1.
+      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ false);
+    }
+    ClusterRules.found(decision, create, cluster, unusedAdministratorName(decision));
     // Their writers may have been told of chunks that the backup does not have.
     for (Load load : decision.catalog.pendingLoads()) {
       decision.change(new Change.PutLoad(load.abandoned(decision.time)));
     }
     if (decision.since(Edition.SECOND)) {
-      openGaps(decision, lost.getLast(), backupTime);
+      openGaps(decision, cluster, backupTime);
     }
     decision.audit(
         "restore",
@@ -71,34 +80,61 @@ final class RestoreRules {
   }
 
   /** As after a restore, but most often nothing is lost, so the gaps start accepted. */
-  static Result recover(Decision decision, Command.RecoverRegistry command) {
+  static Result recover(Decision decision, CutLedger ledger, Command.RecoverRegistry command) {
     if (!decision.catalog.created()) {
       return decision.done();
     }
     TimeRange lost = new TimeRange(command.after() + 1, decision.time);
-    ClusterRecord cluster = decision.catalog.cluster();
-    decision.change(new Change.PutCluster(cluster.without(lost)));
+    ClusterRecord cluster = decision.catalog.cluster().without(lost);
+    if (command.thorough()) {
+      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true);
+      endEpochs(decision, ledger, cluster, lost);
+    }
+    decision.change(new Change.PutCluster(cluster));
     for (Load load : decision.catalog.pendingLoads()) {
       decision.change(new Change.PutLoad(load.abandoned(decision.time)));
     }
     String detail =
         "what was acknowledged after %s may have been lost with most of the registry's disks"
             .formatted(Times.format(command.after()));
-    long id = decision.catalog.gaps().size();
+    Gap.Cause cause = command.thorough() ? Gap.Cause.RECOVERY : Gap.Cause.RESTORE;
+    long id = cluster.numberAfter(decision.catalog.lastGapId());
     for (Table table : decision.catalog.tables()) {
-      if (table.takesHttpRows()) {
-        TimeRange range = atRisk(table, lost);
+      if (command.thorough() || table.takesHttpRows()) {
+        TimeRange range =
+            command.thorough()
+                ? anyRowsTime(decision.catalog.history(table.id()), lost)
+                : atRisk(table, lost);
         var word =
             new Gap.Acceptance(decision.time, range, decision.actor.name(), command.reason());
         var first = new Gap.Version(decision.time, range, command.after(), detail, word);
         String key = "recovery " + lost.to();
         decision.change(
-            new Change.PutGap(
-                new Gap(++id, table.id(), key, Gap.Cause.RESTORE, List.of(first), Times.NEVER)));
+            new Change.PutGap(new Gap(id++, table.id(), key, cause, List.of(first), Times.NEVER)));
       }
     }
     decision.audit("recover_registry", cluster.id(), detail, command.reason());
     return decision.done();
+  }
+
+  /** Copies may hold entries and cuts from the lost time. This epoch has them drop those. */
+  private static void endEpochs(
+      Decision decision, CutLedger ledger, ClusterRecord cluster, TimeRange lost) {
+    for (ShardPlacement shard : decision.catalog.placements()) {
+      if (shard.currentEpoch() instanceof Epoch last) {
+        int number = Math.toIntExact(cluster.numberAfter(last.epoch()));
+        Epoch next =
+            new Epoch(
+                number, last.primary(), Epoch.NO_PROCESS, ledger.position(shard.shard()), lost);
+        decision.change(new Change.PutPlacement(shard.with(next)));
+      }
+    }
+  }
+
+  /** Any table may have lost a load or a patch, or rows that were dated ahead. */
+  private static TimeRange anyRowsTime(TableHistory history, TimeRange lost) {
+    long ahead = Math.min(Times.of(history.table().schema().maxFuture()), FURTHEST_AHEAD);
+    return new TimeRange(Math.min(history.start(lost.to()), lost.from()), lost.to() + ahead);
   }
 
   static Result report(Decision decision, Command.ReportHttpRows command) {
@@ -113,14 +149,15 @@ final class RestoreRules {
    * A topic is read again from the backup's offsets, but nothing repeats a request. Its rows may
    * have had any event time that the stream vouches for.
    */
-  private static void openGaps(Decision decision, TimeRange lost, String backupTime) {
-    long id = decision.catalog.gaps().size();
+  private static void openGaps(Decision decision, ClusterRecord cluster, String backupTime) {
+    TimeRange lost = cluster.lost().getLast();
+    long id = cluster.numberAfter(decision.catalog.lastGapId());
     String detail = "rows sent over HTTP after " + backupTime + " are not in the backup";
     for (Table table : decision.catalog.tables()) {
       if (table.takesHttpRows()) {
         GapRules.add(
             decision,
-            ++id,
+            id++,
             table,
             "restore " + lost.to(),
             Gap.Cause.RESTORE,

@@ -45,7 +45,7 @@ final class Rules {
         yield LoadRules.expire(decision);
       }
       case Command.CreateCluster create -> ClusterRules.create(decision, create);
-      case Command.RecoverRegistry recover -> RestoreRules.recover(decision, recover);
+      case Command.RecoverRegistry recover -> RestoreRules.recover(decision, ledger, recover);
       case Command.RestorePart part -> RestoreRules.addPart(decision, part);
       case Command.RestoreCluster restore -> RestoreRules.finish(decision, ledger, restore);
       case Command.JoinNode join -> ClusterRules.join(decision, join);

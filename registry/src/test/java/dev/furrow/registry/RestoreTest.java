@@ -2,17 +2,24 @@ package dev.furrow.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Json;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.testing.KnownBug;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RestoreTest {
@@ -64,8 +71,8 @@ class RestoreTest {
     Catalog catalog = origin.catalog();
     assertThatThrownBy(() -> catalog.cluster().requireKnown(last)).hasMessageContaining("history");
     assertThat(catalog.gaps())
-        .singleElement()
-        .satisfies(gap -> assertThat(gap.latest().accepted()).isEqualTo(gap.latest().range()));
+        .hasSameSizeAs(catalog.tables())
+        .allSatisfy(gap -> assertThat(gap.latest().accepted()).isEqualTo(gap.latest().range()));
   }
 
   @Test
@@ -82,7 +89,6 @@ class RestoreTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the number of a lost version")
   void noVersionTakesTheNumberOfOneThatARecoveryLost() {
     int lost = Harness.lending().register("spend@v1:total_30d");
     Harness survivor = Harness.lending();
@@ -93,9 +99,122 @@ class RestoreTest {
         .isNotEqualTo(lost);
   }
 
+  @Test
+  void aLostVersionsReviewPassesNothingAndRollbacksCrossTheSkippedNumbers() {
+    origin.load("bureau@v1", LoadState.Kind.LOAD, Harness.daysAgo(60), Harness.START);
+    int kept = origin.promoteNew("bureau@v1:score");
+    origin.internal(new Command.RecoverRegistry(origin.now(), "two disks burned"));
+
+    int next = origin.promoteNew("bureau@v1:score");
+
+    origin.refused(ErrorCode.NOT_FOUND, Harness.ADMIN, Harness.passing(kept + 1, "load_test"));
+    assertThat(origin.register("bureau@v1:score")).isEqualTo(next + 1);
+    origin.run(Harness.rollingBack(null, false));
+    assertThat(origin.catalog().model("risk").alias(Alias.CHAMPION).version()).isEqualTo(kept);
+  }
+
+  @Test
+  void aRestoreRepeatsNoNumberOfTheOriginalOrOfAnEarlierRestore() {
+    origin.register("spend@v1:total_30d");
+    Catalog backup = origin.catalog();
+    long time = origin.now();
+
+    List<List<Long>> numbers =
+        Stream.of(origin.registry, restore(backup, time), restore(backup, time, 2 * Times.HOUR))
+            .map(RestoreTest::nextNumbers)
+            .toList();
+
+    for (int kind = 0; kind < numbers.getFirst().size(); kind++) {
+      int index = kind;
+      assertThat(numbers).extracting(each -> each.get(index)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void afterARestoreOnlyAModelWithoutAGateInTheBackupStartsAtOne() {
+    Registry unknown = restore(origin.catalog(), origin.now());
+    origin.apply(Harness.gate("recorded: [review]"));
+    Registry gated = restore(origin.catalog(), origin.now());
+
+    assertThat(List.of(register(unknown), register(unknown))).containsExactly(1L, 2L);
+    assertThat(register(gated)).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the first version of a model that the backup never heard of")
+  void noNewModelTakesTheNumberOfOneThatARestoreLost() {
+    Registry restored = restore(origin.catalog(), origin.now());
+
+    assertThat(register(restored))
+        .as("the first version of a model that the backup never heard of")
+        .isNotEqualTo(register(origin.registry));
+  }
+
+  /** Of a version, a load and a gap. */
+  private static List<Long> nextNumbers(Registry registry) {
+    int events = registry.catalog().table("events").id();
+    TimeRange day = new TimeRange(Harness.daysAgo(2), Harness.daysAgo(1));
+    run(registry, new Command.BeginLoad("events", LoadState.Kind.LOAD, day, null, List.of(), null));
+    if (registry.catalog().gaps().isEmpty()) {
+      var lost = new Command.OpenGap(events, "lost", Gap.Cause.RETENTION, day, day.to(), "");
+      registry.apply(registry.time(), Actor.CLUSTER, null, lost);
+    }
+    Catalog catalog = registry.catalog();
+    return List.of(register(registry), catalog.loads().getLast().id(), catalog.lastGapId());
+  }
+
+  private static long register(Registry registry) {
+    return run(registry, Harness.registering("spend@v1:total_30d"))
+        .result(Result.Registered.class)
+        .version();
+  }
+
+  private static Outcome run(Registry registry, Command command) {
+    return registry.apply(registry.time(), Harness.ADMIN, null, command);
+  }
+
+  @Test
+  void aRecoveryDoubtsLoadedRangesUntilTheyAreLoadedAgainAndRowsThatWereDatedAhead() {
+    TimeRange day = new TimeRange(Harness.daysAgo(2), Harness.daysAgo(1));
+    origin.load("bureau@v1", LoadState.Kind.LOAD, day.from(), day.to());
+    long before = origin.now();
+    long recovered = origin.internal(new Command.RecoverRegistry(before, "burned")).time();
+    origin.load("bureau@v1", LoadState.Kind.LOAD, day.from(), day.to());
+
+    TableHistory bureau = origin.catalog().history(origin.catalog().table("bureau@v1").id());
+    assertThat(bureau.losses(before).isEmpty()).isTrue();
+    assertThat(bureau.losses(recovered).refused().isEmpty()).isTrue();
+    assertThat(bureau.losses(recovered).all().ranges())
+        .containsExactly(new TimeRange(day.from(), recovered + Times.HOUR));
+    assertThat(bureau.losses(origin.now()).all().ranges())
+        .containsExactly(new TimeRange(day.to(), recovered + Times.HOUR));
+  }
+
+  @Test
+  void aHoleBetweenLoadsIsFoundWithinARecoverysGap() {
+    origin.load("bureau@v1", LoadState.Kind.LOAD, Harness.daysAgo(4), Harness.daysAgo(3));
+    origin.internal(new Command.RecoverRegistry(origin.now(), "two disks burned"));
+
+    origin.load("bureau@v1", LoadState.Kind.LOAD, Harness.daysAgo(2), Harness.daysAgo(1));
+
+    assertThat(origin.catalog().gaps().getLast().cause()).isEqualTo(Gap.Cause.UNLOADED);
+  }
+
+  @Test
+  void aRecoveryThatAnEarlierBuildLoggedAppliesAsItDid() {
+    String logged = "{\"type\":\"RecoverRegistry\",\"after\":\"%s\",\"reason\":\"burned\"}";
+    origin.internal(
+        Json.MAPPER.readValue(logged.formatted(Times.format(origin.now())), Command.class));
+
+    assertThat(origin.catalog().gaps())
+        .extracting(Gap::id, Gap::cause)
+        .containsExactly(tuple(1L, Gap.Cause.RESTORE));
+    assertThat(origin.register("spend@v1:total_30d")).isEqualTo(1);
+    assertThat(origin.begin("events", LoadState.Kind.PATCH, 0, 1)).isEqualTo(1_000_001);
+  }
+
   /** The survivor can't know whether the table got its first rows over HTTP in the lost time. */
   @Test
-  @KnownBug(failsWith = "the gaps of a table with a topic")
   void aRecoveryMarksATableWithATopicToo() {
     Harness survivor = new Harness();
     survivor.apply(
@@ -122,11 +241,15 @@ class RestoreTest {
   }
 
   private static Registry restore(Catalog backup, long time) {
+    return restore(backup, time, Times.HOUR);
+  }
+
+  private static Registry restore(Catalog backup, long time, long later) {
     RestorePlan plan = new RestorePlan(CREATE, backup, time, List.of(5L, 0L));
     Registry registry = new Registry();
     while (!registry.catalog().created()) {
       Command next = plan.next(registry.catalog());
-      byte[] entry = new Proposal(time + Times.HOUR, Actor.CLUSTER, null, next).encode();
+      byte[] entry = new Proposal(time + later, Actor.CLUSTER, null, next).encode();
       registry.apply(Proposal.decode(entry)).result(Result.Done.class);
       registry.apply(Proposal.decode(entry)).result(Result.Done.class);
     }

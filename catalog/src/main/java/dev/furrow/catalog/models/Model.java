@@ -3,6 +3,7 @@ package dev.furrow.catalog.models;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A model's versions, aliases, gate results and overrides. Every list is oldest first. */
 public final class Model {
   private final List<ModelVersion> versions;
+  private final int[] numbers;
   private final List<AliasMove> moves;
   private final List<GateResult> results;
   private final List<LagOverride> overrides;
@@ -24,6 +26,7 @@ public final class Model {
       List<GateResult> results,
       List<LagOverride> overrides) {
     this.versions = List.copyOf(versions);
+    this.numbers = versions.stream().mapToInt(ModelVersion::version).toArray();
     this.moves = List.copyOf(moves);
     this.results = List.copyOf(results);
     this.overrides = List.copyOf(overrides);
@@ -56,12 +59,13 @@ public final class Model {
 
   /** Throws NOT_FOUND if there is no such version. */
   public ModelVersion version(int version) {
-    if (version < 1 || version > versions.size()) {
+    int index = Arrays.binarySearch(numbers, version);
+    if (index < 0) {
       throw FurrowException.notFound(
           "model %s has no version %d; its newest is %d"
-              .formatted(name(), version, versions.size()));
+              .formatted(name(), version, latest().version()));
     }
-    return versions.get(version - 1);
+    return versions.get(index);
   }
 
   /** An alias that was never set has no moves. */

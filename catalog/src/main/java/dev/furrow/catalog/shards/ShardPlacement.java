@@ -35,7 +35,12 @@ public record ShardPlacement(
 
   /** The number of the current epoch, or 0 before the first. */
   public int epochNumber() {
-    return epochs.size();
+    return epochs.isEmpty() ? 0 : epochs.getLast().epoch();
+  }
+
+  public ShardPlacement with(Epoch next) {
+    List<Epoch> all = Stream.concat(epochs.stream(), Stream.of(next)).toList();
+    return new ShardPlacement(shard, members, learners, retiring, all);
   }
 
   public @Nullable String primary() {

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Event times for which a table is known to lack rows. A load that owns them hides the stream
- * there, and so the gap, for as long as it is published.
+ * there, and so the gap, for as long as it is published. Any load from before a recovery may since
+ * have been patched or replaced, so only later ones hide its gap.
  *
- * @param id counts from 1, over all tables
+ * @param id rises over all tables
  * @param key what its finder calls it, so that finding it again records nothing new
  * @param versions what has been known of it, oldest first
  * @param closedAt when the missing rows had been streamed after all
@@ -32,7 +33,9 @@ public record Gap(
     UNLOADED("its loads leave that range out"),
     DROPPED("rows lack a field that the earlier ones had"),
     RENAMED("rows that lack a usual field and have a new name were rejected"),
-    DELETION("deletions in the topic were not applied, or not undone");
+    DELETION("deletions in the topic were not applied, or not undone"),
+    RECOVERY(
+        "the registry carried on from one disk, which may lack the last rows, loads and patches");
 
     private final String words;
 

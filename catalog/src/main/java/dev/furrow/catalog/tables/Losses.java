@@ -2,6 +2,7 @@ package dev.furrow.catalog.tables;
 
 import dev.furrow.core.TimeRange;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * What a table's gaps leave missing at one acceptance time, once its loads are laid over them.
@@ -13,11 +14,13 @@ public record Losses(Coverage refused, Coverage all) {
   public static final Losses NONE = new Losses(Coverage.NONE, Coverage.NONE);
 
   /**
+   * @param filled the event times in which loads make up for a gap
    * @param span of the loads, outside which there is no hole between them
    * @param asOf rows that were streamed by then count
    * @param knownAt what had been found or accepted by then counts
    */
-  static Losses of(List<Gap> gaps, Coverage loaded, TimeRange span, long asOf, long knownAt) {
+  static Losses of(
+      List<Gap> gaps, Function<Gap, Coverage> filled, TimeRange span, long asOf, long knownAt) {
     Coverage refused = Coverage.NONE;
     Coverage all = Coverage.NONE;
     for (Gap gap : gaps) {
@@ -28,7 +31,7 @@ public record Losses(Coverage refused, Coverage all) {
           range =
               new TimeRange(Math.max(range.from(), span.from()), Math.min(range.to(), span.to()));
         }
-        Coverage missing = loaded.lacking(range);
+        Coverage missing = filled.apply(gap).lacking(range);
         all = all.plus(missing);
         refused = refused.plus(missing.minus(version.accepted()));
       }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -167,7 +168,7 @@ public final class TableHistory {
                 GapStanding.of(
                     table,
                     gap,
-                    Losses.of(List.of(gap), loaded, span(loaded, asOf), asOf, asOf),
+                    Losses.of(List.of(gap), filled(loaded, asOf), span(loaded, asOf), asOf, asOf),
                     asOf))
         .toList();
   }
@@ -175,6 +176,11 @@ public final class TableHistory {
   /** The end of the newest load at {@code asOf}, or {@link Times#BEGINNING} if there is none. */
   public long loadedThrough(long asOf) {
     return at(asOf).loaded().end();
+  }
+
+  /** Where its history begins at {@code asOf}, or {@link Times#NEVER} if it has none. */
+  public long start(long asOf) {
+    return at(asOf).start();
   }
 
   /** The first field that was added with this one, or {@link #NO_FIELD} for an original one. */
@@ -209,7 +215,7 @@ public final class TableHistory {
     Batches batches = new Batches(publishedAnd(load -> load.visibleAt(asOf)), List.of());
     Coverage loaded = batches.ranges();
     Coverage known = asOf == knownAt ? loaded : at(knownAt).loaded();
-    Losses losses = Losses.of(gaps, loaded, span(known, knownAt), asOf, knownAt);
+    Losses losses = Losses.of(gaps, filled(loaded, asOf), span(known, knownAt), asOf, knownAt);
     return new Extent(this, batches, losses, knownAt >= upgradedAt, true, Times.NEVER);
   }
 
@@ -225,10 +231,18 @@ public final class TableHistory {
                     load -> load.visibleAt(load.kind() == LoadState.Kind.IMPORT ? snapshot : asOf)),
                 List.of());
     Coverage loaded = batches.ranges();
-    Losses losses = Losses.of(gaps, loaded, span(loaded, snapshot), asOf, snapshot);
+    Losses losses = Losses.of(gaps, filled(loaded, asOf), span(loaded, snapshot), asOf, snapshot);
     boolean existed = table.createdAt() <= asOf;
     long lastsUntil = existed ? Times.NEVER : nextLoaded(loaded.end(), snapshot);
     return new Extent(this, batches, losses, upgraded, existed, lastsUntil);
+  }
+
+  private Function<Gap, Coverage> filled(Coverage loaded, long asOf) {
+    return gap ->
+        gap.cause() == Gap.Cause.RECOVERY
+            ? Batches.rangesOf(
+                publishedAnd(load -> load.visibleAt(asOf) && load.publishedAt() > gap.openedAt()))
+            : loaded;
   }
 
   /** Where a hole between loads can be. Before the upgrade, one outlived the loads around it. */

@@ -74,6 +74,11 @@ final class Applier {
     if (!opened || readableAt > accepted.time()) {
       return false;
     }
+    if (log.isUndone(applied, readableAt)) {
+      throw new IllegalStateException(
+          "this copy of shard %d has stored rows which the registry lost with most of its disks. Start the node on an empty folder; if it has a shard's last copy, restore a backup"
+              .formatted(shard));
+    }
     if (applied > accepted.position()) {
       throw new IllegalStateException(
           "this copy of shard %d has %d entries, but the registry knows of only %d; its files are from another cluster, or the registry has lost history"

@@ -58,11 +58,11 @@ public final class Replicas implements Journal.Recovery {
   public void onUpdate(TimelineUpdate update) {
     if (update.catalog() != catalog) {
       catalog = update.catalog();
+      catalog.placements().forEach(this::place);
       if (catalog.created() && catalog.cluster().lost().size() != lossesChecked) {
         catalog.cluster().lost().forEach(this::requireNoCutIn);
         lossesChecked = catalog.cluster().lost().size();
       }
-      catalog.placements().forEach(this::place);
     }
     Map<Integer, Long> positions = new HashMap<>(update.positions());
     for (Cut cut : update.cuts()) {
@@ -76,7 +76,7 @@ public final class Replicas implements Journal.Recovery {
     step();
   }
 
-  /** A registry that lost those cuts gives their positions and epochs to other entries. */
+  /** Where no epoch has dropped those cuts, their positions may go to other entries. */
   private void requireNoCutIn(TimeRange lost) {
     if (replicas.values().stream().anyMatch(replica -> replica.log().hasCutIn(lost))) {
       throw new IllegalStateException(
@@ -98,7 +98,7 @@ public final class Replicas implements Journal.Recovery {
     }
   }
 
-  /** A node that holds such cuts answers fetches until it has stopped. */
+  /** A node that holds such cuts answers fetches until it learns of their loss. */
   private boolean bringsLostCut(Message message) {
     return lossesChecked > 0
         && message instanceof Message.Supply supply

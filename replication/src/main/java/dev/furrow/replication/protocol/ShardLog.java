@@ -37,6 +37,7 @@ final class ShardLog {
   private final PositionMap<Logged> entries = new PositionMap<>();
   private final PositionMap<LoggedCut> cutsByEnd = new PositionMap<>();
   private List<Epoch> epochs = List.of();
+  private List<Epoch> recoveries = List.of();
 
   // The store has flushed through the floor. The other four are the ends of gapless runs from it.
   private long floor;
@@ -83,11 +84,22 @@ final class ShardLog {
     return 0;
   }
 
-  /** Drops the entries that a later epoch has cut off. Nothing else may drop a readable one. */
+  /**
+   * Drops the entries that a later epoch has cut off, and the cuts that the registry has lost.
+   * Nothing else may drop a readable one.
+   */
   void adopt(List<Epoch> newEpochs) {
     epochs = newEpochs;
+    recoveries = epochs.stream().filter(epoch -> epoch.lost() != null).toList();
+    cutsByEnd.removeIf(logged -> isUndone(logged.cut().to(), logged.cut().time()));
     entries.removeIf(entry -> entry.epoch() < epochAt(entry.position()));
     restartFrom(floor);
+  }
+
+  /** See {@link Epoch#undoes}. */
+  boolean isUndone(long position, long time) {
+    return !recoveries.isEmpty()
+        && recoveries.stream().anyMatch(epoch -> epoch.undoes(position, time));
   }
 
   void add(Entry entry) {

@@ -42,7 +42,7 @@ final class HostCluster implements AutoCloseable {
       long processId, NettyTransport transport, Storage storage, ShardHost host, Feed feed) {}
 
   private final ClusterIdentity identity = ClusterIdentity.generate(List.of(), 1, 1, "", false);
-  private final Registry registry = new Registry();
+  private Registry registry = new Registry();
   private final Reports reports = new Reports();
   private final Map<String, NodeAddress> addresses = new TreeMap<>();
   private final Map<String, FaultyDisk> disks = new TreeMap<>();
@@ -97,6 +97,12 @@ final class HostCluster implements AutoCloseable {
     node.storage().close();
   }
 
+  void stopAll() throws IOException {
+    for (String name : running.keySet()) {
+      stop(name);
+    }
+  }
+
   ShardHost host(String name) {
     return running.get(name).host();
   }
@@ -115,6 +121,16 @@ final class HostCluster implements AutoCloseable {
 
   synchronized long time() {
     return registry.time();
+  }
+
+  synchronized byte[] snapshot() {
+    return registry.snapshot();
+  }
+
+  /** The registry carries on from an older state. Every node must be stopped. */
+  synchronized void recoverFrom(byte[] snapshot) {
+    registry = Registry.restore(snapshot);
+    commit(new Command.RecoverRegistry(registry.time(), "the other disks burned"));
   }
 
   void makePrimary(int shard, String primary) {
@@ -155,8 +171,6 @@ final class HostCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     ticker.close();
-    for (String name : running.keySet()) {
-      stop(name);
-    }
+    stopAll();
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -332,6 +333,86 @@ class ShardHostTest {
             () -> Futures.await(retiring.leases().lendAt("a", 0, cluster.time() + Times.MINUTE)))
         .isInstanceOfSatisfying(
             FurrowException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  @Test
+  void aCopyDropsTheEpochsAndCutsThatTheRegistryLost() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    write("a", 10);
+    byte[] older = cluster.snapshot();
+    cluster.makePrimary(0, "b");
+    Futures.await(cluster.host("b").write(0, ShardWrite.streamed(TABLE, rows(-5, 5), List.of())));
+    assertThat(amountsAt("a", cluster.time())).hasSize(15);
+
+    recoverOnlyA(older);
+    write("a", 3);
+    write("a", 3);
+    assertHoldEverything("a", "b", "c");
+
+    cluster.stop("a");
+    cluster.start("a");
+    assertHoldEverything("a");
+  }
+
+  @Test
+  void aCopyDropsALostEpochsEntryThatWasNeverCut() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    write("a", 10);
+    assertHoldEverything("a", "b", "c");
+    byte[] older = cluster.snapshot();
+    cluster.stop("c");
+    cluster.disk("b").set(Fault.FAILED_SYNC);
+    cluster.makePrimary(0, "b");
+    ShardWrite lost = ShardWrite.streamed(TABLE, rows(-5, 5), List.of());
+    var _ = cluster.host("b").write(0, lost);
+    await().atMost(PATIENCE).until(() -> hasLogged("a", lost));
+
+    recoverOnlyA(older);
+    write("a", 3);
+    assertHoldEverything("a", "b", "c");
+  }
+
+  @Test
+  void aCopyThatHasFlushedRowsWhichTheRegistryLostStops() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    byte[] older = cluster.snapshot();
+    long accepted = write("a", 10).acceptedAt();
+    Futures.await(Futures.await(cluster.host("a").awaitReadable(0, accepted, PATIENCE)).flush());
+    loseAllButA(older);
+    cluster.start("b");
+    cluster.start("c");
+    cluster.makePrimary(0, "b");
+    write("b", 1);
+    write("b", 1);
+
+    cluster.start("a");
+
+    await()
+        .dontCatchUncaughtExceptions()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(failureOf(send("a", 1))).hasMessageContaining("stopping"));
+  }
+
+  private boolean hasLogged(String node, ShardWrite write) throws IOException {
+    Path newest = list(cluster.dataOf(node).resolve("wal")).getLast();
+    return Files.readString(newest, ISO_8859_1).contains(new String(write.encode(), ISO_8859_1));
+  }
+
+  private void loseAllButA(byte[] older) throws IOException {
+    cluster.stopAll();
+    for (String lost : List.of("b", "c")) {
+      StoreFolder.deleteTree(cluster.dataOf(lost));
+      cluster.disk(lost).set(Fault.NONE);
+    }
+    cluster.recoverFrom(older);
+  }
+
+  private void recoverOnlyA(byte[] older) throws IOException {
+    loseAllButA(older);
+    for (String node : List.of("a", "b", "c")) {
+      cluster.start(node);
+    }
+    cluster.makePrimary(0, "a");
   }
 
   private void writeUntilTrimmed(String... nodes) {
