@@ -144,7 +144,7 @@ final class GatedRpc implements RaftServerRpc {
           case APPEND -> {
             var request = AppendEntriesRequestProto.parseFrom(body);
             admitLeader(request.getServerRequest(), request.getLeaderTerm());
-            yield server.appendEntries(request);
+            yield Appends.give(member, request);
           }
           case SNAPSHOT -> {
             var request = InstallSnapshotRequestProto.parseFrom(body);

@@ -1,5 +1,10 @@
 package dev.furrow.timeline.raft;
 
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -54,6 +59,33 @@ class RaftGroupTest {
         slow.join();
         assertThat(follower.standing().last()).isEqualTo(replacement);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aFollowerGoesByAMembershipThatComesWithOverwrittenEntries(int index, @TempDir Path folder)
+      throws IOException {
+    try (RaftGroup follower = follower(folder)) {
+      append(follower, DEPOSED, null, new LogPosition(1, 0), 1);
+      LogEntryProto[] entries = {
+        change(new LogPosition(2, 0), 1), change(new LogPosition(2, 1), 1)
+      };
+      entries[index] = seats(new LogPosition(2, index), FOLLOWER, SUCCESSOR);
+
+      assertThat(append(follower, SUCCESSOR, null, 1, entries).getNextIndex()).isEqualTo(2);
+      assertThat(follower.voters()).containsExactlyInAnyOrder(FOLLOWER, SUCCESSOR);
+    }
+  }
+
+  @Test
+  void aLateRepeatOfAnAppendUndoesNoMembership(@TempDir Path folder) throws IOException {
+    try (RaftGroup follower = follower(folder)) {
+      LogEntryProto first = change(new LogPosition(1, 0), 1);
+      append(follower, SUCCESSOR, null, -1, first, seats(new LogPosition(1, 1), FOLLOWER, SUCCESSOR));
+
+      assertThat(append(follower, SUCCESSOR, null, -1, first).getNextIndex()).isEqualTo(1);
+      assertThat(follower.voters()).containsExactlyInAnyOrder(FOLLOWER, SUCCESSOR);
     }
   }
 
@@ -116,6 +148,33 @@ class RaftGroupTest {
 
   private static AppendResult append(
       RaftGroup follower, Voter leader, TermIndex previous, LogPosition at, int bytes) {
+    return append(follower, leader, previous, -1, change(at, bytes)).getResult();
+  }
+
+  private static LogEntryProto change(LogPosition at, int bytes) {
+    return LogEntryProto.newBuilder()
+                    .setTerm(at.term())
+                    .setIndex(at.index())
+                    .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder()
+                            .setClientId(ClientId.randomId().toByteString())
+                            .setLogData(ByteString.copyFrom(new byte[bytes]))).build();
+  }
+
+  private static LogEntryProto seats(LogPosition at, Voter... voters) {
+    var membership = RaftConfigurationProto.newBuilder();
+    for (Voter voter : voters) {
+      membership.addPeers(RaftPeer.newBuilder().setId(voter.toString()).build().getRaftPeerProto());
+    }
+    return LogEntryProto.newBuilder()
+        .setTerm(at.term())
+        .setIndex(at.index())
+        .setConfigurationEntry(membership)
+        .build();
+  }
+
+  private static AppendEntriesReplyProto append(
+      RaftGroup follower, Voter leader, TermIndex previous, long commit, LogEntryProto... entries) {
     var request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(
@@ -125,16 +184,9 @@ class RaftGroupTest {
                     .setRaftGroupId(
                         RaftGroupIdProto.newBuilder()
                             .setId(RaftGroupId.valueOf(new UUID(0, HISTORY)).toByteString())))
-            .setLeaderTerm(at.term())
-            .setLeaderCommit(-1)
-            .addEntries(
-                LogEntryProto.newBuilder()
-                    .setTerm(at.term())
-                    .setIndex(at.index())
-                    .setStateMachineLogEntry(
-                        StateMachineLogEntryProto.newBuilder()
-                            .setClientId(ClientId.randomId().toByteString())
-                            .setLogData(ByteString.copyFrom(new byte[bytes]))));
+            .setLeaderTerm(entries[entries.length - 1].getTerm())
+            .setLeaderCommit(commit)
+            .addAllEntries(List.of(entries));
     if (previous != null) {
       request.setPreviousLog(previous.toProto());
     }
@@ -147,7 +199,7 @@ class RaftGroupTest {
           }
         };
     try {
-      return new GatedRpc(leader, link).appendEntries(request.build()).getResult();
+      return new GatedRpc(leader, link).appendEntries(request.build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,56 @@
+package dev.furrow.timeline.raft;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Hands a leader's entries to Ratis so that it goes by the newest membership in its log. Ratis 3.3
+ * forgets the memberships in an append that overwrites entries, and those after a repeated append.
+ */
+final class Appends {
+  private Appends() {}
+
+  static AppendEntriesReplyProto give(RaftServer.Division member, AppendEntriesRequestProto request)
+      throws IOException {
+    RaftServer server = member.getRaftServer();
+    RaftLog log = member.getRaftLog();
+    List<LogEntryProto> entries = request.getEntriesList();
+    int held = (int) entries.stream().map(TermIndex::valueOf).takeWhile(log::contains).count();
+    if (held > 0 && held == entries.size()) {
+      return confirmAgain(server, request);
+    }
+    if (held < entries.size() && entries.get(held).getIndex() < log.getNextIndex()) {
+      // This does the overwriting. It commits nothing, or Ratis would refuse the whole.
+      server.appendEntries(
+          request.toBuilder()
+              .clearEntries()
+              .addAllEntries(entries.subList(0, held + 1))
+              .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+              .build());
+    }
+    return server.appendEntries(request);
+  }
+
+  /** Takes it as a heartbeat, but vouches only for the entries that it has. */
+  private static AppendEntriesReplyProto confirmAgain(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+    AppendEntriesReplyProto reply =
+        server.appendEntries(
+            request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build());
+    return reply.getResult() != AppendResult.SUCCESS
+        ? reply
+        : reply.toBuilder()
+            .setIsHearbeat(false)
+            .setMatchIndex(last.getIndex())
+            .setNextIndex(last.getIndex() + 1)
+            .build();
+  }
+}
