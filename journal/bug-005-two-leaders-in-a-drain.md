@@ -19,12 +19,14 @@ The old model let no leader skip the joint step, so it had missed this. The `sea
 may swap voters.
 
 The first fix audited a replacement only after both changes. A tester (a model) saw a fault run fail, because a removed node was still listed
-while its successor caught up. `SeatAudit` now notes each change, and a new leader notes one that its predecessor could not. Only a
-cluster's very first change can still go unnoted, if the leader dies just then.
+while its successor caught up. `SeatAudit` now notes each change, and a new leader notes one that its predecessor could not.
+
+Another tester (a model) killed the leader within milliseconds of a cluster's first change, which was then never noted. With no earlier note, a new leader had
+started from the present voters. It now starts from those of its seat: the founders, or the voters when it was enlisted.
 
 ## Test
 
-`SeatChangesTest.aRetirementIsAuditedWhileTheSuccessorStillCatchesUp` and the test after it, for the audit log.
+`SeatChangesTest.aRetirementIsAuditedWhileTheSuccessorStillCatchesUp` and the two tests after it, for the audit log.
 
 `SeatChangesTest.aSeatMovesOneVoterAtATime`, and `python3 models/check.py seats`. The reproduction script passes.
 
@@ -38,5 +40,3 @@ members, not four.
 A tester (a model) ran the script and the models, which pass. Random runs of restarts, moves, drains, joins, pauses and old or empty disks
 on three to six processes under writers lost no acknowledged row. Seating a former member again hung, because of [the fix for
 copies](bug-006-copied-folder.md).
-
-**Still open.** A tester (a model) found that a cluster's first change of members is never audited if the leader dies within milliseconds of it. No fix has been tried, and no test shows it.

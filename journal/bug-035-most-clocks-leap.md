@@ -27,5 +27,7 @@ three times meanwhile, and set all an hour back. That found one hole. Nodes that
 entry near the log's end, so the gap counted as unknown and time leapt a day. An old note still bounds the gap, and now limits the leap.
 `FeedTest.aMemberThatLastNotedAnEntryLongAgoStillKnowsThatNoDayHasPassed` shows it.
 
-**Still open.** A tester (a model) froze a follower, killed the others, woke it after 14 s and restarted all three. It had dated its last entry by its waking, so as leader it took
-the right clocks to have leapt, and scores were refused until `confirm-time`. Dating the entry by its proof has not been tried. No test shows it yet, since that member must win the election.
+**A frozen member.** A tester (a model) froze a follower, killed the others, woke it after 14 s and restarted all three. It had dated its last entry by its waking, so as leader it took
+the right clocks to have leapt, and scores were refused until `confirm-time`. A node now dates only an entry that its proof shows to be under 5 s old, and otherwise keeps
+the date of an earlier one. Saving the proof's time as a second bound would have allowed the leap, but lost the 14 s if the clocks were behind.
+`FeedTest.anUpdateThatWaitedToBeReadDoesNotShortenAnOutage` shows it.

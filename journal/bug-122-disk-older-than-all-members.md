@@ -19,12 +19,6 @@ the unknown candidate, which hid part of this until [that was changed](bug-074-s
 While the disks that are gone leave no majority, the gate stays shut and asks every known node. A later log names the present members,
 which it then waits for. `LostMajority` also goes by the freshest log among all nodes.
 
-A node that gives up its seat could have kept a pointer to its successors. That needs a new record, and adds only the case where no present
-member answers. There the member still says that most disks are gone, and an operator who knows that none is must not act on it.
-
-Not covered, by reading: one of the old members was retired while it was away, and answers as if nothing had changed. The present members
-then still refuse the restored process, unless they too have restarted.
-
 ## Test
 
 `RecoveryTest.aDiskFromBeforeBothOthersWereReplacedUndoesNothing`, `RecoveryGateTest.staysShutWhileMostOfItsVotersAreGone`, and the
@@ -34,8 +28,19 @@ then still refuse the restored process, unless they too have restarted.
 
 A member that has lost its majority asks every node several times a second.
 
-## Still open
+## Two old disks
 
-A tester (a model) put two of five members back on disks from before the registry grew, and started them with the third founder, which had been drained. That one has no seat and
-answers with nothing, so the two elected a leader and served a model that had been rolled back. Its answer could carry the entry that it remembers; that has not been tried.
-`RecoveryTest.twoDisksFromBeforeTheRegistryGrewElectNobody` is expected to fail.
+A tester (a model) put two of five members back on disks from before the registry grew, and started them with the third founder, which had been drained. That one had no seat and
+answered with nothing. One gone of three leaves a majority, so the two elected a leader and served a model that had been rolled back.
+
+The leader now tells every node the committed members, with an entry's place in the log. Each node saves that, and gives it in its answer. The gate and `LostMajority` go by it
+if no log that they have heard of is later. A gate that hears of even one disk that is gone asks every node, so it does not matter if that founder was emptied.
+A founder that was removed answers nothing, and the gate waits for it as for any silent member.
+
+The remembered entry's time alone would not do: logs are compared by term and index, and a node that is merely ahead of the logs would keep a sound gate shut.
+
+`RecoveryTest.twoDisksFromBeforeTheRegistryGrewElectNobody` shows both cases, and the `outgrown` model finds two leaders in 5 steps without the rule.
+It costs an optional field in the feed, the answer and the file `seen`. A start beside a lost disk takes a second longer if any node is frozen.
+
+No gate can help if every node that answers is as old as the two, or empty: a founder that was retired while it was down, say. To them that is the same as
+a cluster of three after a power cut. The other nodes stop when they meet that registry.

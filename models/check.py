@@ -15,7 +15,7 @@ from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
 from explore import Model, Verdict, explore
-from gate import Addition, Departure, Gate, Outlived, Retirement, Seats
+from gate import Addition, Departure, Gate, Outgrown, Outlived, Retirement, Seats
 from loads import Loads
 from moves import Moves
 from reform import Reform
@@ -39,6 +39,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Departure,
         Seats,
         Outlived,
+        Outgrown,
     )
 }
 

@@ -32,6 +32,7 @@ class Recovery(NamedTuple):
     heard: frozenset[int] = frozenset()
     term: int = 0
     log: Log = ()
+    told: Log = ()  # up to the entry that a node with no seat remembers
 
 
 class State(NamedTuple):
@@ -161,8 +162,9 @@ class Gate(Model[State]):
         for peer in () if s.gate.is_open else self.awaited(s.gate, own):
             answer = Disk() if self.is_gone(s, peer) else s.members[peer].disk
             floor = max(s.gate.log, answer.log, key=last)
-            gate = Recovery(False, s.gate.heard | {peer}, max(s.gate.term, answer.term), floor)
-            voters = self.voters(max(own.log, floor, key=last))
+            told = max(s.gate.told, self.remembered(s, peer), key=last)
+            gate = Recovery(False, s.gate.heard | {peer}, max(s.gate.term, answer.term), floor, told)
+            voters = self.voters(max(own.log, floor, told, key=last))
             enough = 2 * sum(self.is_gone(s, n) for n in voters) < len(voters) or self.broken == "gone"
             if self.broken == "everyone" or (enough and not self.awaited(gate, own)):
                 gate = gate._replace(is_open=True, heard=frozenset())
@@ -171,8 +173,11 @@ class Gate(Model[State]):
     def is_gone(self, s: State, n: int) -> bool:
         return n >= len(s.members) or (s.dismissed and n == LEAVING)
 
+    def remembered(self, s: State, n: int) -> Log:
+        return ()
+
     def awaited(self, gate: Recovery, own: Disk) -> frozenset[int]:
-        freshest = own.log if self.broken == "freshest" else max(own.log, gate.log, key=last)
+        freshest = own.log if self.broken == "freshest" else max(own.log, gate.log, gate.told, key=last)
         return self.voters(freshest) - gate.heard - {FORGETFUL}
 
     def fault(self, s: State) -> str:
@@ -304,3 +309,15 @@ class Outlived(Gate):
 
     def succeeded(self, s: State) -> bool:
         return s.backup is None and len(s.committed) >= 2
+
+
+class Outgrown(Outlived):
+    """The same, but 3 is still on an old disk too. Member 4 has no seat, and saw the change."""
+
+    rules: ClassVar = {"told": "the voters to ask may be those that a node with no seat remembers"}
+
+    def starts(self) -> list[State]:
+        return [s._replace(members=(*s.members, Member())) for s in super().starts()]
+
+    def remembered(self, s: State, n: int) -> Log:
+        return s.committed[:1] if self.is_gone(s, n) and self.broken != "told" else ()

@@ -18,6 +18,7 @@ import dev.furrow.timeline.feed.LeaderLocator;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.feed.Pulse;
 import dev.furrow.timeline.feed.Submitter;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.leader.RegistryReplica;
 import dev.furrow.timeline.leader.Surroundings;
@@ -37,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -149,6 +151,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
 
   private void onUpdate(String from, byte[] body) {
     boolean first = feed.entry().equals(Bookmark.NONE);
+    Membership members = feed.membership();
     Update update = Update.decode(body);
     Feed.Result result = halted ? Feed.Result.IGNORED : feed.apply(update);
     if (result == Feed.Result.APPLIED || result == Feed.Result.CHANGED) {
@@ -162,7 +165,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     if (result == Feed.Result.CHANGED) {
       whereabouts.consider(feed.catalog());
     }
-    if (first) {
+    if (first || !Objects.equals(members, feed.membership())) {
       var _ = memoryLoop.call(this::remember);
     }
   }
@@ -368,6 +371,11 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     @Override
     public boolean hasHistory() {
       return heardOfHistory || memory.hasHistory() || !feed.entry().equals(Bookmark.NONE);
+    }
+
+    @Override
+    public @Nullable Membership membership() {
+      return memory.membership(feed);
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
+import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -219,6 +221,39 @@ class FeedTest {
 
       cluster.stop(leader.name);
       assertThat(other.note("after")).isLessThan(Times.wallClock() + error.get() + Times.SECOND);
+    }
+  }
+
+  /** As when it was frozen while the others died. Its log is the longest, so it leads again. */
+  @Test
+  void anUpdateThatWaitedToBeReadDoesNotShortenAnOutage() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      CompletableFuture<Long> frozenAt = new CompletableFuture<>();
+      CompletableFuture<Void> woken = new CompletableFuture<>();
+      leader.timeline.subscribe(
+          update -> {
+            frozenAt.complete(update.time());
+            woken.join();
+          });
+      try {
+        frozenAt.join();
+        cluster.nodesBut(leader).getFirst().note("waits to be read");
+        cluster.nodesBut(leader).forEach(other -> cluster.stop(other.name));
+        Thread.sleep(Duration.ofSeconds(13));
+      } finally {
+        woken.complete(null);
+      }
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> new Memory(cluster.folder(leader.name), root).entry().time() > frozenAt.join());
+      cluster.stopAll();
+
+      long restarted = Times.wallClock();
+      assertThat(cluster.startAll().node("n1").note("after"))
+          .isGreaterThan(restarted - 5 * Times.SECOND);
     }
   }
 

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -171,6 +173,36 @@ class SeatChangesTest {
           .atMost(PATIENCE)
           .ignoreExceptions()
           .until(() -> other.auditedMembers().contains("n3."));
+    }
+  }
+
+  @Test
+  void theFirstChangeIsAuditedThoughItsLeaderIsCutOffHalfWay() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      List<Voter> founders = cluster.awaitVoters("n1", "n2", "n3");
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      TestNode drained = cluster.nodesBut(leader).get(0);
+      TestNode kept = cluster.nodesBut(leader).get(1);
+      BooleanSupplier begun =
+          () -> Stream.of(drained, kept).anyMatch(node -> node.timeline.voters().size() > 3);
+      AtomicBoolean cutOff = new AtomicBoolean();
+      cluster.filter(
+          (from, to, _) -> {
+            if (begun.getAsBoolean()) {
+              cutOff.set(true);
+            }
+            return !cutOff.get() || from.equals(leader.name) == to.equals(leader.name);
+          });
+
+      var _ = kept.timeline.submit(Actor.CLUSTER, null, new DrainNode(drained.name, true));
+      await().atMost(PATIENCE).until(() -> cutOff.get() && !leader.timeline.isLeader());
+      cluster.heal();
+      cluster.awaitVoters(leader.name, kept.name, "n4");
+      await().atMost(PATIENCE).until(() -> !kept.auditedMembers().isEmpty());
+      String before = kept.audit("change_members").getFirst().detail().split(" to ", -1)[0];
+      assertThat(before).contains(founders.stream().map(Voter::toString).toList());
+      assertThat(before).doesNotContain("n4.");
     }
   }
 

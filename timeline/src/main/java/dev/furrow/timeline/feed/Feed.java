@@ -2,9 +2,11 @@ package dev.furrow.timeline.feed;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Changes;
+import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Times;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Update;
@@ -12,8 +14,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  /**
+   * A leader makes up for a sighting that is late by this much, with a leap that needs no leave.
+   */
+  private static final long PROMPT_NANOS = TimeUnit.MICROSECONDS.toNanos(ClockHistory.FAR / 2);
 
   /** What became of an update. */
   public enum Result {
@@ -46,7 +55,9 @@ public final class Feed {
   private volatile View view = new View(Catalog.EMPTY, Bookmark.NONE, 0);
   private volatile Set<String> liveNodes = Set.of();
   private volatile int restarts;
+  private volatile @Nullable Sighting sighting;
   private volatile Update.Roll roll = Update.Roll.EMPTY;
+  private volatile @Nullable Membership membership;
 
   public Feed(long processId) {
     this.processId = processId;
@@ -78,6 +89,9 @@ public final class Feed {
       proofs.add(proof.time(), proof.nonce());
       proofWaiters.reach(proof.nonce(), time());
     }
+    if (proofAgeNanos(time()) < PROMPT_NANOS) {
+      sighting = Sighting.of(time(), view.receivedNanos());
+    }
     return catalog != before ? Result.CHANGED : Result.APPLIED;
   }
 
@@ -99,6 +113,7 @@ public final class Feed {
     Update.Roll told = update.roll();
     if (told != null) {
       roll = told;
+      membership = told.committed() != null ? told.committed() : membership;
     }
     if (told != null || catalogChanged) {
       Set<String> deadNodes = Set.copyOf(roll.dead());
@@ -153,9 +168,9 @@ public final class Feed {
         : newest.entry().time() + (System.nanoTime() - newest.receivedNanos()) / 1_000;
   }
 
-  Sighting sighting() {
-    View newest = view;
-    return Sighting.of(newest.entry().time(), newest.receivedNanos());
+  /** Of the newest entry that is proved to have come promptly. One may wait for a frozen node. */
+  @Nullable Sighting sighting() {
+    return sighting;
   }
 
   public Set<String> liveNodes() {
@@ -164,6 +179,11 @@ public final class Feed {
 
   public List<Voter> voters() {
     return roll.voters();
+  }
+
+  /** The newest that this process was told is committed. */
+  public @Nullable Membership membership() {
+    return membership;
   }
 
   /** For a heartbeat. It is the steady clock's reading. */

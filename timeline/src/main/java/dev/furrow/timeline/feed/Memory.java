@@ -2,6 +2,7 @@ package dev.furrow.timeline.feed;
 
 import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
@@ -9,21 +10,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What a node remembers of the registry across restarts: a recent entry, which the registry must
- * never contradict, the nodes' addresses, and a mark beside the cluster's identity, which outlives
- * the data disk.
+ * never contradict, its members, the nodes' addresses, and a mark beside the cluster's identity,
+ * which outlives the data disk.
  */
 public final class Memory {
   private static final Logger LOG = LoggerFactory.getLogger(Memory.class);
   private static final long SAVE_EVERY = 5 * Times.SECOND;
   private static final long HANGS_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
 
-  record Seen(Bookmark entry, Map<String, NodeAddress> addresses, @Nullable Sighting sighting) {}
+  record Seen(
+      Bookmark entry,
+      Map<String, NodeAddress> addresses,
+      @Nullable Sighting sighting,
+      @Nullable Membership membership) {}
 
   private final CheckedFile<Seen> file;
   private final Path foundedMark;
@@ -36,7 +42,7 @@ public final class Memory {
     file = new CheckedFile<>(folder.resolve("seen"), Seen.class);
     foundedMark = identityFolder.resolve("founded");
     Seen stored = file.read();
-    saved = stored == null ? new Seen(Bookmark.NONE, Map.of(), null) : stored;
+    saved = stored == null ? new Seen(Bookmark.NONE, Map.of(), null, null) : stored;
   }
 
   public Bookmark entry() {
@@ -47,6 +53,11 @@ public final class Memory {
   public @Nullable Sighting sighting() {
     Sighting sighting = saved.sighting();
     return sighting != null && sighting.wasByThisClock() ? sighting : null;
+  }
+
+  /** The feed's, or else what an earlier process was told. */
+  public @Nullable Membership membership(Feed feed) {
+    return feed.membership() instanceof Membership told ? told : saved.membership();
   }
 
   /** Members that are not founders need these to find each other after a restart of all. */
@@ -64,17 +75,19 @@ public final class Memory {
   }
 
   /**
-   * Writes every few seconds, and at once if the addresses changed or the feed has stopped: its
-   * last entries are those that a registry is likeliest to lose.
+   * Writes every few seconds, and at once if the addresses or members changed or the feed has
+   * stopped: its last entries are those that a registry is likeliest to lose.
    */
   public synchronized void update(Feed feed, Map<String, NodeAddress> addresses)
       throws IOException {
     Bookmark entry = feed.entry();
     boolean due = entry.time() > entry().time() + SAVE_EVERY || !addresses.equals(addresses());
-    due |= entry.equals(offered);
+    Membership membership = membership(feed);
+    due |= entry.equals(offered) || !Objects.equals(membership, saved.membership());
     offered = entry;
     if (due && entry.time() > entry().time()) {
-      Seen seen = new Seen(entry, addresses, feed.sighting());
+      Sighting sighting = feed.sighting() instanceof Sighting newer ? newer : saved.sighting();
+      Seen seen = new Seen(entry, addresses, sighting, membership);
       writingSince = System.nanoTime();
       try {
         markFounded();

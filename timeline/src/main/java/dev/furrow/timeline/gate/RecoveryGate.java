@@ -56,6 +56,14 @@ public final class RecoveryGate {
     return Standing.NOTHING.equals(answers.get(voter));
   }
 
+  /** Goes by these voters if no log has later ones: those who answered may all be old disks. */
+  public synchronized void hearOf(Membership membership) {
+    if (!open && freshest.last().isBefore(membership.at())) {
+      freshest = membership.asStanding();
+      open = awaited().isEmpty();
+    }
+  }
+
   /** Takes the answer of a voter that was not awaited, if that knows of later members. */
   public synchronized void overhear(Voter voter, Standing standing) {
     if (standing.voters().contains(voter) && freshest.last().isBefore(standing.last())) {

@@ -15,7 +15,6 @@ import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Heartbeat;
 import dev.furrow.timeline.wire.Loop;
 import dev.furrow.timeline.wire.Messages;
-import dev.furrow.timeline.wire.Update;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,7 +115,7 @@ final class Leader {
   void announce() {
     LOG.info("{} leads the registry in term {}", node.local().name(), term);
     node.whereabouts().consider(state.catalog());
-    fanout.setRoll(new Update.Roll(dead, seats.seated()));
+    fanout.setRoll(seats.roll(dead));
     hint(List.copyOf(node.peers().known().keySet()));
   }
 
@@ -245,7 +244,7 @@ final class Leader {
         fanout.drop(name);
       }
     }
-    fanout.setRoll(new Update.Roll(dead, seats.seated()));
+    fanout.setRoll(seats.roll(dead));
     if (roster.now().minus(hintedAt).compareTo(HINT_EVERY) >= 0) {
       hintedAt = roster.now();
       hint(names.stream().filter(name -> !roster.isLive(name)).toList());

@@ -24,10 +24,10 @@ final class SeatAudit {
     this.proposer = proposer;
   }
 
-  /** Starts from the audit log's last word, or with none from these voters. */
-  void begin(Catalog catalog, List<Voter> voters) {
+  /** Starts from the audit log's last word, or with none from before this member was seated. */
+  void begin(Catalog catalog, List<Voter> firstVoters) {
     if (audited == null) {
-      audited = lastAudited(catalog).orElse(voters);
+      audited = lastAudited(catalog).orElse(firstVoters);
     }
   }
 

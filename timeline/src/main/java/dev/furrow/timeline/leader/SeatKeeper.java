@@ -3,6 +3,7 @@ package dev.furrow.timeline.leader;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.FurrowException;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.placement.Roster;
 import dev.furrow.timeline.placement.Seating;
@@ -12,6 +13,7 @@ import dev.furrow.timeline.wire.Loop;
 import dev.furrow.timeline.wire.Messages;
 import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Seat;
+import dev.furrow.timeline.wire.Update;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,7 @@ final class SeatKeeper {
   private final SeatAudit audit;
   private final Loop loop;
   private boolean busy;
+  private @Nullable Membership committed;
 
   /** The voter that the change under way adds, and when it was last seen on its disk. */
   private @Nullable Voter newcomer;
@@ -56,7 +59,7 @@ final class SeatKeeper {
       return;
     }
     List<Voter> voters = group.voters();
-    audit.begin(catalog, voters);
+    audit.begin(catalog, group.firstVoters());
     audit.record(voters);
     Seating.Change change = seating.next(voters, catalog, roster, group::takesPart).orElse(null);
     if (change == null) {
@@ -75,9 +78,16 @@ final class SeatKeeper {
     }
   }
 
-  /** The voters, and one that is about to be, whose node is therefore not ready yet. */
-  List<Voter> seated() {
-    return Stream.concat(group.voters().stream(), Stream.ofNullable(newcomer)).distinct().toList();
+  /** It counts a newcomer among the voters, whose node is therefore not ready yet. */
+  Update.Roll roll(List<String> dead) {
+    // The entry moves on only with the voters, since every node is told of a new roll.
+    if (group.committedMembership() instanceof Membership now
+        && (committed == null || !committed.voters().equals(now.voters()))) {
+      committed = now;
+    }
+    List<Voter> seated =
+        Stream.concat(group.voters().stream(), Stream.ofNullable(newcomer)).distinct().toList();
+    return new Update.Roll(dead, seated, committed);
   }
 
   /**

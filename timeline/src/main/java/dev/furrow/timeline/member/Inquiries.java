@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import dev.furrow.core.FurrowException;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.leader.Surroundings;
 import dev.furrow.timeline.wire.DiskReport;
@@ -12,8 +13,10 @@ import dev.furrow.timeline.wire.Messages;
 import dev.furrow.timeline.wire.Peers.Peer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -30,7 +33,8 @@ final class Inquiries {
   record Question(NodeAddress address, long process, @Nullable Voter atGate, List<String> asked) {}
 
   /**
-   * @param addresses of those who are being asked, since several may have moved at once
+   * @param addresses of those who are being asked, since several may have moved at once, and of the
+   *     members that the report names
    */
   record Answer(DiskReport report, Map<String, NodeAddress> addresses) {}
 
@@ -82,10 +86,17 @@ final class Inquiries {
               if (question.atGate() != null) {
                 fence.bind(question.atGate(), question.process());
               }
-              Map<String, NodeAddress> addresses = new HashMap<>(node.peers().known());
-              addresses.keySet().retainAll(question.asked());
-              return supplyAsync(
-                  () -> Messages.encode(new Answer(report.get(), addresses)), mayBlock);
+              return supplyAsync(() -> Messages.encode(answer(question, report.get())), mayBlock);
             });
+  }
+
+  private Answer answer(Question question, DiskReport report) {
+    Set<String> wanted = new HashSet<>(question.asked());
+    if (report.membership() instanceof Membership membership) {
+      membership.voters().forEach(voter -> wanted.add(voter.node()));
+    }
+    Map<String, NodeAddress> addresses = new HashMap<>(node.peers().known());
+    addresses.keySet().retainAll(wanted);
+    return new Answer(report, addresses);
   }
 }

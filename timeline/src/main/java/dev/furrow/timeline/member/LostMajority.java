@@ -2,6 +2,7 @@ package dev.furrow.timeline.member;
 
 import static java.util.Comparator.comparing;
 
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Standing;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.DiskReport;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +25,13 @@ record LostMajority(Voter heir, long term, List<Voter> gone) {
   /** Beyond any elections among the lost, so that a disk which turns up never has the later log. */
   private static final long UNSEEN_TERMS = 1_000_000;
 
-  /** The voters are those of the freshest log among the answers. */
+  /** The voters are the latest that any of the answers knows of. */
   static @Nullable LostMajority among(Map<String, DiskReport> reports, long history) {
     List<Voter> voters =
-        DiskReport.standingsIn(reports, history).values().stream()
+        Stream.concat(
+                DiskReport.standingsIn(reports, history).values().stream(),
+                DiskReport.membershipIn(reports.values(), history).stream()
+                    .map(Membership::asStanding))
             .max(comparing(Standing::last))
             .orElse(Standing.NOTHING)
             .voters();

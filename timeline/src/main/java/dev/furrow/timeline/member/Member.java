@@ -7,6 +7,7 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.net.Transport;
 import dev.furrow.timeline.TimelineSettings;
 import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.RecoveryGate;
 import dev.furrow.timeline.gate.Standing;
 import dev.furrow.timeline.gate.Voter;
@@ -52,6 +53,9 @@ public final class Member implements AutoCloseable {
   public interface Host {
     /** Whether the node has ever seen an entry or heard of one, or its identity has been used. */
     boolean hasHistory();
+
+    /** The newest that the node was told of. */
+    @Nullable Membership membership();
 
     /** Whether the registry has committed an entry in the last moments. */
     boolean registryIsWorking();
@@ -161,12 +165,14 @@ public final class Member implements AutoCloseable {
     RegistryReplica running = replica;
     if (label.seat() == null || damaged) {
       boolean hasHistory = label.seat() != null || host.hasHistory();
-      return new DiskReport(label.id(), label.seat(), hasHistory, Standing.NOTHING);
+      return new DiskReport(
+          label.id(), label.seat(), hasHistory, Standing.NOTHING, host.membership());
     }
     if (running == null) {
       throw FurrowException.unavailable(local.name() + " has not read its registry log");
     }
-    return new DiskReport(label.id(), label.seat(), true, running.group().standing());
+    return new DiskReport(
+        label.id(), label.seat(), true, running.group().standing(), host.membership());
   }
 
   private Duration step() throws IOException {
@@ -261,16 +267,7 @@ public final class Member implements AutoCloseable {
     RecoveryGate gate = group.gate();
     if (!gate.isOpen()) {
       gatedAt = System.nanoTime();
-      List<Voter> awaited = gate.awaited();
-      Map<String, DiskReport> reports =
-          inquiries.ask(gate.lacksMajority() ? everyNode() : nodesOf(awaited), self());
-      DiskReport.standingsIn(reports, group.history()).forEach(gate::overhear);
-      for (Voter voter : awaited) {
-        DiskReport report = reports.get(voter.node());
-        if (report != null) {
-          gate.hear(voter, report.standingOf(voter, group.history()));
-        }
-      }
+      askAt(gate, group.history());
     }
     if (gate.isOpen()) {
       return true;
@@ -286,6 +283,18 @@ public final class Member implements AutoCloseable {
               .formatted(nodesOf(gate.awaited()), override.path()));
     }
     return gate.isOpen();
+  }
+
+  private void askAt(RecoveryGate gate, long history) {
+    List<Voter> awaited = gate.awaited();
+    Map<String, DiskReport> reports = inquiries.ask(nodesOf(awaited), self());
+    if (DiskReport.answersOf(awaited, reports, history).containsValue(Standing.NOTHING)) {
+      // That voter may have been replaced long ago, which any node may know.
+      reports.putAll(inquiries.ask(everyNode(), self()));
+    }
+    DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
+    DiskReport.standingsIn(reports, history).forEach(gate::overhear);
+    DiskReport.answersOf(awaited, reports, history).forEach(gate::hear);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.furrow.timeline.raft;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.RecoveryGate;
 import dev.furrow.timeline.gate.Standing;
 import dev.furrow.timeline.gate.Voter;
@@ -351,7 +352,25 @@ public final class RaftGroup implements Closeable {
 
   /** The newest membership known here; during a change, the old and the new together. */
   public List<Voter> voters() {
+    return votersOf(division.getRaftConf());
+  }
+
+  /** The founders, or the voters when this member was enlisted. */
+  public List<Voter> firstVoters() {
+    return settings.firstVoters();
+  }
+
+  /** As of the last entry applied; null while a change is under way. */
+  public @Nullable Membership committedMembership() {
+    LogPosition applied = lastApplied();
     RaftConfiguration membership = division.getRaftConf();
+    return membership.getPreviousPeers().isEmpty()
+            && membership.getLogEntryIndex() <= applied.index()
+        ? new Membership(history(), applied, votersOf(membership))
+        : null;
+  }
+
+  private List<Voter> votersOf(RaftConfiguration membership) {
     List<Voter> voters =
         Stream.of(membership.getCurrentPeers(), membership.getPreviousPeers())
             .flatMap(Collection::stream)

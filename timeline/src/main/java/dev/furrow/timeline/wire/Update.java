@@ -2,6 +2,7 @@ package dev.furrow.timeline.wire;
 
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.core.Bytes;
+import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,9 +35,14 @@ public record Update(
     @Nullable Proof proof,
     @Nullable Roll roll) {
 
-  /** What the leader knows of the nodes that the log does not say. */
-  public record Roll(List<String> dead, List<Voter> voters) {
-    public static final Roll EMPTY = new Roll(List.of(), List.of());
+  /**
+   * What the leader knows of the nodes that the log does not say.
+   *
+   * @param voters with any that is about to be one
+   * @param committed null until this leader has seen a membership committed
+   */
+  public record Roll(List<String> dead, List<Voter> voters, @Nullable Membership committed) {
+    public static final Roll EMPTY = new Roll(List.of(), List.of(), null);
   }
 
   /** What one entry changed in the catalog, encoded once for all nodes. */

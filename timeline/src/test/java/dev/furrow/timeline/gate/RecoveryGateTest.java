@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +44,17 @@ class RecoveryGateTest {
     gone.forEach(voter -> gate.hear(voter, Standing.NOTHING));
     assertThat(gate.isOpen()).isFalse();
     assertThat(gate.awaited()).isEqualTo(gone);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, b", "6, d"})
+  void asksTheVotersThatANodeRemembersOnlyIfTheyAreLaterThanItsLog(long index, String awaited) {
+    Voter self = new Voter("a", 1);
+    var own = new Standing(1, new LogPosition(1, 5), List.of(self, new Voter("b", 1)));
+    var gate = new RecoveryGate(self, own);
+
+    gate.hearOf(new Membership(1, new LogPosition(1, index), List.of(self, new Voter("d", 1))));
+    assertThat(gate.awaited()).extracting(Voter::node).containsExactly(awaited);
   }
 
   @Test

@@ -16,7 +16,7 @@ class InheritedSilenceTest {
 
   private void electAfter(Duration absence) {
     Absences absences = new Absences();
-    absences.told(new Update.Roll(AWAY, List.of()), 0);
+    absences.told(new Update.Roll(AWAY, List.of(), null), 0);
     absences.told(null, absence.toNanos());
     cluster.elect(node -> absences.of(node, absence.toNanos()));
   }

@@ -1,10 +1,5 @@
 package dev.furrow.timeline.raft;
 
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.protocol.RaftPeer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,18 +13,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftGroupTest {
   private static final RaftLink NOBODY =
@@ -82,7 +82,8 @@ class RaftGroupTest {
   void aLateRepeatOfAnAppendUndoesNoMembership(@TempDir Path folder) throws IOException {
     try (RaftGroup follower = follower(folder)) {
       LogEntryProto first = change(new LogPosition(1, 0), 1);
-      append(follower, SUCCESSOR, null, -1, first, seats(new LogPosition(1, 1), FOLLOWER, SUCCESSOR));
+      append(
+          follower, SUCCESSOR, null, -1, first, seats(new LogPosition(1, 1), FOLLOWER, SUCCESSOR));
 
       assertThat(append(follower, SUCCESSOR, null, -1, first).getNextIndex()).isEqualTo(1);
       assertThat(follower.voters()).containsExactlyInAnyOrder(FOLLOWER, SUCCESSOR);
@@ -153,12 +154,13 @@ class RaftGroupTest {
 
   private static LogEntryProto change(LogPosition at, int bytes) {
     return LogEntryProto.newBuilder()
-                    .setTerm(at.term())
-                    .setIndex(at.index())
-                    .setStateMachineLogEntry(
-                        StateMachineLogEntryProto.newBuilder()
-                            .setClientId(ClientId.randomId().toByteString())
-                            .setLogData(ByteString.copyFrom(new byte[bytes]))).build();
+        .setTerm(at.term())
+        .setIndex(at.index())
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setClientId(ClientId.randomId().toByteString())
+                .setLogData(ByteString.copyFrom(new byte[bytes])))
+        .build();
   }
 
   private static LogEntryProto seats(LogPosition at, Voter... voters) {
