@@ -27,6 +27,7 @@ a category of 2.5 was read otherwise than by `OneHotEncoder` and by LightGBM. `_
 categories, and LightGBM's categories are truncated. That `Normalizer`, bins inside an ensemble, `zero_as_missing` and nearest neighbours, whose ties fall
 differently, are refused. The new cases of `test_served_scores.py` failed before. Cost: two comparisons for each bin or category; not measured.
 
-**Still open.** A tester (a model) found that a `TargetEncoder` before a forest, or after bins, now fails in `register` with skl2onnx's `InvalidInputTypeException`. With 0.2.0's client both
-scored right on the rows tried. Such a pipeline is now converted in doubles, which that converter does not take. No fix was tried; it needs a converter of our own.
-`test_a_target_encoder_before_a_tree_is_served` is a strict expected failure.
+**Target encoders.** A tester (a model) found that a `TargetEncoder` before a forest, or after bins, now failed in `register`, though 0.2.0's client took it: skl2onnx's converter takes no doubles.
+`encode_targets` is a converter of our own, which gives each category's number exactly, and treats a null as the category that the library makes of it. Writing it showed that both it and `OneHotEncoder`
+read a row in 32 bits before a linear model, so that the unknown category 33554433 was scored as 33554432. A pipeline with a category that 32 bits can't tell apart is now converted in doubles.
+`test_a_target_encoder_is_served` and `test_a_large_category_is_told_from_its_neighbour` failed before. Cost: a comparison for each category, where there was a look-up; not measured.

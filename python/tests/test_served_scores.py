@@ -9,7 +9,6 @@ import numpy as np
 import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
-from skl2onnx.common.utils import InvalidInputTypeException
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostingRegressor, VotingClassifier
@@ -97,11 +96,29 @@ def test_a_fraction_among_categories_is_read_as_the_library_reads_it(client: fur
     assert_served_as_its_own(client, trees, sample, rows, categorical_feature=[1])
 
 
-@pytest.mark.xfail(raises=InvalidInputTypeException, strict=True, reason="a known issue in the README")
-def test_a_target_encoder_before_a_tree_is_served(client: furrow.Client) -> None:
-    model = make_pipeline(TargetEncoder(), DecisionTreeClassifier(random_state=1))
-    sample = SAMPLE % 7
-    assert_served_as_its_own(client, model, sample)
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [TargetEncoder(), DecisionTreeClassifier(random_state=1)],
+        [SimpleImputer(), KBinsDiscretizer(4, encode="ordinal"), TargetEncoder(), LogisticRegression()],
+    ],
+    ids=["before a tree", "after bins"],
+)
+def test_a_target_encoder_is_served(client: furrow.Client, steps: list[Any]) -> None:
+    sample = SAMPLE.assign(months=(SAMPLE["months"] % 7).replace(6, np.nan), debt=SAMPLE["debt"] % 13)
+    assert_served_as_its_own(client, make_pipeline(*steps), sample)
+
+
+@pytest.mark.parametrize(
+    "encoder", [TargetEncoder(), OneHotEncoder(handle_unknown="ignore")], ids=["target", "one-hot"]
+)
+def test_a_large_category_is_told_from_its_neighbour(client: furrow.Client, encoder: Any) -> None:
+    # In 32 bits, the second is the first.
+    rows = pd.DataFrame({"months": 0.0, "debt": [2.0**25, 2.0**25 + 1]}, index=[1_000, 1_001])
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+    sample = SAMPLE.assign(months=0.0, debt=2.0**25 * LABELS)
+
+    assert_served_as_its_own(client, make_pipeline(encoder, LogisticRegression()), sample, rows)
 
 
 def assert_served_as_its_own(

@@ -4,6 +4,7 @@ Its own round a value before they compare it, or put one that equals a threshold
 """
 
 import itertools
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -52,35 +53,79 @@ def _one_hot(scope: Any, operator: Any, container: Any) -> None:
     _mark(scope, operator, container, ranges)
 
 
+def encode_targets(scope: Any, operator: Any, container: Any) -> None:
+    """Gives each column its category's number exactly, and the mean for an unknown one."""
+    from onnx import TensorProto
+
+    encoder = operator.raw_operator
+    columns = [column for column, known in enumerate(encoder.categories_) for _ in known]
+    categories = np.concatenate(encoder.categories_).astype(float)
+    owners = np.eye(len(encoder.categories_))[columns]
+    graph = _Graph(scope, operator, container)
+    values = graph.columns(columns)
+    nulls = graph.node("And", graph.node("IsNaN", values), graph.node("IsNaN", graph.constant(categories)))
+    found = graph.node("Or", graph.node("Equal", values, graph.constant(categories)), nulls)
+    marks = graph.node("Cast", found, to=TensorProto.DOUBLE)
+    known = graph.node("Greater", graph.node("MatMul", marks, graph.constant(owners)), graph.constant(0))
+    numbers = graph.constant(owners * np.concatenate(encoder.encodings_)[:, None])
+    mean = graph.constant(encoder.target_mean_)
+    graph.give(graph.node("Where", known, graph.node("MatMul", marks, numbers), mean))
+
+
+def shape_targets(operator: Any) -> None:
+    rows = operator.inputs[0].get_first_dimension()
+    operator.outputs[0].type = type(operator.inputs[0].type)([rows, len(operator.raw_operator.categories_)])
+
+
 def _mark(scope: Any, operator: Any, container: Any, ranges: list[Any], weights: Any = None) -> None:
     """Gives a 1 or a 0 for each (column, low, high), by whether low <= value < high, times `weights`."""
     from onnx import TensorProto
-    from skl2onnx.common.data_types import guess_proto_type
-    from skl2onnx.operator_converters.common import concatenate_variables
 
-    def constant(values: Any, kind: int = TensorProto.DOUBLE) -> str:
-        name: str = scope.get_unique_variable_name("constant")
-        container.add_initializer(name, kind, np.shape(values), np.ravel(values).tolist())
-        return name
-
-    def node(operation: str, *inputs: str, **attributes: int) -> str:
-        name: str = scope.get_unique_variable_name(operation)
-        container.add_node(operation, list(inputs), [name], name=name, op_version=13, **attributes)
-        return name
-
+    graph = _Graph(scope, operator, container)
     columns, lows, highs = zip(*ranges, strict=True)
-    row = node("Cast", concatenate_variables(scope, operator.inputs, container), to=TensorProto.DOUBLE)
-    values = node("Gather", row, constant(columns, TensorProto.INT64), axis=1)
-    within = node(
-        "And", node("GreaterOrEqual", values, constant(lows)), node("Less", values, constant(highs))
+    values = graph.columns(columns)
+    within = graph.node(
+        "And",
+        graph.node("GreaterOrEqual", values, graph.constant(lows)),
+        graph.node("Less", values, graph.constant(highs)),
     )
-    marks = node("Cast", within, to=TensorProto.DOUBLE)
-    if weights is not None:
-        marks = node("MatMul", marks, constant(weights))
-    container.add_node(
-        "Cast",
-        [marks],
-        operator.output_full_names,
-        op_version=13,
-        to=guess_proto_type(operator.outputs[0].type),
-    )
+    marks = graph.node("Cast", within, to=TensorProto.DOUBLE)
+    graph.give(marks if weights is None else graph.node("MatMul", marks, graph.constant(weights)))
+
+
+@dataclass(frozen=True)
+class _Graph:
+    """Adds one transformer's nodes, which compute in doubles."""
+
+    scope: Any
+    operator: Any
+    container: Any
+
+    def constant(self, values: Any, kind: type = np.float64) -> str:
+        from onnx.helper import np_dtype_to_tensor_dtype
+
+        array: Any = np.asarray(values, kind)
+        name: str = self.scope.get_unique_variable_name("constant")
+        self.container.add_initializer(
+            name, np_dtype_to_tensor_dtype(array.dtype), array.shape, array.ravel().tolist()
+        )
+        return name
+
+    def node(self, operation: str, *inputs: str, **attributes: int) -> str:
+        name: str = self.scope.get_unique_variable_name(operation)
+        self.container.add_node(operation, list(inputs), [name], name=name, op_version=13, **attributes)
+        return name
+
+    def columns(self, places: Any) -> str:
+        from onnx import TensorProto
+        from skl2onnx.operator_converters.common import concatenate_variables
+
+        row = concatenate_variables(self.scope, self.operator.inputs, self.container)
+        doubles = self.node("Cast", row, to=TensorProto.DOUBLE)
+        return self.node("Gather", doubles, self.constant(places, np.int64), axis=1)
+
+    def give(self, values: str) -> None:
+        from skl2onnx.common.data_types import guess_proto_type
+
+        kind = guess_proto_type(self.operator.outputs[0].type)
+        self.container.add_node("Cast", [values], self.operator.output_full_names, op_version=13, to=kind)

@@ -10,9 +10,9 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from furrow._cuts import converters
+from furrow._cuts import converters, encode_targets, shape_targets
 from furrow._nulls import refuse_nulls, route_nulls, try_nulls
-from furrow._parts import cuts_into_bins, require_doubles, require_faithful
+from furrow._parts import cuts_into_bins, has_fine_categories, require_doubles, require_faithful
 from furrow._precision import (
     compare_in_doubles,
     computes_before_trees,
@@ -84,7 +84,7 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
     graph = _convert(model, len(columns), np.float32)
     bins = hasattr(last, "_predictors")
     _require_no_categories(getattr(last, "is_categorical_", None) is not None)
-    if bins or cuts_into_bins(model) or computes_before_trees(graph):
+    if bins or cuts_into_bins(model) or has_fine_categories(before) or computes_before_trees(graph):
         if cuts_into_bins(last) or _hides_arithmetic(last):
             raise ValueError(
                 f"a {type(last).__name__} that transforms values for its own trees or bins would be served"
@@ -117,14 +117,17 @@ def _convert(model: Any, width: int, row_type: type) -> Any:
     from skl2onnx import convert_sklearn
     from skl2onnx.common.data_types import DoubleTensorType, FloatTensorType
     from sklearn.impute import SimpleImputer
+    from sklearn.preprocessing import TargetEncoder
 
     doubles = row_type is np.float64
+    for_doubles = {SimpleImputer: impute_doubles, TargetEncoder: encode_targets}
     return convert_sklearn(
         model,
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
         options={"zipmap": False} if hasattr(model, "predict_proba") else None,
         target_opset={"": _OPSET, "ai.onnx.ml": 3},
-        custom_conversion_functions=converters() | ({SimpleImputer: impute_doubles} if doubles else {}),
+        custom_conversion_functions=converters() | (for_doubles if doubles else {}),
+        custom_shape_calculators={TargetEncoder: shape_targets},
     )
 
 

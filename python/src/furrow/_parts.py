@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from typing import Any
 
+import numpy as np
+
 
 def _parts(model: Any) -> Iterator[Any]:
     """The model, and each fitted estimator inside it."""
@@ -17,6 +19,16 @@ def _parts(model: Any) -> Iterator[Any]:
 def cuts_into_bins(model: Any) -> bool:
     """A bin's edge decides as a tree's threshold does, so it must be compared in doubles."""
     return any(type(part).__name__ in ("KBinsDiscretizer", "Binarizer") for part in _parts(model))
+
+
+def has_fine_categories(model: Any) -> bool:
+    """Whether 32 bits would round an encoder's category, or another whole number to it."""
+    return any(
+        np.any((np.abs(known) >= 2**24) | (np.abs(known - known.astype(np.float32)) > 0))
+        for part in _parts(model)
+        for known in getattr(part, "categories_", ())
+        if known.dtype.kind in "iuf"
+    )
 
 
 def require_doubles(model: Any) -> None:
