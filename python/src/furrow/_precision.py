@@ -24,7 +24,7 @@ _COPYING = {
     "Slice",
 }
 _ML_OPSET_WITH_DOUBLES = 3
-_OPSET_WITH_MOD = 10
+_OPSET_WITH_WHERE = 9
 
 
 def ensembles(graph: Any) -> list[Any]:
@@ -92,25 +92,27 @@ def truncate_categories(graph: Any) -> None:
     (ensemble,) = ensembles(graph)
     attributes = {attribute.name: attribute for attribute in ensemble.attribute}
     splits = zip(attributes["nodes_featureids"].ints, attributes["nodes_modes"].strings, strict=True)
-    is_category = np.zeros(graph.graph.input[0].type.tensor_type.shape.dim[1].dim_value)
-    is_category[[feature for feature, mode in splits if mode == b"BRANCH_EQ"]] = 1
+    is_category = np.zeros(graph.graph.input[0].type.tensor_type.shape.dim[1].dim_value, bool)
+    is_category[[feature for feature, mode in splits if mode == b"BRANCH_EQ"]] = True
     if not is_category.any():
         return
     graph.graph.initializer.extend(
         [
-            numpy_helper.from_array(np.ones(1), "furrow_one"),
+            numpy_helper.from_array(np.zeros(1), "furrow_zero"),
             numpy_helper.from_array(is_category, "furrow_mask"),
         ]
     )
     row = ensemble.input[0]
     ensemble.input[0] = "furrow_whole"
     for node in [
-        helper.make_node("Sub", [row, "furrow_dropped"], ["furrow_whole"]),
-        helper.make_node("Mul", ["furrow_fraction", "furrow_mask"], ["furrow_dropped"]),
-        helper.make_node("Mod", [row, "furrow_one"], ["furrow_fraction"], fmod=1),
+        helper.make_node("Where", ["furrow_mask", "furrow_cut", row], ["furrow_whole"]),
+        helper.make_node("Where", ["furrow_negative", "furrow_up", "furrow_down"], ["furrow_cut"]),
+        helper.make_node("Less", [row, "furrow_zero"], ["furrow_negative"]),
+        helper.make_node("Ceil", [row], ["furrow_up"]),
+        helper.make_node("Floor", [row], ["furrow_down"]),
     ]:
         graph.graph.node.insert(0, node)
-    require_opset(graph, _OPSET_WITH_MOD)
+    require_opset(graph, _OPSET_WITH_WHERE)
 
 
 def require_opset(graph: Any, version: int) -> None:

@@ -19,12 +19,12 @@ final class PlainGraphs {
   /** They only compute with or copy their inputs, and give the type of the first. */
   private static final Set<String> ARITHMETIC =
       names(
-          "Abs Add BatchNormalization Clip Concat Elu Erf Exp Flatten Gemm Identity LeakyRelu Log"
-              + " MatMul Max Min Mul Neg Relu Sigmoid Softmax Softplus Sqrt Sub Sum Tanh Transpose");
+          "Abs Add BatchNormalization Ceil Clip Concat Elu Erf Exp Flatten Floor Gemm Identity"
+              + " LeakyRelu Log MatMul Max Min Mul Neg Relu Sigmoid Softmax Softplus Sqrt Sub Sum Tanh Transpose");
 
   /** The same, but they give another type. */
   private static final Set<String> COMPARING =
-      names("And ArgMax Constant Equal Greater IsNaN Less Not Or Where");
+      names("And ArgMax Constant Equal Greater GreaterOrEqual IsNaN Less Not Or Where");
 
   /** The inputs after the first decide a shape or an address, and so must be constants. */
   private static final Set<String> STEERED =
@@ -101,7 +101,7 @@ final class PlainGraphs {
   }
 
   private void noteFloats(boolean isFloats, String value) {
-    if (isFloats) {
+    if (isFloats && !value.isEmpty()) {
       floats.add(value);
     }
   }

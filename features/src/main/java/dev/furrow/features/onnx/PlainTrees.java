@@ -18,7 +18,7 @@ final class PlainTrees {
   }
 
   static boolean isPlain(Graph.Node node) {
-    return isEnsemble(node) && (!isClassifier(node) || classes(node) >= 2) && leadsDown(node);
+    return isEnsemble(node) && (!isClassifier(node) || classes(node) >= 2) && leadsToLeaves(node);
   }
 
   /** Whether any branch says where a null goes. Otherwise each compares it, and finds it false. */
@@ -39,8 +39,8 @@ final class PlainTrees {
     return texts > 0 && numbers > 0 ? 0 : texts + numbers;
   }
 
-  /** Trees come in order, each from its node 0, and every branch leads to greater numbers. */
-  private static boolean leadsDown(Graph.Node node) {
+  /** Trees come in order, each from its node 0, and no branch leads back to itself. */
+  private static boolean leadsToLeaves(Graph.Node node) {
     Iterator<String> modes = node.attribute("nodes_modes").texts().iterator();
     PrimitiveIterator.OfLong trees = integers(node, "nodes_treeids");
     PrimitiveIterator.OfLong ids = integers(node, "nodes_nodeids");
@@ -48,19 +48,29 @@ final class PlainTrees {
     PrimitiveIterator.OfLong ifFalse = integers(node, "nodes_falsenodeids");
     long lastTree = -1;
     long lastLeaf = -1;
+    Branches branches = new Branches();
     while (modes.hasNext()) {
       long tree = next(trees);
       long id = next(ids);
-      long nearestChild = Math.min(next(ifTrue), next(ifFalse));
+      Branches.Branch branch = new Branches.Branch(next(ifTrue), next(ifFalse));
       boolean isLeaf = modes.next().equals("LEAF");
       boolean isInOrder = tree == lastTree ? id > 0 : tree > lastTree && id == 0;
-      if (tree < 0 || !isInOrder || (!isLeaf && nearestChild <= id)) {
+      if (tree < 0 || !isInOrder || (!isLeaf && branch.nearestChild() < 0)) {
         return false;
+      }
+      if (tree != lastTree) {
+        if (branches.mayCircle()) {
+          return false;
+        }
+        branches = new Branches();
+      }
+      if (!isLeaf) {
+        branches.add(id, branch);
       }
       lastTree = tree;
       lastLeaf = isLeaf ? Math.max(lastLeaf, tree << 32 | id) : lastLeaf;
     }
-    return hasWeight(node, lastLeaf);
+    return !branches.mayCircle() && hasWeight(node, lastLeaf);
   }
 
   private static boolean hasWeight(Graph.Node node, long leaf) {

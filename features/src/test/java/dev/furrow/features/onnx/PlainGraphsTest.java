@@ -3,7 +3,6 @@ package dev.furrow.features.onnx;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import org.junit.jupiter.api.Test;
@@ -12,17 +11,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlainGraphsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"xgboost", "lightgbm", "logistic", "linear", "forest", "network"})
+  @ValueSource(strings = {"xgboost", "lightgbm", "logistic", "linear", "forest", "network", "categorical"})
   void theUsualExportsRunInTheNode(String name) throws IOException {
     assertThat(PlainGraphs.isPlain(graph(name))).isTrue();
   }
 
   @Test
-  @KnownBug(failsWith = "LightGBM with a categorical feature")
-  void soDoTreesThatSplitOnCategories() throws IOException {
-    assertThat(PlainGraphs.isPlain(graph("categorical")))
-        .as("LightGBM with a categorical feature runs in the node")
-        .isTrue();
+  void aChildMayBeSharedUnlessItLeadsBackToAParent() {
+    Branches tree = new Branches();
+    tree.add(0, new Branches.Branch(1, 2));
+    tree.add(1, new Branches.Branch(3, 4));
+    tree.add(2, new Branches.Branch(1, 5));
+    assertThat(tree.mayCircle()).isFalse();
+
+    tree.add(4, new Branches.Branch(2, 6));
+    assertThat(tree.mayCircle()).isTrue();
   }
 
   @ParameterizedTest
