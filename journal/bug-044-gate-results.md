@@ -43,3 +43,6 @@ versions knew unequal numbers of keys, the run got 500. No release had it.
 **Test.** `FailingRowsTest.theChampionIsComparedOnTheNewVersionsRows`, which has the unequal case.
 
 **Cost.** None.
+
+**Left as it is.** A tester (a model) noted that a holdout can be too small for the champion alone, if its tables know few of the keys. That refusal is right: on unknown keys a champion is no better than chance,
+so any rival would pass `max_drop`. `FailingRowsTest.aChampionIsNotMeasuredOnKeysThatOnlyItsRivalKnows` holds it.

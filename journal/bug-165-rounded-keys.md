@@ -14,3 +14,7 @@
 
 **Attempt to break it.** A tester (a model) saw the test fail without the fix, and sent doubles of 16 and 17 digits as keys to reads, history, search, inference
 and Feast. All were refused, and sound keys passed.
+
+**Inputs.** A tester (a model) noted that a request's `inputs` still took such numbers: `1.2345678901234568e16` was scored as a `long`, where an event with it is refused. Scores and reads now refuse it,
+and inference checks the tensor's type for `long` inputs too. A replay, an explanation and a shadow run still take it, since old decisions must replay. Nodes pass the number on with its point, or only
+the node that took the request would have seen that it was a double. `ProtocolsTest.soIsSuchAnInputUnlessItIsReplayed` shows it. A caller that sends such numbers now gets 400.

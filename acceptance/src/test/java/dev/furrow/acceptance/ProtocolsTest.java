@@ -106,6 +106,26 @@ class ProtocolsTest {
   }
 
   @Test
+  void soIsSuchAnInputUnlessItIsReplayed() {
+    String score = "{\"entity\": 1, \"inputs\": {\"extra\": 1.2345678901234568e+16}%s}";
+    String tensor =
+        """
+        {"inputs": [{"name": "entity", "data": [1]}, {"name": "extra", "datatype": "FP32", "data": [123456792.0]}]}""";
+    String read = score.formatted(", \"features\": [\"ratios@v1:total\"]");
+
+    assertThat(post("/v1/models/risk/score", score.formatted("")).text())
+        .contains("too large to be exact");
+    assertThat(post("/v1/read", read).text()).contains("too large to be exact");
+    assertThat(post("/v2/models/risk/infer", tensor).text()).contains("probably rounded");
+
+    String whole = "{\"entity\": 1, \"inputs\": {\"extra\": 12345678901234568}}";
+    JsonNode answer = post("/v1/models/risk/score", whole).orThrow().json();
+    String replay = score.formatted(", \"as_of\": " + answer.get("as_of"));
+    assertThat(post("/v1/models/risk/score", replay).json().get("score"))
+        .isEqualTo(answer.get("score"));
+  }
+
+  @Test
   void inferenceScoresABatchWithTheChampion() {
     String body =
         """

@@ -26,6 +26,8 @@ public record Inputs(RowBatch rows, int row) {
 
   private static final String TIME = " time";
 
+  private static final double EXACT_DOUBLES = 0x1p53;
+
   /**
    * Reads a JSON object by the rules for an event's fields. Each of the plan's inputs must be
    * given, if only as null. Others are ignored, since a caller can't know which version holds an
@@ -44,6 +46,30 @@ public record Inputs(RowBatch rows, int row) {
     } finally {
       plan.inputReaders.giveBack(reader);
     }
+  }
+
+  /**
+   * Refuses an exact input that a double has rounded on its way. Not for a replay, since earlier
+   * releases answered such requests.
+   */
+  public static void requireUnrounded(Plan plan, @Nullable JsonNode json) {
+    for (Field input : plan.inputs()) {
+      if (json != null
+          && isRounded(json.path(input.name()))
+          && !input.type().equals(FieldType.DOUBLE)) {
+        throw FurrowException.badInput(
+            "the input '%s' is a floating-point number too large to be exact; send it as a whole number, or as text"
+                .formatted(input.name()));
+      }
+    }
+  }
+
+  /** Whether it has an exponent or ends in .0, as a double does, and is past a double's digits. */
+  public static boolean isRounded(JsonNode value) {
+    return value.isBigDecimal()
+        && value.decimalValue().scale() <= 1
+        && value.canConvertToLong()
+        && Math.abs(value.doubleValue()) >= EXACT_DOUBLES;
   }
 
   private static Inputs parse(Plan plan, RowReader reader, @Nullable JsonNode json) {

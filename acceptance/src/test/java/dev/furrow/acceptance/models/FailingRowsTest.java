@@ -143,6 +143,28 @@ class FailingRowsTest {
     assertThat(failed.at("/metrics/drop").asDouble()).isEqualTo(0.5);
   }
 
+  /**
+   * On keys that its tables don't know, a champion is no better than chance, and any rival wins.
+   */
+  @Test
+  void aChampionIsNotMeasuredOnKeysThatOnlyItsRivalKnows() {
+    owner.apply(
+        "views: [{name: form, version: 1, team: cards, inputs: {x: double}, features: {a: {expr: x}}}]");
+    owner.promote("strangers", INPUTS + "model: {kind: linear, weights: [0, 1]}");
+    gate("strangers", AUC);
+    int rival =
+        register("strangers", "features: ['form@v1:a']\nmodel: {kind: linear, weights: [1]}");
+    List<?> holdout =
+        IntStream.range(0, BORROWERS)
+            .mapToObj(
+                id -> Map.of("entity", "00" + id, "event_time", written, "label", id % 2, "x", 1))
+            .toList();
+
+    JsonNode result = run(risk, "strangers", rival, holdout);
+    assertThat(result.get("passed").asBoolean()).isFalse();
+    assertThat(result.get("evidence").asString()).contains("for the champion", "check the keys");
+  }
+
   @Test
   void firstApplicantsOnBothSidesAreNoDrift() {
     gate("steady", "drift: {max_psi: 0.01}");

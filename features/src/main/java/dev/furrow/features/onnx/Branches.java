@@ -41,7 +41,10 @@ final class Branches {
   /** Takes away branches that none leads to. Those of a circle are never such. */
   private boolean hasCircle() {
     Map<Long, Integer> parents = new HashMap<>();
-    branches.values().forEach(branch -> branch.children().forEach(child -> parents.merge(child, 1, Integer::sum)));
+    branches
+        .values()
+        .forEach(
+            branch -> branch.children().forEach(child -> parents.merge(child, 1, Integer::sum)));
     Deque<Long> free = new ArrayDeque<>(branches.keySet());
     free.removeIf(parents::containsKey);
     int taken = 0;

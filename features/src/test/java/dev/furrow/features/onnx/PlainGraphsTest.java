@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlainGraphsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"xgboost", "lightgbm", "logistic", "linear", "forest", "network", "categorical"})
+  @ValueSource(
+      strings = {"xgboost", "lightgbm", "logistic", "linear", "forest", "network", "categorical"})
   void theUsualExportsRunInTheNode(String name) throws IOException {
     assertThat(PlainGraphs.isPlain(graph(name))).isTrue();
   }

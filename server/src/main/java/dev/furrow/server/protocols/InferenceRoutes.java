@@ -150,7 +150,12 @@ public final class InferenceRoutes {
     if (columns.getOrDefault(entity, List.of()).isEmpty()) {
       throw FurrowException.badInput("the input " + ENTITY + " must hold at least one key");
     }
-    requireIntactKeys(inference, entity, columns.getOrDefault(entity, List.of()));
+    requireIntact(inference, entity, columns);
+    if (asked.asOf() == Times.NEVER) {
+      Futures.await(models.get(version)).plan().inputs().stream()
+          .filter(input -> input.type().equals(FieldType.LONG))
+          .forEach(input -> requireIntact(inference, input.name(), columns));
+    }
     List<ObjectNode> rows = Columns.toRows(columns, Columns.MAX_LOOKUPS);
     return Columns.lookUp(
         node,
@@ -172,15 +177,17 @@ public final class InferenceRoutes {
         answers -> combine(request, inference.id(), answers));
   }
 
-  /** A key that its tensor's type has rounded may be another borrower's. */
-  private static void requireIntactKeys(Inference inference, String entity, List<JsonNode> keys) {
+  /** A key or long that its tensor's type has rounded may be another borrower's. */
+  private static void requireIntact(
+      Inference inference, String name, Map<String, List<JsonNode>> columns) {
+    List<JsonNode> values = columns.getOrDefault(name, List.of());
     for (Tensor tensor : required(inference.inputs(), "inputs")) {
-      if (entity.equals(tensor.name())
+      if (name.equals(tensor.name())
           && EXACT_BITS.get(String.valueOf(tensor.datatype())) instanceof Integer bits
-          && keys.stream().anyMatch(key -> Math.abs(key.asDouble(0)) >= 1L << bits)) {
+          && values.stream().anyMatch(value -> Math.abs(value.asDouble(0)) >= 1L << bits)) {
         throw FurrowException.badInput(
-            "%s has probably rounded a key; send %s as INT64 or BYTES"
-                .formatted(tensor.datatype(), entity));
+            "%s has probably rounded a value; send %s as INT64 or BYTES"
+                .formatted(tensor.datatype(), name));
       }
     }
   }

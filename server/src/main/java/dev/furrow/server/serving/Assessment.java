@@ -61,6 +61,9 @@ record Assessment(
 
   Answer make(Evaluator evaluator) {
     ScoreRequest request = question.request();
+    if (!request.isReplay()) {
+      Inputs.requireUnrounded(model.plan(), request.inputs());
+    }
     Inputs inputs = Inputs.parse(model.plan(), request.inputs());
     // A node that is behind needs its time for catching up.
     requireWithinLag();

@@ -133,6 +133,9 @@ public final class Reading {
             features ->
                 Plan.compileWithTimes(
                     node.catalog(), features.stream().map(FeatureRef::parse).toList()));
+    if (query.asOf() == Times.NEVER) {
+      Inputs.requireUnrounded(plan, query.inputs());
+    }
     Inputs inputs = Inputs.parse(plan, query.inputs());
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);

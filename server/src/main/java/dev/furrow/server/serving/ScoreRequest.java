@@ -6,11 +6,14 @@ import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.features.Inputs;
 import dev.furrow.server.http.Bodies;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.DecimalNode;
 
 /**
  * The body of a scoring request.
@@ -116,6 +119,13 @@ public record ScoreRequest(
     if (!inputs.isObject() || !inputs.valueStream().allMatch(ScoreRequest::isReadable)) {
       throw FurrowException.badInput(
           "inputs must be an object of single values: texts, booleans, nulls, and numbers within a double's range");
+    }
+    // Passed on as 12345678901234568, 1.2345678901234568e16 would no longer show that it is a
+    // double.
+    for (Map.Entry<String, JsonNode> input : inputs.properties()) {
+      if (Inputs.isRounded(input.getValue()) && input.getValue().decimalValue().scale() < 1) {
+        input.setValue(DecimalNode.valueOf(input.getValue().decimalValue().setScale(1)));
+      }
     }
     return inputs;
   }
