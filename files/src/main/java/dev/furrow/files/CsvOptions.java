@@ -1,5 +1,7 @@
 package dev.furrow.files;
 
+import java.util.List;
+import java.math.BigDecimal;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import java.nio.charset.Charset;
@@ -18,6 +20,8 @@ public record CsvOptions(
     @Nullable Charset encoding, @Nullable DecimalMark decimalMark, Set<String> nullTexts) {
   public static final CsvOptions DEFAULTS = new CsvOptions(null, null, Set.of());
 
+  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+
   private static final Pattern LIKELY_NULL =
       Pattern.compile("(?i)#?n[/.]?a\\.?|<na>|\\(?null\\)?|none|nil|na[nt]|missing|\\\\N|[-–—?.]+");
 
@@ -25,8 +29,17 @@ public record CsvOptions(
     return text.isEmpty() || standsForNull(text);
   }
 
+  /** pandas adds ".0" to the whole numbers of a column of floats. */
   boolean standsForNull(String text) {
-    return !nullTexts.isEmpty() && nullTexts.contains(text);
+    return !nullTexts.isEmpty() && (nullTexts.contains(text) || (text.endsWith(".0") && nullTexts.contains(text.substring(0, text.length() - 2))));
+  }
+
+  /** The numbers that stand for null, without trailing zeros. */
+  List<BigDecimal> nullNumbers() {
+    return nullTexts.stream()
+        .filter(NUMBER.asMatchPredicate())
+        .map(text -> new BigDecimal(text).stripTrailingZeros())
+        .toList();
   }
 
   /** Gives a cell its text, unless that stands for null. */

@@ -1,5 +1,11 @@
 package dev.furrow.files;
 
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.io.Writer;
+import java.io.Reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -30,7 +36,9 @@ final class CsvRecords implements AutoCloseable {
   private final TextInput input;
   private final CsvReader<CsvRecord> reader;
   private final Iterator<CsvRecord> records;
-  private final boolean encodingGiven;
+  private final InputFile file;
+  private final @Nullable Charset encoding;
+  private boolean decodes;
   private long line;
 
   /**
@@ -39,7 +47,8 @@ final class CsvRecords implements AutoCloseable {
   CsvRecords(InputFile file, CsvOptions options, char separator, boolean padded)
       throws IOException {
     input = TextInput.open(file);
-    encodingGiven = options.encoding() != null;
+    this.file = file;
+    encoding = options.encoding();
     reader =
         CsvReader.builder()
             .fieldSeparator(separator)
@@ -85,12 +94,27 @@ final class CsvRecords implements AutoCloseable {
   }
 
   String requireDecoded(String text) {
-    if (!encodingGiven && text.indexOf(UNDECODABLE) >= 0) {
-      throw FurrowException.badInput(
-          "the text is not UTF-8; save the file as UTF-8, or name its encoding, as in"
-              + " --encoding windows-1252");
+    if (!decodes && text.indexOf(UNDECODABLE) >= 0) {
+      decodes = encoding != null && isEncodedIn(encoding);
+      if (!decodes) {
+        throw FurrowException.badInput(
+            "the text is not %s; save the file as UTF-8, or name its encoding, as in --encoding windows-1252"
+                .formatted(Objects.requireNonNullElse(encoding, UTF_8)));
+      }
     }
     return text;
+  }
+
+  /** The parser replaces bad bytes, with a character that the file may also really have. */
+  private boolean isEncodedIn(Charset charset) {
+    try (Reader strict = new InputStreamReader(TextInput.open(file).bytes(), charset.newDecoder())) {
+      strict.transferTo(Writer.nullWriter());
+      return true;
+    } catch (CharacterCodingException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean hasText(CsvRecord record) {

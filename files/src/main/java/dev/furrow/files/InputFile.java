@@ -35,7 +35,7 @@ public record InputFile(
 
   /** The named files and all those under the named folders, each once, in order. */
   public static List<InputFile> list(List<Path> paths) {
-    Map<Path, InputFile> found = new LinkedHashMap<>();
+    Map<List<?>, InputFile> found = new LinkedHashMap<>();
     Set<Path> plainFolders = new HashSet<>();
     try {
       for (Path path : paths) {
@@ -57,7 +57,9 @@ public record InputFile(
               && plainFolders.add(folder)) {
             TableFormat.refuseFilesIn(folder);
           }
-          found.putIfAbsent(real, new InputFile(file, format, size, partitionOf(file)));
+          // Partitions with equal contents may be links to one file.
+          Map<String, @Nullable String> partition = partitionOf(file);
+          found.putIfAbsent(List.of(real, partition), new InputFile(file, format, size, partition));
         }
       }
     } catch (IOException e) {

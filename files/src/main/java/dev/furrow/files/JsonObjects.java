@@ -1,5 +1,7 @@
 package dev.furrow.files;
 
+import java.util.List;
+import java.math.BigDecimal;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.JsonRows;
@@ -30,10 +32,12 @@ final class JsonObjects implements AutoCloseable {
   /** Shows NaN, and the options' spellings of null, as nulls. */
   private static final class WithNulls extends JsonParserDelegate {
     private final CsvOptions options;
+    private final List<BigDecimal> nullNumbers;
 
     WithNulls(JsonParser parser, CsvOptions options) {
       super(parser);
       this.options = options;
+      nullNumbers = options.nullNumbers();
     }
 
     @Override
@@ -42,8 +46,14 @@ final class JsonObjects implements AutoCloseable {
       boolean missing =
           token == JsonToken.VALUE_STRING
               ? !options.nullTexts().isEmpty() && options.standsForNull(getString())
-              : token == JsonToken.VALUE_NUMBER_FLOAT && isNaN() && Numerals.isNaN(getString());
+              : token != null && token.isNumeric() && isMissingNumber();
       return missing ? JsonToken.VALUE_NULL : token;
+    }
+
+    private boolean isMissingNumber() {
+      return isNaN()
+          ? Numerals.isNaN(getString())
+          : !nullNumbers.isEmpty() && nullNumbers.contains(getDecimalValue().stripTrailingZeros());
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.furrow.files;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
 import java.time.Instant;
@@ -16,6 +19,7 @@ import org.duckdb.DuckDBReadableVector;
  */
 record ParquetColumn(String expression, Cell cell, Transfer transfer) {
   private static final long INFINITE = Long.MAX_VALUE;
+  private static final Pattern EXACT = Pattern.compile("[A-Z]*INT(EGER)?|DECIMAL\\(.*\\)");
 
   /** Hands one value, which is not null, to a cell. */
   interface Transfer {
@@ -23,7 +27,7 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
   }
 
   static ParquetColumn of(Duck.Column column, boolean isHalf, Cell cell, CsvOptions options) {
-    String name = Duck.identifier(column.name());
+    String name = values(column, options);
     String type = column.type();
     if (type.endsWith("]") || type.startsWith("STRUCT") || type.startsWith("MAP")) {
       throw cell.refusal("holds lists or structures, not single values");
@@ -66,6 +70,27 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
               cell,
               (from, row, to) -> options.fill(to, from.getString(row)));
     };
+  }
+
+  /** Selects a column, with nulls for the texts and numbers that stand for them. */
+  static String values(Duck.Column column, CsvOptions options) {
+    String name = Duck.identifier(column.name());
+    String type = column.type();
+    Stream<String> numbers = options.nullNumbers().stream().map(number -> Duck.literal(number.toPlainString()));
+    if (type.equals("VARCHAR")) {
+      return without(name, name, options.nullTexts().stream().flatMap(text -> Stream.of(text, text + ".0")).map(Duck::literal));
+    }
+    if (type.equals("FLOAT") || type.equals("DOUBLE")) {
+      return without(name, name, numbers.map(number -> "TRY_CAST(%s AS %s)".formatted(number, type)));
+    }
+    // By their digits, since a cast would round.
+    String digits = "regexp_replace(%s::VARCHAR, '(\\.\\d*[1-9])0+$|\\.0+$', '\\1')".formatted(name);
+    return EXACT.matcher(type).matches() ? without(name, digits, numbers) : name;
+  }
+
+  private static String without(String name, String compared, Stream<String> unwanted) {
+    String list = unwanted.collect(joining(", "));
+    return list.isEmpty() ? name : "(CASE WHEN %s IN (%s) THEN NULL ELSE %s END)".formatted(compared, list, name);
   }
 
   /** Spark and Arrow keep NumPy's NaN for a missing number. */

@@ -1,5 +1,6 @@
 package dev.furrow.files;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,40 @@ class ExactValuesTest {
   private static final String AT = "2026-03-14T09:30:00.000000Z";
 
   @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BIGINT", "FLOAT", "DOUBLE", "DECIMAL(9, 2)"})
+  void aNumberMayStandForNullInEveryFormat(String type) throws IOException {
+    String rows =
+        "SELECT 7 borrower_id, abs(n) event_id, '%s' event_time, 'fee' AS type, n::%s amount FROM (VALUES (-990), (-99)) t(n)"
+            .formatted(AT, type);
+    Path parquet = Samples.parquet(dir.resolve("rows.parquet"), rows);
+    String amount = type.equals("BIGINT") ? "-990" : "-990.0";
+    Path json =
+        Files.writeString(
+            dir.resolve("rows.jsonl"),
+            "{\"borrower_id\": 7, \"event_id\": 990, \"event_time\": \"%s\", \"type\": \"fee\", \"amount\": %s}".formatted(AT, amount));
+    Path csv =
+        Files.writeString(
+            dir.resolve("rows.csv"), "borrower_id,event_id,event_time,type,amount\n7,990,%s,fee,%s".formatted(AT, amount));
+    CsvOptions options = new CsvOptions(null, null, Set.of("-990", "007", "NA"));
+
+    String missing = "7 990 " + AT + " fee null";
+    assertThat(Samples.read(parquet, options)).containsExactly(missing, "7 99 " + AT + " fee -99.00");
+    assertThat(Samples.read(json, options)).containsExactly(missing);
+    assertThat(Samples.read(csv, options)).containsExactly(missing);
+  }
+
+  @Test
+  void partitionsThatLinkToOneFileAreEachRead() throws IOException {
+    Path cached = Files.writeString(dir.resolve("cached.csv"), "event_id,event_time,type,amount\n1," + AT + ",fee,5");
+    for (String borrower : List.of("7", "8")) {
+      Path folder = Files.createDirectories(dir.resolve("table/borrower_id=" + borrower));
+      Files.createSymbolicLink(folder.resolve("part.csv"), cached);
+    }
+
+    assertThat(Samples.read(dir.resolve("table"))).hasSize(2);
+  }
 
   @Test
   void aFoldersNameDoesNotFillAFilesOwnNulls() throws IOException {

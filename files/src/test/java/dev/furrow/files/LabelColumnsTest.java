@@ -1,5 +1,6 @@
 package dev.furrow.files;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,7 @@ class LabelColumnsTest {
 
   @TempDir Path dir;
   private List<Field> inputs = List.of();
+  private CsvOptions options = CsvOptions.DEFAULTS;
 
   @ParameterizedTest
   @CsvSource(
@@ -112,6 +114,17 @@ class LabelColumnsTest {
   }
 
   @Test
+  void parquetHasTheSpellingsOfNullToo() throws IOException {
+    Samples.parquet(
+        dir.resolve("a.parquet"),
+        "SELECT 7 borrower_id, '%s' event_time, * FROM (VALUES (-999, 'NA'), (1, 'a')) t(x, y)".formatted(AT));
+    options = new CsvOptions(null, null, Set.of("-999", "NA"));
+
+    assertThat(column("x")).isEqualTo("null 1");
+    assertThat(column("y")).isEqualTo("null \"a\"");
+  }
+
+  @Test
   void csvNeverChangesAKey() throws IOException {
     write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", "+420777000111");
     assertThatThrownBy(() -> new TrainingFile(labels(), dir.resolve("out.csv"), List.of()))
@@ -127,7 +140,7 @@ class LabelColumnsTest {
   }
 
   private LabelFile labels() {
-    return new LabelFile(dir, "borrower_id", inputs, TimeRules.STRICT, CsvOptions.DEFAULTS);
+    return new LabelFile(dir, "borrower_id", inputs, TimeRules.STRICT, options);
   }
 
   private String column(String name) {

@@ -98,6 +98,16 @@ class TextFilesTest {
   }
 
   @Test
+  void aNamedEncodingMustBeTheFiles() throws IOException {
+    CsvOptions utf8 = new CsvOptions(UTF_8, null, Set.of());
+    Path latin = Files.writeString(dir.resolve("latin.csv"), CSV, ISO_8859_1);
+    Path replaced = write("replaced.csv", CSV.replace('é', '\uFFFD'));
+
+    assertThatThrownBy(() -> Samples.read(latin, utf8)).hasMessageContaining("is not UTF-8");
+    assertThat(Samples.read(replaced, utf8).getFirst()).contains("caf\uFFFD");
+  }
+
+  @Test
   void optionsSettleWhatTheFileLeavesOpen() throws IOException {
     Path file = write("rows.csv", HEADER + "1,7,2026-03-14T09:30:00Z,NA,1.200\n");
     assertThat(Samples.read(file, new CsvOptions(null, DecimalMark.COMMA, Set.of("NA"))))

@@ -1,0 +1,11 @@
+# Three ways in which a load stored other rows than its files had
+
+**Who found it.** A tester (a model). Each command exited with 0.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With `--null=-999`, Parquet and JSON gave a bureau score of -999, and CSV a null | Spellings of null were compared only with texts. Parquet label files ignored them altogether. | Numbers are compared by value, and CSV's `-999.0` counts too | `ExactValuesTest.aNumberMayStandForNullInEveryFormat`, `LabelColumnsTest` |
+| With `--encoding UTF-8`, a Latin-1 file's `müller` and `möller` became one key | Naming an encoding turned off the check for replaced bytes | At the first U+FFFD, the file is decoded strictly | `TextFilesTest.aNamedEncodingMustBeTheFiles` |
+| Of two partitions that link to one file, only the first was loaded | Files were listed once for each real path | Once for each real path and partition | `ExactValuesTest.partitionsThatLinkToOneFileAreEachRead` |
+
+**Cost.** A file that really has a U+FFFD is read once more.
