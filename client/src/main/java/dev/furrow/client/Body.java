@@ -1,5 +1,10 @@
 package dev.furrow.client;
 
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import dev.furrow.core.FurrowException;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -23,6 +28,8 @@ public record Body(String contentType, byte[] bytes) {
   private static final JsonMapper CALLS =
       Json.MAPPER
           .rebuild()
+          .enumNamingStrategy(Body::enumName)
+          .disable(SerializationFeature.WRAP_EXCEPTIONS)
           .addModule(
               new SimpleModule()
                   .addSerializer(Timestamp.class, spelt(Timestamp::toInstant))
@@ -46,6 +53,20 @@ public record Body(String contentType, byte[] bytes) {
     return request instanceof Collection<?> || request instanceof Object[]
         ? json(request)
         : new Body("application/json", CALLS.writeValueAsBytes(request));
+  }
+
+  /**
+   * The API spells Furrow's enums in lower case, and earlier clients sent callers' so too. Either
+   * spelling would fail some caller's filters without a word.
+   */
+  private static String enumName(MapperConfig<?> config, AnnotatedClass type, String name) {
+    String lower = EnumNamingStrategies.SNAKE_CASE.convertEnumToExternalName(config, type, name);
+    if (!lower.equals(name) && !type.getName().startsWith("dev.furrow.")) {
+      throw FurrowException.badInput(
+          "%s is an enum, which could be sent as %s or as %s; send its name(), or give it a @JsonValue"
+              .formatted(type.getName(), name, lower));
+    }
+    return lower;
   }
 
   /** Jackson would write JDBC's times as instants, to the millisecond. */

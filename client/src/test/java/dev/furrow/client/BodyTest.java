@@ -1,5 +1,8 @@
 package dev.furrow.client;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.furrow.core.FurrowException;
+import java.time.DayOfWeek;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +46,16 @@ class BodyTest {
             .withInputs(Map.of("applied", Timestamp.from(Instant.parse(time))));
 
     assertThat(Request.score(request).body().bytes()).asString(UTF_8).contains(time);
+  }
+
+  @Test
+  void aCallersEnumIsNotRenamed() {
+    ScoreRequest request =
+        ScoreRequest.of("risk", EntityKey.of(7)).withInputs(Map.of("day", DayOfWeek.MONDAY));
+
+    assertThatThrownBy(() -> json(Map.of("day", DayOfWeek.MONDAY))).isInstanceOf(FurrowException.class).hasMessageContaining("name()");
+    assertThatThrownBy(() -> Request.score(request)).isInstanceOf(FurrowException.class);
+    assertThat(json(Reading.Status.NOT_AVAILABLE)).isEqualTo("[\"not_available\"]");
   }
 
   private static String json(Object... rows) {
