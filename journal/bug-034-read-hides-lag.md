@@ -12,3 +12,8 @@ clients pass that on. A read that names its instant is unchanged, since it must 
 **Cost.** One look-up of a watermark for each table of a read, not measured. The Java client's `Reading` has two more components.
 
 **Attempt to break it.** A tester (a model) read a stopped and a late batch view through a derived feature, over HTTP and Feast, and the late one from the command line. All said `degraded`.
+
+**Feast's own client.** A tester (a model) used Feast 0.59 itself, and got a value of a silent stream as `PRESENT`, even for a feature service. That client sends only `features`, and drops the metadata. Any other status
+becomes a null, so only an error reaches its caller. Under the path `/fresh`, which the docs now give it, a lookup that lags gets 503. The same test shows it.
+
+The old path still answers, with the mark. Programs were told that it is not refused for lag, and the node can't tell Feast's client from one that reads the mark. So a Feast repository must change its path to be safe.

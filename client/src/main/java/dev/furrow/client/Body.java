@@ -1,13 +1,9 @@
 package dev.furrow.client;
 
-import tools.jackson.databind.introspect.AnnotatedClass;
-import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.SerializationFeature;
-import tools.jackson.databind.EnumNamingStrategies;
-import dev.furrow.core.FurrowException;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.RowBatch;
 import java.sql.Date;
@@ -16,8 +12,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 

@@ -1,14 +1,14 @@
 package dev.furrow.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.furrow.core.FurrowException;
-import java.time.DayOfWeek;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import java.sql.Date;
 import java.sql.Timestamp;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,9 @@ class BodyTest {
     ScoreRequest request =
         ScoreRequest.of("risk", EntityKey.of(7)).withInputs(Map.of("day", DayOfWeek.MONDAY));
 
-    assertThatThrownBy(() -> json(Map.of("day", DayOfWeek.MONDAY))).isInstanceOf(FurrowException.class).hasMessageContaining("name()");
+    assertThatThrownBy(() -> json(Map.of("day", DayOfWeek.MONDAY)))
+        .isInstanceOf(FurrowException.class)
+        .hasMessageContaining("name()");
     assertThatThrownBy(() -> Request.score(request)).isInstanceOf(FurrowException.class);
     assertThat(json(Reading.Status.NOT_AVAILABLE)).isEqualTo("[\"not_available\"]");
   }

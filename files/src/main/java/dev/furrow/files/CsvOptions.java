@@ -1,10 +1,10 @@
 package dev.furrow.files;
 
-import java.util.List;
-import java.math.BigDecimal;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ public record CsvOptions(
     @Nullable Charset encoding, @Nullable DecimalMark decimalMark, Set<String> nullTexts) {
   public static final CsvOptions DEFAULTS = new CsvOptions(null, null, Set.of());
 
-  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
   private static final Pattern LIKELY_NULL =
       Pattern.compile("(?i)#?n[/.]?a\\.?|<na>|\\(?null\\)?|none|nil|na[nt]|missing|\\\\N|[-–—?.]+");
@@ -31,7 +32,9 @@ public record CsvOptions(
 
   /** pandas adds ".0" to the whole numbers of a column of floats. */
   boolean standsForNull(String text) {
-    return !nullTexts.isEmpty() && (nullTexts.contains(text) || (text.endsWith(".0") && nullTexts.contains(text.substring(0, text.length() - 2))));
+    return !nullTexts.isEmpty()
+        && (nullTexts.contains(text)
+            || (text.endsWith(".0") && nullTexts.contains(text.substring(0, text.length() - 2))));
   }
 
   /** The numbers that stand for null, without trailing zeros. */

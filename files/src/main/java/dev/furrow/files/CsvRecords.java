@@ -1,11 +1,5 @@
 package dev.furrow.files;
 
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
-import java.io.UncheckedIOException;
-import java.io.InputStreamReader;
-import java.io.Writer;
-import java.io.Reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -16,6 +10,12 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.Iterator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +107,8 @@ final class CsvRecords implements AutoCloseable {
 
   /** The parser replaces bad bytes, with a character that the file may also really have. */
   private boolean isEncodedIn(Charset charset) {
-    try (Reader strict = new InputStreamReader(TextInput.open(file).bytes(), charset.newDecoder())) {
+    try (Reader strict =
+        new InputStreamReader(TextInput.open(file).bytes(), charset.newDecoder())) {
       strict.transferTo(Writer.nullWriter());
       return true;
     } catch (CharacterCodingException e) {

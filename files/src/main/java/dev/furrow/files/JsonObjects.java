@@ -1,14 +1,14 @@
 package dev.furrow.files;
 
-import java.util.List;
-import java.math.BigDecimal;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -105,7 +105,13 @@ final class LabelColumns {
   private String select(InputFile file, String relation) {
     SequencedMap<String, String> values = new LinkedHashMap<>();
     duck.columns(relation)
-        .forEach(column -> values.put(column.name(), file.format() == Format.PARQUET ? ParquetColumn.values(column, options) : Duck.identifier(column.name())));
+        .forEach(
+            column ->
+                values.put(
+                    column.name(),
+                    file.format() == Format.PARQUET
+                        ? ParquetColumn.values(column, options)
+                        : Duck.identifier(column.name())));
     List<String> own = List.copyOf(values.keySet());
     file.partition()
         .forEach(

@@ -1,8 +1,7 @@
 package dev.furrow.files;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
+
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
 import java.time.Instant;
@@ -10,6 +9,8 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBReadableVector;
 
 /**
@@ -76,21 +77,31 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
   static String values(Duck.Column column, CsvOptions options) {
     String name = Duck.identifier(column.name());
     String type = column.type();
-    Stream<String> numbers = options.nullNumbers().stream().map(number -> Duck.literal(number.toPlainString()));
+    Stream<String> numbers =
+        options.nullNumbers().stream().map(number -> Duck.literal(number.toPlainString()));
     if (type.equals("VARCHAR")) {
-      return without(name, name, options.nullTexts().stream().flatMap(text -> Stream.of(text, text + ".0")).map(Duck::literal));
+      return without(
+          name,
+          name,
+          options.nullTexts().stream()
+              .flatMap(text -> Stream.of(text, text + ".0"))
+              .map(Duck::literal));
     }
     if (type.equals("FLOAT") || type.equals("DOUBLE")) {
-      return without(name, name, numbers.map(number -> "TRY_CAST(%s AS %s)".formatted(number, type)));
+      return without(
+          name, name, numbers.map(number -> "TRY_CAST(%s AS %s)".formatted(number, type)));
     }
     // By their digits, since a cast would round.
-    String digits = "regexp_replace(%s::VARCHAR, '(\\.\\d*[1-9])0+$|\\.0+$', '\\1')".formatted(name);
+    String digits =
+        "regexp_replace(%s::VARCHAR, '(\\.\\d*[1-9])0+$|\\.0+$', '\\1')".formatted(name);
     return EXACT.matcher(type).matches() ? without(name, digits, numbers) : name;
   }
 
   private static String without(String name, String compared, Stream<String> unwanted) {
     String list = unwanted.collect(joining(", "));
-    return list.isEmpty() ? name : "(CASE WHEN %s IN (%s) THEN NULL ELSE %s END)".formatted(compared, list, name);
+    return list.isEmpty()
+        ? name
+        : "(CASE WHEN %s IN (%s) THEN NULL ELSE %s END)".formatted(compared, list, name);
   }
 
   /** Spark and Arrow keep NumPy's NaN for a missing number. */

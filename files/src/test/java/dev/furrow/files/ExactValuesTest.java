@@ -1,6 +1,5 @@
 package dev.furrow.files;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,21 +32,26 @@ class ExactValuesTest {
     Path json =
         Files.writeString(
             dir.resolve("rows.jsonl"),
-            "{\"borrower_id\": 7, \"event_id\": 990, \"event_time\": \"%s\", \"type\": \"fee\", \"amount\": %s}".formatted(AT, amount));
+            "{\"borrower_id\": 7, \"event_id\": 990, \"event_time\": \"%s\", \"type\": \"fee\", \"amount\": %s}"
+                .formatted(AT, amount));
     Path csv =
         Files.writeString(
-            dir.resolve("rows.csv"), "borrower_id,event_id,event_time,type,amount\n7,990,%s,fee,%s".formatted(AT, amount));
+            dir.resolve("rows.csv"),
+            "borrower_id,event_id,event_time,type,amount\n7,990,%s,fee,%s".formatted(AT, amount));
     CsvOptions options = new CsvOptions(null, null, Set.of("-990", "007", "NA"));
 
     String missing = "7 990 " + AT + " fee null";
-    assertThat(Samples.read(parquet, options)).containsExactly(missing, "7 99 " + AT + " fee -99.00");
+    assertThat(Samples.read(parquet, options))
+        .containsExactly(missing, "7 99 " + AT + " fee -99.00");
     assertThat(Samples.read(json, options)).containsExactly(missing);
     assertThat(Samples.read(csv, options)).containsExactly(missing);
   }
 
   @Test
   void partitionsThatLinkToOneFileAreEachRead() throws IOException {
-    Path cached = Files.writeString(dir.resolve("cached.csv"), "event_id,event_time,type,amount\n1," + AT + ",fee,5");
+    Path cached =
+        Files.writeString(
+            dir.resolve("cached.csv"), "event_id,event_time,type,amount\n1," + AT + ",fee,5");
     for (String borrower : List.of("7", "8")) {
       Path folder = Files.createDirectories(dir.resolve("table/borrower_id=" + borrower));
       Files.createSymbolicLink(folder.resolve("part.csv"), cached);

@@ -1,6 +1,5 @@
 package dev.furrow.files;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,7 +117,8 @@ class LabelColumnsTest {
   void parquetHasTheSpellingsOfNullToo() throws IOException {
     Samples.parquet(
         dir.resolve("a.parquet"),
-        "SELECT 7 borrower_id, '%s' event_time, * FROM (VALUES (-999, 'NA'), (1, 'a')) t(x, y)".formatted(AT));
+        "SELECT 7 borrower_id, '%s' event_time, * FROM (VALUES (-999, 'NA'), (1, 'a')) t(x, y)"
+            .formatted(AT));
     options = new CsvOptions(null, null, Set.of("-999", "NA"));
 
     assertThat(column("x")).isEqualTo("null 1");

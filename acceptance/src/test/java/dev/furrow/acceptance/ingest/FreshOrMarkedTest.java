@@ -15,6 +15,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Promotion;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.client.Request;
 import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.TimeRange;
@@ -96,6 +97,8 @@ class FreshOrMarkedTest {
     Object feast = Map.of("features", List.of(count), "entities", Map.of("borrower", List.of(1)));
     assertThat(client.post("/get-online-features", feast).at("/metadata/degraded").asBoolean())
         .isTrue();
+    Request bounded = Request.post("/fresh/get-online-features", Body.json(feast));
+    assertThat(client.send(bounded).json().at("/error/code").asString()).isEqualTo("stale");
   }
 
   @Test
