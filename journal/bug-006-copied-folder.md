@@ -15,8 +15,12 @@ when the original is only paused or cut off. So `Fence` ties each voter to the l
 messages to and from any other. A gate opens only once all voters have answered, and by then all have shut the original out. An original
 that learns of this goes back to its gate.
 
-Not covered, by reading: a copy and its original that pass their gates at the same moment, while different members can't reach each. Members
-also forget these ties when they restart, and then take the process at the address that they remember.
+Members forget these ties when they restart, and then take the process at the address that they remember.
+
+A copy and its original that started together could each be the last to ask one of the other two members. An engineer (a model) reproduced that with a split that
+shifts, and got two leaders. Each process now bids for its voter, as a Paxos proposer does, and a member takes only a higher bid than the last. One that is
+outbid raises its bid and asks everyone again, so all members take the two in the same order. A second round of asking would have done too, but at every start.
+The first bid is the wall clock, so a restart needs that round only if the clock was set back. `NamesakesTest.aCopyAndItsOriginalThatStartTogetherMakeOneRegistry` shows it.
 
 ## What the first fix broke
 

@@ -15,12 +15,14 @@ empty or missing one for "no change since the first voters". The founder was the
 Before each snapshot, `MembershipFile` writes the file again if it is behind, and a failure cancels the snapshot and so the purge. A member
 that has a snapshot, and no membership in that file or its log, counts as damaged and is added anew.
 
-Counting every bad file as damage was rejected, since a full disk would then pass for an empty one again. The file has no checksum, so a
-flipped bit that leaves it readable is not noticed. The next election replaces it, unless the bit raised its index.
+Counting every bad file as damage was rejected, since a full disk would then pass for an empty one again.
+
+Ratis gives the file no checksum, and an engineer (a model) showed that a member went by a name with a flipped bit in it. `members.crc` is now written after it, at the cost of
+one sync for each election or change of members. A file that does not match counts as missing. One from an earlier release is trusted until the next election.
 
 ## Test
 
-`RecoveryTest.aFounderThatLostItsFileOfMembersDoesNotLeadAlone`, with the file emptied before the purge and after it.
+`RecoveryTest.aFounderThatLostItsFileOfMembersDoesNotLeadAlone`, with the file emptied before the purge and after it, and `aMemberWhoseFileOfMembersHasAFlippedBitDoesNotGoByIt`.
 
 ## Cost
 

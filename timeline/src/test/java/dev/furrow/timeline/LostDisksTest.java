@@ -200,6 +200,28 @@ class LostDisksTest {
   }
 
   @Test
+  void aWordThatOpenedAnEarlierGateMakesNoLoneMember() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stopAll();
+      Path word = Files.writeString(cluster.folder("n1").resolve("disk-is-intact"), "n3 is away");
+      cluster.start("n1");
+      await().atMost(PATIENCE).until(() -> !Files.exists(word));
+      cluster.stop("n1");
+
+      cluster.wipe("n2");
+      cluster.wipe("n3");
+      Stream.of("n2", "n3", "n1").forEach(cluster::start);
+      TestCluster.assertNoneLeads(cluster.nodes());
+
+      Files.writeString(word, "two burned down");
+      assertThat(cluster.node("n1").awaitCurrent().audit("recover_registry"))
+          .extracting(AuditEntry::reason)
+          .containsExactly("two burned down");
+    }
+  }
+
+  @Test
   void aWordMakesNoLoneMemberWhileTheOthersAreMerelySilent() throws Exception {
     try (var cluster = new TestCluster(root, 3).startAll()) {
       cluster.awaitOpenGates();

@@ -1,5 +1,6 @@
 package dev.furrow.timeline;
 
+import java.util.Map;
 import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -79,6 +80,48 @@ class NamesakesTest {
       await().atMost(PATIENCE).until(cluster.node("n2").awaitCurrent().timeline::fillsItsSeat);
       cluster.node("n2").noteInTheEnd("with the original");
       assertThat(cluster.node("n3").notes()).containsExactly("with the copy", "with the original");
+    }
+  }
+
+  /** Each is the last to ask one of the other members, and has a log that is long enough to lead. */
+  @Test
+  void aCopyAndItsOriginalThatStartTogetherMakeOneRegistry() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode leader = cluster.leader();
+      String name = leader.name;
+      String one = cluster.nodesBut(leader).getFirst().name;
+      Map<String, AtomicInteger> askedInVain =
+          Map.of(name, new AtomicInteger(), "copy", new AtomicInteger());
+      cluster.filter((from, to, _) -> from.equals(to));
+      cluster.stop(name);
+      Files.move(cluster.backUp(name), cluster.folder("copy"));
+
+      Set<String> first = Set.of(one, name);
+      cluster.filter(
+          (from, to, type) -> {
+            boolean passes = first.contains(from) == first.contains(to);
+            if (type.equals(Messages.INQUIRE) && askedInVain.containsKey(from)) {
+              // A gate no longer asks the member that has answered.
+              askedInVain.get(from).updateAndGet(times -> passes ? 0 : times + 1);
+            }
+            return passes;
+          });
+      cluster.start(name);
+      cluster.start("copy", name);
+      await().atMost(PATIENCE).until(() -> askedInVain.values().stream().allMatch(n -> n.get() > 2));
+
+      Set<String> second = Set.of(one, "copy");
+      cluster.filter((from, to, _) -> second.contains(from) == second.contains(to));
+      await()
+          .during(Duration.ofSeconds(8))
+          .atMost(PATIENCE)
+          .failFast("two leaders", () -> cluster.nodes().stream().filter(n -> n.timeline.isLeader()).count() > 1)
+          .until(() -> true);
+
+      cluster.stop("copy");
+      cluster.heal();
+      await().atMost(PATIENCE).until(cluster.node(name).awaitCurrent().timeline::fillsItsSeat);
     }
   }
 

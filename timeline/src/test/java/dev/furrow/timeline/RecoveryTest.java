@@ -1,5 +1,6 @@
 package dev.furrow.timeline;
 
+import java.time.Duration;
 import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -320,6 +321,28 @@ class RecoveryTest {
       cluster.heal();
       cluster.awaitVoters("n1", "n2", "n3");
       assertThat(founder.awaitCurrent().notes()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void aMemberWhoseFileOfMembersHasAFlippedBitDoesNotGoByIt() throws Exception {
+    try (var cluster = new TestCluster(root, 3, (_, s) -> s.withSnapshotEvery(20)).startAll()) {
+      List<Voter> before = cluster.awaitVoters("n1", "n2", "n3");
+      cluster.awaitOpenGates();
+      cluster.fillLog(cluster.node("n1"));
+      awaitPurge(cluster.folder("n2"));
+      cluster.stop("n2");
+      Path members = cluster.raftFile("n2", "raft-meta.conf");
+      Files.writeString(
+          members, Files.readString(members, ISO_8859_1).replace("n3.", "n7."), ISO_8859_1);
+
+      cluster.isolate("n2");
+      TestNode damaged = cluster.start("n2");
+      await()
+          .during(Duration.ofSeconds(3))
+          .until(() -> before.containsAll(damaged.timeline.voters()));
+      cluster.heal();
+      cluster.awaitVoters("n1", "n2", "n3");
     }
   }
 

@@ -84,6 +84,11 @@ public final class RecoveryGate {
     open = awaited().isEmpty();
   }
 
+  /** Waits for every voter again. */
+  public synchronized void forgetAnswers() {
+    answers.clear();
+  }
+
   /** Opens on the answers so far. Safe only if this disk has forgotten nothing. */
   public synchronized void trustDisk() {
     open = true;

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.member;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -22,9 +23,13 @@ public final class DiskOverride {
 
   private static final int MAX_REASON = 500;
 
+  /** The word may open the gate just before the other nodes have said that their disks are gone. */
+  private static final long SAME_OCCASION_NANOS = Duration.ofMinutes(2).toNanos();
+
   private final Path given;
   private final Path used;
   private final Path usedAlone;
+  private long usedAt = System.nanoTime() - SAME_OCCASION_NANOS;
 
   public DiskOverride(Path timelineFolder) {
     given = timelineFolder.resolve(FILE);
@@ -42,12 +47,14 @@ public final class DiskOverride {
       return false;
     }
     Files.move(given, used, StandardCopyOption.ATOMIC_MOVE);
+    usedAt = System.nanoTime();
     return true;
   }
 
-  /** Whether the word was given since the registry last worked. It then counts as used for this. */
+  /** Whether the word was given on this occasion. It then counts as used for this. */
   boolean useToCarryOnAlone() throws IOException {
-    for (Path word : List.of(given, used)) {
+    boolean justUsed = System.nanoTime() - usedAt < SAME_OCCASION_NANOS;
+    for (Path word : justUsed ? List.of(used, given) : List.of(given)) {
       if (reasonIn(word) != null) {
         Files.move(word, usedAlone, StandardCopyOption.ATOMIC_MOVE);
         try (FileChannel folder = FileChannel.open(word.toAbsolutePath().getParent())) {

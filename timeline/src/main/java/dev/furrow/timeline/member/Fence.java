@@ -1,5 +1,6 @@
 package dev.furrow.timeline.member;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -19,13 +20,17 @@ import java.util.function.UnaryOperator;
 /**
  * Carries Raft's messages, to and from only one process for each voter: the last to have asked this
  * node at its gate. A copy of a folder has the same disk id, but by the time that its gate opens,
- * every other voter has shut the original out. It is then no worse than a restored disk.
+ * every other voter has shut the original out. It is then no worse than a restored disk. A process
+ * must outbid the one before it, so two that ask at once can't each be the last at some voter.
  */
 final class Fence {
   private static final Duration RAFT_TIMEOUT = Duration.ofSeconds(2);
   private static final long UNKNOWN = 0;
 
+  private record Bid(long process, long amount) {}
+
   private final Surroundings node;
+  private final Map<Voter, Bid> bids = new ConcurrentHashMap<>();
   private final Map<Voter, Long> processes = new ConcurrentHashMap<>();
 
   /** When each voter last showed that it takes another process for this member. */
@@ -35,9 +40,21 @@ final class Fence {
     this.node = node;
   }
 
-  /** From now on, only that process speaks for the voter. */
-  void bind(Voter voter, long process) {
+  /**
+   * From now on, only that process speaks for the voter, unless another has bid as much.
+   *
+   * @param bid 0 from a release that makes none
+   * @return the other's bid, or null
+   */
+  synchronized @Nullable Long bind(Voter voter, long process, long bid) {
+    Bid highest = bids.get(voter);
+    if (highest == null || highest.amount() < bid) {
+      bids.put(voter, new Bid(process, bid));
+    } else if (highest.process() != process && bid != 0) {
+      return highest.amount();
+    }
     processes.put(voter, process);
+    return null;
   }
 
   /** Sends whichever process speaks for the voter back to its gate. */

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.member;
 
+import dev.furrow.core.Times;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.furrow.core.FurrowException;
@@ -28,28 +29,38 @@ final class Inquiries {
 
   /**
    * @param atGate the voter that this process is about to become, if any
+   * @param bid for that voter, at the {@link Fence}
    * @param asked all who are being asked
    */
-  record Question(NodeAddress address, long process, @Nullable Voter atGate, List<String> asked) {}
+  record Question(NodeAddress address, long process, @Nullable Voter atGate, long bid, List<String> asked) {}
 
   /**
    * @param addresses of those who are being asked, since several may have moved at once, and of the
    *     members that the report names
+   * @param rivalBid another process's, if the asker's was too low
    */
-  record Answer(DiskReport report, Map<String, NodeAddress> addresses) {}
+  record Answer(DiskReport report, Map<String, NodeAddress> addresses, @Nullable Long rivalBid) {}
 
   private final Surroundings node;
   private final Fence fence;
+
+  /** Any amount is safe. This one nearly always beats the node's earlier process at once. */
+  private long bid = Times.wallClock();
 
   Inquiries(Surroundings node, Fence fence) {
     this.node = node;
     this.fence = fence;
   }
 
+  /** It rises when a rival has bid more, which voids all earlier answers at the gate. */
+  long bid() {
+    return bid;
+  }
+
   /** Waits for the answers, and leaves out the nodes that give none. */
   Map<String, DiskReport> ask(List<String> nodes, @Nullable Voter atGate) {
     byte[] question =
-        Messages.encode(new Question(node.local().address(), node.process(), atGate, nodes));
+        Messages.encode(new Question(node.local().address(), node.process(), atGate, bid, nodes));
     Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
     nodes.forEach(n -> calls.put(n, node.peers().call(n, Messages.INQUIRE, question, TIMEOUT)));
     Map<String, DiskReport> reports = new HashMap<>();
@@ -57,7 +68,11 @@ final class Inquiries {
         (name, call) -> {
           byte[] bytes = call.exceptionally(_ -> Transport.EMPTY).join();
           if (bytes.length > 0) {
-            reports.put(name, read(bytes));
+            Answer answer = read(bytes);
+            reports.put(name, answer.report());
+            if (answer.rivalBid() instanceof Long rival) {
+              bid = Math.max(bid, rival + 1);
+            }
           }
         });
     if (reports.size() < nodes.size() && node.settings().contact() instanceof NodeAddress contact) {
@@ -67,10 +82,10 @@ final class Inquiries {
     return reports;
   }
 
-  private DiskReport read(byte[] bytes) {
+  private Answer read(byte[] bytes) {
     Answer answer = Messages.decode(bytes, Answer.class);
     answer.addresses().forEach((name, at) -> node.whereabouts().consider(new Peer(name, at)));
-    return answer.report();
+    return answer;
   }
 
   CompletableFuture<byte[]> answer(
@@ -83,20 +98,21 @@ final class Inquiries {
               if (!admitted) {
                 throw FurrowException.refused("another process has the name " + from);
               }
-              if (question.atGate() != null) {
-                fence.bind(question.atGate(), question.process());
-              }
-              return supplyAsync(() -> Messages.encode(answer(question, report.get())), mayBlock);
+              Long rivalBid =
+                  question.atGate() instanceof Voter voter
+                      ? fence.bind(voter, question.process(), question.bid())
+                      : null;
+              return supplyAsync(() -> Messages.encode(answer(question, report.get(), rivalBid)), mayBlock);
             });
   }
 
-  private Answer answer(Question question, DiskReport report) {
+  private Answer answer(Question question, DiskReport report, @Nullable Long rivalBid) {
     Set<String> wanted = new HashSet<>(question.asked());
     if (report.membership() instanceof Membership membership) {
       membership.voters().forEach(voter -> wanted.add(voter.node()));
     }
     Map<String, NodeAddress> addresses = new HashMap<>(node.peers().known());
     addresses.keySet().retainAll(wanted);
-    return new Answer(report, addresses);
+    return new Answer(report, addresses, rivalBid);
   }
 }

@@ -287,10 +287,15 @@ public final class Member implements AutoCloseable {
 
   private void askAt(RecoveryGate gate, long history) {
     List<Voter> awaited = gate.awaited();
+    long bid = inquiries.bid();
     Map<String, DiskReport> reports = inquiries.ask(nodesOf(awaited), self());
     if (DiskReport.answersOf(awaited, reports, history).containsValue(Standing.NOTHING)) {
       // That voter may have been replaced long ago, which any node may know.
       reports.putAll(inquiries.ask(everyNode(), self()));
+    }
+    if (inquiries.bid() != bid) {
+      gate.forgetAnswers();
+      return;
     }
     DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
     DiskReport.standingsIn(reports, history).forEach(gate::overhear);

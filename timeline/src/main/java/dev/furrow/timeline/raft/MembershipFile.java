@@ -1,5 +1,8 @@
 package dev.furrow.timeline.raft;
 
+import dev.furrow.core.Bytes;
+import java.util.zip.CRC32C;
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ratis's only record of the members once the log is purged. Ratis ignores a failure to write or
- * read it, and then goes by the first voters, of whom a founder may be the only one.
+ * read it, and then goes by the first voters, of whom a founder may be the only one. It gives the
+ * file no checksum, so one is kept beside it.
  */
 record MembershipFile(Path logFolder) {
   Path path() {
@@ -22,7 +26,11 @@ record MembershipFile(Path logFolder) {
   /** Null if it is missing, empty or damaged. */
   @Nullable LogEntryProto read() throws IOException {
     try {
-      LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(path()));
+      byte[] bytes = Files.readAllBytes(path());
+      if (Files.exists(checksumPath()) && !Arrays.equals(Files.readAllBytes(checksumPath()), checksum(bytes))) {
+        return null;
+      }
+      LogEntryProto entry = LogEntryProto.parseFrom(bytes);
       return entry.getConfigurationEntry().getPeersCount() > 0 ? entry : null;
     } catch (NoSuchFileException | InvalidProtocolBufferException e) {
       return null;
@@ -36,6 +44,22 @@ record MembershipFile(Path logFolder) {
     if (index >= 0 && index <= purgedThrough && (stored == null || stored.getIndex() < index)) {
       RaftFiles.replace(
           path(), LogProtoUtils.toLogEntryProto(membership, null, index).toByteArray());
+      seal();
     }
+  }
+
+  /** Call once the file is written. Until then it counts as damaged, and the log has its entry. */
+  void seal() throws IOException {
+    RaftFiles.replace(checksumPath(), checksum(Files.readAllBytes(path())));
+  }
+
+  private Path checksumPath() {
+    return logFolder.resolve("members.crc");
+  }
+
+  private static byte[] checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return new Bytes.Writer().int32((int) crc.getValue()).toArray();
   }
 }

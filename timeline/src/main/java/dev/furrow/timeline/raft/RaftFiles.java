@@ -58,9 +58,14 @@ final class RaftFiles {
             .flatMap(name -> SEGMENT.matcher(name).results())
             .sorted(comparingLong(name -> Long.parseLong(name.group(1))))
             .toList();
-    Log log = checkLog(current, segments, members.read(), firstVoters);
+    LogEntryProto applied = members.read();
+    Log log = checkLog(current, segments, applied, firstVoters);
     if (snapshotTerm > 0 && log.membership() == null) {
       throw new DamagedLogException(members.path() + " is damaged");
+    }
+    if (applied == null) {
+      // Ratis would go by whatever it can read.
+      Files.deleteIfExists(members.path());
     }
     long term = Math.max(snapshotTerm, log.term());
     String meta = names.contains(META) ? Files.readString(current.resolve(META), ISO_8859_1) : "";

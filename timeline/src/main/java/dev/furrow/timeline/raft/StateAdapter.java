@@ -1,5 +1,8 @@
 package dev.furrow.timeline.raft;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.furrow.core.FurrowException;
@@ -32,9 +35,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedState} as a Ratis state machine with one-file snapshots. */
 final class StateAdapter extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(StateAdapter.class);
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
   private volatile RaftServer.@Nullable Division member;
+  private volatile @Nullable MembershipFile members;
   private volatile boolean logFailed;
   private volatile boolean working;
   private volatile List<RaftPeerId> committedVoters = List.of();
@@ -68,6 +74,11 @@ final class StateAdapter extends BaseStateMachine {
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto membership) {
     committedVoters =
         membership.getPeersList().stream().map(peer -> RaftPeerId.valueOf(peer.getId())).toList();
+    try {
+      requireNonNull(members).seal();
+    } catch (IOException e) {
+      LOG.debug("The next snapshot writes the file of members again", e);
+    }
   }
 
   private <E extends Exception> void work(CheckedRunnable<E> task) throws E {
@@ -84,6 +95,7 @@ final class StateAdapter extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, disk);
     storage.init(disk);
+    members = new MembershipFile(disk.getStorageDir().getCurrentDir().toPath());
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
@@ -136,8 +148,7 @@ final class StateAdapter extends BaseStateMachine {
   private void writeSnapshot(TermIndex last) throws IOException {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     if (member instanceof RaftServer.Division running) {
-      new MembershipFile(running.getRaftStorage().getStorageDir().getCurrentDir().toPath())
-          .keep(running.getRaftConf(), last.getIndex());
+      requireNonNull(members).keep(running.getRaftConf(), last.getIndex());
     }
     RaftFiles.replace(file.toPath(), state.snapshot());
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
