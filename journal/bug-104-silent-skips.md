@@ -9,6 +9,6 @@
 | A new field's margin | `PastLagTest` |
 | The lag across an election in slow time | `SlowElectionTest` |
 | Cancelling a call on another node | `BatchThreadsTest` |
-| The three causes of [slow elections](failover.md#slow-elections) | None yet. They change only how long a pause is, which the fault runs measure. |
+| The three causes of [slow elections](failover.md#slow-elections) | `QuickElectionsTest` for the first and third. `RaftGroupTest` has the second, on a real member. A client sees only a pause that is half a second shorter, which a busy machine undoes. |
 
 **Cost.** `.ci/run` needs root, and a file system with direct reads.

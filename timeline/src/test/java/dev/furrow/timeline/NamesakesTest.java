@@ -1,6 +1,5 @@
 package dev.furrow.timeline;
 
-import java.util.Map;
 import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -83,7 +83,9 @@ class NamesakesTest {
     }
   }
 
-  /** Each is the last to ask one of the other members, and has a log that is long enough to lead. */
+  /**
+   * Each is the last to ask one of the other members, and has a log that is long enough to lead.
+   */
   @Test
   void aCopyAndItsOriginalThatStartTogetherMakeOneRegistry() throws Exception {
     try (var cluster = new TestCluster(root, 3).startAll()) {
@@ -109,14 +111,18 @@ class NamesakesTest {
           });
       cluster.start(name);
       cluster.start("copy", name);
-      await().atMost(PATIENCE).until(() -> askedInVain.values().stream().allMatch(n -> n.get() > 2));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> askedInVain.values().stream().allMatch(n -> n.get() > 2));
 
       Set<String> second = Set.of(one, "copy");
       cluster.filter((from, to, _) -> second.contains(from) == second.contains(to));
       await()
           .during(Duration.ofSeconds(8))
           .atMost(PATIENCE)
-          .failFast("two leaders", () -> cluster.nodes().stream().filter(n -> n.timeline.isLeader()).count() > 1)
+          .failFast(
+              "two leaders",
+              () -> cluster.nodes().stream().filter(n -> n.timeline.isLeader()).count() > 1)
           .until(() -> true);
 
       cluster.stop("copy");

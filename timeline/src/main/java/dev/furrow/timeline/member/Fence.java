@@ -1,6 +1,5 @@
 package dev.furrow.timeline.member;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Raft's messages, to and from only one process for each voter: the last to have asked this

@@ -1,9 +1,9 @@
 package dev.furrow.timeline.member;
 
-import dev.furrow.core.Times;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
 import dev.furrow.timeline.gate.Membership;
@@ -32,7 +32,8 @@ final class Inquiries {
    * @param bid for that voter, at the {@link Fence}
    * @param asked all who are being asked
    */
-  record Question(NodeAddress address, long process, @Nullable Voter atGate, long bid, List<String> asked) {}
+  record Question(
+      NodeAddress address, long process, @Nullable Voter atGate, long bid, List<String> asked) {}
 
   /**
    * @param addresses of those who are being asked, since several may have moved at once, and of the
@@ -102,7 +103,8 @@ final class Inquiries {
                   question.atGate() instanceof Voter voter
                       ? fence.bind(voter, question.process(), question.bid())
                       : null;
-              return supplyAsync(() -> Messages.encode(answer(question, report.get(), rivalBid)), mayBlock);
+              return supplyAsync(
+                  () -> Messages.encode(answer(question, report.get(), rivalBid)), mayBlock);
             });
   }
 

@@ -1,12 +1,12 @@
 package dev.furrow.timeline.raft;
 
 import dev.furrow.core.Bytes;
-import java.util.zip.CRC32C;
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
@@ -27,7 +27,8 @@ record MembershipFile(Path logFolder) {
   @Nullable LogEntryProto read() throws IOException {
     try {
       byte[] bytes = Files.readAllBytes(path());
-      if (Files.exists(checksumPath()) && !Arrays.equals(Files.readAllBytes(checksumPath()), checksum(bytes))) {
+      if (Files.exists(checksumPath())
+          && !Arrays.equals(Files.readAllBytes(checksumPath()), checksum(bytes))) {
         return null;
       }
       LogEntryProto entry = LogEntryProto.parseFrom(bytes);

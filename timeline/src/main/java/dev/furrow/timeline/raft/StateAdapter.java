@@ -1,9 +1,7 @@
 package dev.furrow.timeline.raft;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.FurrowException;
 import java.io.File;
@@ -32,6 +30,8 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Presents a {@link ReplicatedState} as a Ratis state machine with one-file snapshots. */
 final class StateAdapter extends BaseStateMachine {
