@@ -26,6 +26,10 @@ be plain after a restore, failed on 15 of 16 seeds. So it was taken out again, a
 comes within that time. Ending the gap that much later would keep it from being filled for an hour after every restore, since no load may reach into the future.
 `RestoreGapTest.aLostRowThatWasDatedAfterTheRestoreIsNotLostUnsaid` shows it, and is expected to fail.
 
+That is mended where it matters most. A table that raises `max_future` expects such rows, and with 30 days nearly any restore comes too soon. It gets a second gap, from the restore to `max_future` later,
+which starts accepted since no load can fill it yet. Its team must close one more gap. `RestoreGapTest.aTableThatExpectsRowsAheadIsDegradedUntilItsTeamHasSentThemAgain` shows it.
+With the default, the loss takes a restore within an hour of the last write. The same gap there would leave every HTTP table `degraded` after its gap was filled as the manual says.
+
 The random histories also found that a gap which now starts at the source's `origin` refused a total read before that origin, which has no rows to lose. It is
 whole from the upgrade on (`WholeOrMarkedTest.aGapFromTheOriginTakesNothingFromATotalBeforeIt`).
 
@@ -49,6 +53,10 @@ So no rule is right in B and keeps the promise in A. That covers the rules that 
 | Refuse batches until a new backup covers them, or copy each to the backup | Corrections would depend on a second store's being up. That is continuous archiving, a feature that Furrow lacks. |
 | An option that marks everything | It is right only if the operator knows to give it, who could as well repeat the patch. |
 
-The same holds with "its first HTTP row" for a Kafka table in place of the patch. A recovery from one disk is new in 0.3.0, so nothing was promised for its A, and it marks both.
+The same holds with "its first HTTP row" for a Kafka table in place of the patch. It holds for a row that is dated past the restore too, where A's promise is that a load of the gap's range
+makes values whole at once: no load may reach into the future, so the operator's load is the same in both. Only a new kind of load, which adds rows past the range that it owns, would escape that.
+The store's summaries, comparisons and counts of hidden rows all assume that there is none, so it was not built.
+
+A recovery from one disk is new in 0.3.0, so nothing was promised for its A, and it marks both.
 
 This is a trade-off, and [the guarantees](../docs/guarantees.md#their-limits) state it: a restore goes back to the backup's instant, and whoever published a later batch repeats it.

@@ -13,6 +13,7 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +68,7 @@ final class RestoreRules {
       decision.change(new Change.PutLoad(load.abandoned(decision.time)));
     }
     if (decision.since(Edition.SECOND)) {
-      openGaps(decision, cluster, backupTime);
+      openGaps(decision, cluster, backupTime, command.thorough());
     }
     decision.audit(
         "restore",
@@ -105,9 +106,7 @@ final class RestoreRules {
             command.thorough()
                 ? anyRowsTime(decision.catalog.history(table.id()), lost)
                 : atRisk(table, lost);
-        var word =
-            new Gap.Acceptance(decision.time, range, decision.actor.name(), command.reason());
-        var first = new Gap.Version(decision.time, range, command.after(), detail, word);
+        var first = accepted(decision, range, lost, detail, command.reason());
         String key = "recovery " + lost.to();
         decision.change(
             new Change.PutGap(new Gap(id++, table.id(), key, cause, List.of(first), Times.NEVER)));
@@ -133,8 +132,20 @@ final class RestoreRules {
 
   /** Any table may have lost a load or a patch, or rows that were dated ahead. */
   private static TimeRange anyRowsTime(TableHistory history, TimeRange lost) {
-    long ahead = Math.min(Times.of(history.table().schema().maxFuture()), FURTHEST_AHEAD);
-    return new TimeRange(Math.min(history.start(lost.to()), lost.from()), lost.to() + ahead);
+    long first = Math.min(history.start(lost.to()), lost.from());
+    return new TimeRange(first, ahead(history.table(), lost).to());
+  }
+
+  /** The event times after a loss that its rows may have had. */
+  private static TimeRange ahead(Table table, TimeRange lost) {
+    long lead = Math.min(Times.of(table.schema().maxFuture()), FURTHEST_AHEAD);
+    return new TimeRange(lost.to(), lost.to() + lead);
+  }
+
+  private static Gap.Version accepted(
+      Decision decision, TimeRange range, TimeRange lost, String detail, String reason) {
+    var word = new Gap.Acceptance(decision.time, range, decision.actor.name(), reason);
+    return new Gap.Version(decision.time, range, lost.from() - 1, detail, word);
   }
 
   static Result report(Decision decision, Command.ReportHttpRows command) {
@@ -149,11 +160,20 @@ final class RestoreRules {
    * A topic is read again from the backup's offsets, but nothing repeats a request. Its rows may
    * have had any event time that the stream vouches for.
    */
-  private static void openGaps(Decision decision, ClusterRecord cluster, String backupTime) {
+  private static void openGaps(
+      Decision decision, ClusterRecord cluster, String backupTime, boolean thorough) {
     TimeRange lost = cluster.lost().getLast();
     long id = cluster.numberAfter(decision.catalog.lastGapId());
     String detail = "rows sent over HTTP after " + backupTime + " are not in the backup";
     for (Table table : decision.catalog.tables()) {
+      if (thorough && table.takesHttpRows() && expectsRowsAhead(table)) {
+        // No load can fill this yet, so it is a gap of its own, and stops no score.
+        var first = accepted(decision, ahead(table, lost), lost, detail, "none may be dated ahead");
+        String key = "ahead of restore " + lost.to();
+        decision.change(
+            new Change.PutGap(
+                new Gap(id++, table.id(), key, Gap.Cause.RESTORE, List.of(first), Times.NEVER)));
+      }
       if (table.takesHttpRows()) {
         GapRules.add(
             decision,
@@ -166,6 +186,11 @@ final class RestoreRules {
             detail);
       }
     }
+  }
+
+  /** The default only allows for wrong clocks. */
+  private static boolean expectsRowsAhead(Table table) {
+    return table.schema().maxFuture().compareTo(TableSchema.DEFAULT_MAX_FUTURE) > 0;
   }
 
   private static TimeRange atRisk(Table table, TimeRange lost) {

@@ -43,9 +43,10 @@ class RestoreGapTest {
   private static final Payments LAGGING = new Payments("lagging");
   private static final Payments UNSETTLED = new Payments("unsettled");
   private static final Payments AHEAD = new Payments("ahead");
+  private static final Payments SCHEDULED = new Payments("scheduled");
   private static final long LEAD = 55 * Times.MINUTE;
   private static final List<Payments> ALL =
-      List.of(LOADED, ACCEPTED, RESENT, LAGGING, UNSETTLED, AHEAD);
+      List.of(LOADED, ACCEPTED, RESENT, LAGGING, UNSETTLED, AHEAD, SCHEDULED);
   private static final ScoreRequest SCORE = ScoreRequest.of("risk", BORROWER);
   private static final String PROFILE_AND_GATE =
       """
@@ -70,7 +71,8 @@ class RestoreGapTest {
     Cli before = CLUSTER.cli();
     for (Payments payments : ALL) {
       String watermark = payments.equals(LAGGING) ? "event_time" : "caught_up";
-      before.write("definitions/" + payments.name() + ".yaml", payments.definition(watermark));
+      String rules = watermark + (payments.equals(SCHEDULED) ? ", max_future: 30d" : "");
+      before.write("definitions/" + payments.name() + ".yaml", payments.definition(rules));
     }
     before.write("definitions/more.yaml", PROFILE_AND_GATE);
     before.json("apply", "definitions");
@@ -94,7 +96,9 @@ class RestoreGapTest {
       correction.stage(
           Body.json(List.of(Map.of("borrower", 1, "at", Times.format(YESTERDAY), "amount", 2))));
       correction.publish();
-      original.write(AHEAD.name(), Payments.events(5, 6, lostAt + LEAD - Times.MINUTE));
+      for (Payments early : List.of(AHEAD, SCHEDULED)) {
+        original.write(early.name(), Payments.events(5, 6, lostAt + LEAD - Times.MINUTE));
+      }
       List.of(LAGGING, UNSETTLED)
           .forEach(late -> original.write(late.name(), Payments.events(5, 6, YESTERDAY - 1)));
       ALL.forEach(payments -> original.write(payments.name(), Payments.events(3, 5, lostAt)));
@@ -242,17 +246,9 @@ class RestoreGapTest {
   @Test
   @KnownBug(failsWith = "the row that was dated ahead")
   void aLostRowThatWasDatedAfterTheRestoreIsNotLostUnsaid() {
-    JsonNode gap = gap("ahead");
-    Load load =
-        client.begin(LoadRequest.load("ahead", new TimeRange(time(gap, "from"), time(gap, "to"))));
-    load.stage(Payments.events(0, 3, YESTERDAY));
-    load.stage(Payments.events(3, 5, lostAt));
-    load.publish();
+    fillTheGap(AHEAD);
 
-    Reading.Value count =
-        client
-            .read(ReadRequest.of(BORROWER, List.of(AHEAD.count())).withEventTime(lostAt + LEAD))
-            .get(AHEAD.count());
+    Reading.Value count = countAhead(AHEAD);
 
     assertThat(
             count.status() == Reading.Status.PRESENT
@@ -260,6 +256,35 @@ class RestoreGapTest {
                 && count.value().asInt() != 6)
         .as("a count of %s passes as whole without the row that was dated ahead", count.value())
         .isFalse();
+  }
+
+  @Test
+  void aTableThatExpectsRowsAheadIsDegradedUntilItsTeamHasSentThemAgain() {
+    fillTheGap(SCHEDULED);
+    assertThat(countAhead(SCHEDULED).value().asInt()).isEqualTo(5);
+    assertThat(countAhead(SCHEDULED).degraded()).isTrue();
+
+    client.write("scheduled", Payments.events(5, 6, lostAt + LEAD - Times.MINUTE));
+    JsonNode ahead = client.get("/v1/gaps?target=scheduled").at("/gaps/1/id");
+    cli.json("gaps", "close", ahead, "--reason", "sent again");
+
+    assertThat(countAhead(SCHEDULED).value().asInt()).isEqualTo(6);
+    assertThat(countAhead(SCHEDULED).degraded()).isFalse();
+  }
+
+  private static void fillTheGap(Payments payments) {
+    JsonNode gap = gap(payments.name());
+    TimeRange range = new TimeRange(time(gap, "from"), time(gap, "to"));
+    Load load = client.begin(LoadRequest.load(payments.name(), range));
+    load.stage(Payments.events(0, 3, YESTERDAY));
+    load.stage(Payments.events(3, 5, lostAt));
+    load.publish();
+  }
+
+  private static Reading.Value countAhead(Payments payments) {
+    return client
+        .read(ReadRequest.of(BORROWER, List.of(payments.count())).withEventTime(lostAt + LEAD))
+        .get(payments.count());
   }
 
   /** Registers a version for each feature, and has it pass its gate. */

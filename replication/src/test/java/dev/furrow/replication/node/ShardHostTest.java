@@ -29,6 +29,7 @@ import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -374,11 +375,7 @@ class ShardHostTest {
 
   @Test
   void aCopyThatHasFlushedRowsWhichTheRegistryLostStops() throws IOException {
-    cluster.found(1, 3, "a", "b", "c");
-    byte[] older = cluster.snapshot();
-    long accepted = write("a", 10).acceptedAt();
-    Futures.await(Futures.await(cluster.host("a").awaitReadable(0, accepted, PATIENCE)).flush());
-    loseAllButA(older);
+    recoverBehindAFlush();
     cluster.start("b");
     cluster.start("c");
     cluster.makePrimary(0, "b");
@@ -391,6 +388,26 @@ class ShardHostTest {
         .dontCatchUncaughtExceptions()
         .atMost(PATIENCE)
         .untilAsserted(() -> assertThat(failureOf(send("a", 1))).hasMessageContaining("stopping"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the survivor that flushed")
+  void aCopyThatHasFlushedRowsWhichTheRegistryLostCarriesOn() throws IOException {
+    recoverBehindAFlush();
+    for (String node : List.of("a", "b", "c")) {
+      cluster.start(node);
+    }
+    cluster.makePrimary(0, "a");
+
+    assertThat(send("a", 1)).as("the survivor that flushed").succeedsWithin(Duration.ofSeconds(10));
+  }
+
+  private void recoverBehindAFlush() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    byte[] older = cluster.snapshot();
+    long accepted = write("a", 10).acceptedAt();
+    Futures.await(Futures.await(cluster.host("a").awaitReadable(0, accepted, PATIENCE)).flush());
+    loseAllButA(older);
   }
 
   private boolean hasLogged(String node, ShardWrite write) throws IOException {
