@@ -1,5 +1,6 @@
 package dev.furrow.cli;
 
+import java.util.List;
 import dev.furrow.client.Body;
 import dev.furrow.client.Receipt;
 import dev.furrow.core.EntityKey;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 final class Upload {
   private static final int LANES = 8;
   private static final long BATCH_BYTES = 4 << 20;
-  private static final Receipt NOTHING = new Receipt(Times.BEGINNING, 0, 0, null);
+  private static final Receipt NOTHING = new Receipt(Times.BEGINNING, 0, 0, null, List.of());
 
   private final Function<RowBatch, Supplier<Body>> encoding;
   private final Function<Body, CompletableFuture<Receipt>> write;

@@ -1,5 +1,6 @@
 package dev.furrow.client;
 
+import tools.jackson.databind.PropertyNamingStrategies;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -28,6 +29,7 @@ public record Body(String contentType, byte[] bytes) {
   private static final JsonMapper CALLS =
       Json.MAPPER
           .rebuild()
+          .propertyNamingStrategy(new FieldNames())
           .enumNamingStrategy(Body::enumName)
           .disable(SerializationFeature.WRAP_EXCEPTIONS)
           .addModule(
@@ -42,6 +44,16 @@ public record Body(String contentType, byte[] bytes) {
           .rebuild()
           .changeDefaultPropertyInclusion(all -> all.withValueInclusion(JsonInclude.Include.ALWAYS))
           .build();
+
+  /** Jackson's snake case would drop the underscore of a retraction's mark. */
+  private static final class FieldNames extends PropertyNamingStrategies.SnakeCaseStrategy {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    protected String translate(String name) {
+      return name.equals("_deleted") ? name : super.translate(name);
+    }
+  }
 
   /** Any value that Jackson can write, such as a record, a map, or a list of rows. */
   public static Body json(Object value) {

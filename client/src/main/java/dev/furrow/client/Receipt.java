@@ -1,5 +1,7 @@
 package dev.furrow.client;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.furrow.core.Micros;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hiddenRows how many of them count for nothing, since a load or import owns their times
  * @param warning what to do about those, or which shards a heartbeat has not reached
+ * @param undeclaredFields names in the rows that the table lacks, and that were ignored
  */
 public record Receipt(
-    @Micros long acceptedAt, long rows, long hiddenRows, @Nullable String warning) {
+    @Micros long acceptedAt, long rows, long hiddenRows, @Nullable String warning, List<String> undeclaredFields) {
+  public Receipt {
+    undeclaredFields = undeclaredFields == null ? List.of() : undeclaredFields;
+  }
 
   /** One receipt for the rows of both. */
   public Receipt plus(Receipt other) {
@@ -18,6 +24,7 @@ public record Receipt(
         Math.max(acceptedAt, other.acceptedAt),
         rows + other.rows,
         hiddenRows + other.hiddenRows,
-        warning == null ? other.warning : warning);
+        warning == null ? other.warning : warning,
+Stream.concat(undeclaredFields.stream(), other.undeclaredFields.stream()).distinct().toList());
   }
 }

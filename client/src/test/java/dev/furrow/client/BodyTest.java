@@ -1,5 +1,6 @@
 package dev.furrow.client;
 
+import dev.furrow.core.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +22,22 @@ class BodyTest {
   @Test
   void aRecordsNullIsSentAsANull() {
     assertThat(json(new Payment(7, null))).isEqualTo("[{\"borrower_id\":7,\"amount\":null}]");
+  }
+
+  @Test
+  void aRecordCanRetract() {
+    record Retraction(int borrowerId, boolean _deleted) {}
+
+    assertThat(json(new Retraction(7, true))).contains("\"_deleted\":true", "borrower_id");
+  }
+
+  @Test
+  void aReceiptNamesTheFieldsThatWereIgnored() {
+    String answer = "{\"accepted_at\": \"2026-03-14T09:30:22Z\", \"rows\": 1%s}";
+    Receipt plain = Json.MAPPER.readValue(answer.formatted(""), Receipt.class);
+    Receipt noted = Json.MAPPER.readValue(answer.formatted(", \"undeclared_fields\": [\"fees30d\"]"), Receipt.class);
+
+    assertThat(plain.plus(noted).plus(noted).undeclaredFields()).containsExactly("fees30d");
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A Java record's retraction did nothing
+
+**Who found it.** A tester (a model).
+
+**How it showed.** A record with `_deleted` true was acknowledged, and the event still counted.
+
+**Cause.** Jackson's snake case drops a leading underscore. The node answered that it had ignored `deleted`, but `Receipt` had no place for that.
+
+**Fix.** That name is sent as it is, and `Receipt` has `undeclaredFields`.
+
+**Test.** `BodyTest.aRecordCanRetract`.
+
+**Cost.** `Receipt` has one more component.
