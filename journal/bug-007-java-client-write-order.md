@@ -19,3 +19,6 @@ client's timeout to return, after the writes that it waits for. Speed was not me
 in `7a663c9`. Without the schema no rows can be told apart, so each write waited for all earlier ones, and then took its own timeout. Writes of one row did the same.
 Now a write that has waited for its whole timeout fails unsent if the one before it failed for want of a node, so none takes much over two timeouts in an outage.
 Counting every timeout from the call would have failed long lines on a healthy cluster. `OrderOfWritesTest` has the case.
+
+**In Python.** A tester (a model) interrupted an `ingest` whose bytes were delayed, and corrected the row. The abandoned value won five times of five. The client waited out the deadline only after a
+failure of the network. It now does after any exception, so Ctrl-C takes about 2 s more; a second one ends the wait. `test_nor_does_an_interrupted_one` shows it.

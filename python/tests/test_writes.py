@@ -1,5 +1,7 @@
+import signal
+import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -21,6 +23,7 @@ class LateCourier(HTTPServer):
         super().__init__(("127.0.0.1", 0), Carrier)
         self.node = httpx.Client(base_url=f"http://127.0.0.1:{node.port}")
         self.kept: httpx.Request | None = None
+        self.on_keeping: Callable[[], object] = lambda: None
 
 
 class Carrier(BaseHTTPRequestHandler):
@@ -33,6 +36,7 @@ class Carrier(BaseHTTPRequestHandler):
         )
         if self.path.endswith("/rows") and self.server.kept is None:
             self.server.kept = request
+            self.server.on_keeping()
             return
         answer = self.server.node.send(request)
         self.send_response(answer.status_code)
@@ -82,6 +86,33 @@ def test_an_abandoned_attempt_does_not_undo_a_correction(
 
     assert client.read(1, ["limits@v1:amount"])["limits@v1:amount"].value == 200
     assert late.json()["error"]["code"] == "expired"
+
+
+def test_nor_does_an_interrupted_one(client: furrow.Client, node: Node, courier: LateCourier) -> None:
+    caller = threading.get_ident()
+    courier.on_keeping = lambda: signal.pthread_kill(caller, signal.SIGUSR1)
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with (
+        furrow.Client(f"http://127.0.0.1:{courier.server_port}", node.token) as distant,
+        pytest.raises(KeyboardInterrupt),
+    ):
+        distant.ingest("limits@v1", row(300))
+    signal.signal(signal.SIGUSR1, before)
+    client.ingest("limits@v1", row(400))
+
+    assert courier.kept is not None
+    courier.node.send(courier.kept)
+
+    assert client.read(1, ["limits@v1:amount"])["limits@v1:amount"].value == 400
+
+
+def test_a_frozen_node_is_given_no_call(node: Node) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        with furrow.Client(f"http://127.0.0.1:{frozen.getsockname()[1]},{node.url}", node.token) as caller:
+            caller.read(1, ["limits@v1:amount"])
+
+        with frozen.accept()[0] as first:
+            assert first.recv(100).startswith(b"GET /health ")
 
 
 def test_rows_that_a_load_hides_are_reported(client: furrow.Client) -> None:

@@ -24,6 +24,7 @@ _GATEWAY_FAILURES = {502, 503, 504}
 _PASSING = {"expired", "overloaded", "unavailable", "outcome_unknown"}
 _TELLING = {"unavailable": 0, "outcome_unknown": 2}
 _CONNECT_SECONDS = 2.0
+_PROBE_SECONDS = 1.0
 _PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 0.5
 _WRITE_SECONDS = 2.0
@@ -44,11 +45,21 @@ class _PerProcess:
         self.pid = os.getpid()
         self.nodes = Rotation([url.rstrip("/") for url in urls])
         self.budget = RetryBudget()
+        self.heard_at: dict[str, float] = {}
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
             verify=tls,
             event_hooks={"request": [_name_request], "response": [_require_own_answer]},
         )
+
+    def is_frozen(self, url: str, patience: float) -> bool:
+        """A frozen node takes connections, and would hold a call for all of its wait."""
+        if len(self.nodes.in_order()) > 1 and time.monotonic() > self.heard_at.get(url, 0) + _PROBE_SECONDS:
+            try:
+                self.http.get(url + "/health", timeout=patience)
+            except httpx.TransportError as error:
+                return isinstance(error, httpx.ReadTimeout | httpx.ConnectTimeout)
+        return False
 
 
 class Connection:
@@ -111,15 +122,25 @@ class Connection:
         header = {"Furrow-Deadline": deadline.isoformat()}
         earlier = len(failures)
         try:
-            receipt: Json = self._attempts("POST", target, content, header, failures).json()
-            return receipt
-        finally:
-            if any(failure.code == "outcome_unknown" for failure in failures[earlier:]):
-                time.sleep(max(0, passes_at - time.monotonic()))
-                # If no node can say, it has passed by this machine's steady clock at least.
-                with suppress(FurrowError):
-                    while self._time_in(0) < deadline:
-                        time.sleep(_PAUSE_SECONDS)
+            try:
+                receipt: Json = self._attempts("POST", target, content, header, failures).json()
+                return receipt
+            finally:
+                if any(failure.code == "outcome_unknown" for failure in failures[earlier:]):
+                    self._wait_out(deadline, passes_at)
+        except FurrowError:
+            raise
+        except BaseException:
+            # Ctrl-C, or a task's time limit, leaves an attempt on its way too.
+            self._wait_out(deadline, passes_at)
+            raise
+
+    def _wait_out(self, deadline: datetime, passes_at: float) -> None:
+        time.sleep(max(0, passes_at - time.monotonic()))
+        # If no node can say, it has passed by this machine's steady clock at least.
+        with suppress(FurrowError):
+            while self._time_in(0) < deadline:
+                time.sleep(_PAUSE_SECONDS)
 
     def _time_in(self, seconds: float) -> datetime:
         """The cluster's time after that much real time."""
@@ -154,6 +175,10 @@ class Connection:
         own.budget.earn()
         while True:
             for url in own.nodes.in_order():
+                if not lookup and own.is_frozen(url, _PROBE_SECONDS * pause / _PAUSE_SECONDS):
+                    failures.append(FurrowError("unavailable", f"{url} did not answer a probe"))
+                    own.nodes.leave(url)
+                    continue
                 if not free:
                     if not own.budget.spend(lookup=lookup):
                         if lookup:
@@ -171,6 +196,7 @@ class Connection:
                     # Getting past the nodes that are down takes the first round, at most.
                     free = pause == _PAUSE_SECONDS
                     continue
+                own.heard_at[url] = time.monotonic()
                 if response.is_success:
                     own.budget.refund(retries_paid)
                     if lookup:

@@ -1,6 +1,5 @@
 package dev.furrow.cli;
 
-import java.util.List;
 import dev.furrow.client.Body;
 import dev.furrow.client.Receipt;
 import dev.furrow.core.EntityKey;
@@ -11,6 +10,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.files.RowBatcher;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;

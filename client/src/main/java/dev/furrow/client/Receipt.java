@@ -1,8 +1,8 @@
 package dev.furrow.client;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.furrow.core.Micros;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param undeclaredFields names in the rows that the table lacks, and that were ignored
  */
 public record Receipt(
-    @Micros long acceptedAt, long rows, long hiddenRows, @Nullable String warning, List<String> undeclaredFields) {
+    @Micros long acceptedAt,
+    long rows,
+    long hiddenRows,
+    @Nullable String warning,
+    List<String> undeclaredFields) {
   public Receipt {
     undeclaredFields = undeclaredFields == null ? List.of() : undeclaredFields;
   }
@@ -25,6 +29,8 @@ public record Receipt(
         rows + other.rows,
         hiddenRows + other.hiddenRows,
         warning == null ? other.warning : warning,
-Stream.concat(undeclaredFields.stream(), other.undeclaredFields.stream()).distinct().toList());
+        Stream.concat(undeclaredFields.stream(), other.undeclaredFields.stream())
+            .distinct()
+            .toList());
   }
 }

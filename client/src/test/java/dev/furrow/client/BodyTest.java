@@ -1,12 +1,12 @@
 package dev.furrow.client;
 
-import dev.furrow.core.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.time.DayOfWeek;
@@ -35,7 +35,9 @@ class BodyTest {
   void aReceiptNamesTheFieldsThatWereIgnored() {
     String answer = "{\"accepted_at\": \"2026-03-14T09:30:22Z\", \"rows\": 1%s}";
     Receipt plain = Json.MAPPER.readValue(answer.formatted(""), Receipt.class);
-    Receipt noted = Json.MAPPER.readValue(answer.formatted(", \"undeclared_fields\": [\"fees30d\"]"), Receipt.class);
+    Receipt noted =
+        Json.MAPPER.readValue(
+            answer.formatted(", \"undeclared_fields\": [\"fees30d\"]"), Receipt.class);
 
     assertThat(plain.plus(noted).plus(noted).undeclaredFields()).containsExactly("fees30d");
   }
