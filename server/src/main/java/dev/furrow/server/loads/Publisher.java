@@ -24,7 +24,7 @@ final class Publisher {
   /** Comparisons to try while other loads keep changing the range. */
   private static final int ATTEMPTS = 8;
 
-  private record Options(
+  record Options(
       boolean dryRun,
       @Nullable Double maxRemoved,
       boolean hidePatches,
