@@ -31,3 +31,6 @@ differently, are refused. The new cases of `test_served_scores.py` failed before
 `encode_targets` is a converter of our own, which gives each category's number exactly, and treats a null as the category that the library makes of it. Writing it showed that both it and `OneHotEncoder`
 read a row in 32 bits before a linear model, so that the unknown category 33554433 was scored as 33554432. A pipeline with a category that 32 bits can't tell apart is now converted in doubles.
 `test_a_target_encoder_is_served` and `test_a_large_category_is_told_from_its_neighbour` failed before. Cost: a comparison for each category, where there was a look-up; not measured.
+
+**Three more.** A tester (a model) tried 73 models on kinds of value that training lacked. XGBoost's dump rounds the thresholds of integer columns, so 2.5 scored 0.629 for 0.382; the copy that is converted now has no types.
+A `OneHotEncoder` with `min_frequency` and no rare category went to skl2onnx's converter, which truncates; it now goes to ours. `Normalizer("max")` takes no absolute value in ONNX, and is refused. Each has a case in `test_served_scores.py`.

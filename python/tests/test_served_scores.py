@@ -96,6 +96,26 @@ def test_a_fraction_among_categories_is_read_as_the_library_reads_it(client: fur
     assert_served_as_its_own(client, trees, sample, rows, categorical_feature=[1])
 
 
+@pytest.mark.parametrize("unknown", ["ignore", "infrequent_if_exist"])
+def test_so_it_is_by_an_encoder_that_found_no_rare_category(client: furrow.Client, unknown: str) -> None:
+    sample = pd.DataFrame({"months": 0.0, "debt": np.where(np.arange(100) < 10, 9.0, 7.0 + LABELS)})
+    rows = pd.DataFrame({"months": 0.0, "debt": [7, 7.5, 8, 9, 9.5]}, index=range(2_000, 2_005))
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+    encoder = OneHotEncoder(handle_unknown=unknown, min_frequency=2, drop="first")
+
+    assert_served_as_its_own(client, make_pipeline(encoder, LogisticRegression()), sample, rows)
+
+
+def test_xgboost_keeps_its_thresholds_between_whole_numbers(client: furrow.Client) -> None:
+    sample = pd.DataFrame({"months": 0, "debt": 7 + LABELS})
+    rows = pd.DataFrame({"months": 0.0, "debt": [7.25, 7.5, 7.75]}, index=range(3_000, 3_003))
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+
+    assert_served_as_its_own(
+        client, XGBClassifier(n_estimators=2, tree_method="exact", n_jobs=1), sample, rows
+    )
+
+
 @pytest.mark.parametrize(
     "steps",
     [
@@ -169,6 +189,7 @@ def test_a_scaler_that_is_hidden_before_a_tree_is_refused(client: furrow.Client)
         KNeighborsClassifier(),
         LGBMClassifier(n_estimators=2, zero_as_missing=True, n_jobs=1, verbose=-1),
         make_pipeline(Normalizer(), DecisionTreeClassifier()),
+        make_pipeline(Normalizer("max"), LogisticRegression()),
         VotingClassifier(
             [("card", make_pipeline(KBinsDiscretizer(2, encode="ordinal"), LogisticRegression()))],
             voting="soft",
@@ -183,6 +204,7 @@ def test_a_scaler_that_is_hidden_before_a_tree_is_refused(client: furrow.Client)
         "neighbours",
         "zeros",
         "normalized tree",
+        "normalized by the greatest",
         "wrapped bins",
     ],
 )

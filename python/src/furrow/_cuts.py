@@ -41,7 +41,8 @@ def _one_hot(scope: Any, operator: Any, container: Any) -> None:
     from skl2onnx.operator_converters.one_hot_encoder import convert_sklearn_one_hot_encoder
 
     encoder = operator.raw_operator
-    if encoder.handle_unknown == "error" or encoder._infrequent_enabled:
+    pools = any(rare is not None for rare in getattr(encoder, "infrequent_categories_", ()))
+    if encoder.handle_unknown == "error" or pools:
         convert_sklearn_one_hot_encoder(scope, operator, container)
         return
     ranges = [

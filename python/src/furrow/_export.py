@@ -141,6 +141,7 @@ def _xgboost(model: Any, columns: list[str]) -> Exported:
     _require_order(booster.feature_names, columns)
     _require_no_categories("c" in (booster.feature_types or ()))
     booster.feature_names = None  # The converter knows features only as f0, f1 and so on.
+    booster.feature_types = None  # It would round the thresholds of whole numbers.
     graph = convert_xgboost(unnamed, initial_types=_row_type(columns), target_opset=_OPSET)
     if is_booster:
         return _exported(graph, model.inplace_predict)

@@ -45,6 +45,8 @@ def require_faithful(model: Any, last: Any) -> None:
             advice = "use it by itself, or as a Pipeline's last step"
         elif name == "MaxAbsScaler" and getattr(part, "clip", False):
             advice = "use a MinMaxScaler to clip"
+        elif name == "Normalizer" and part.norm == "max":
+            advice = 'use norm="l1" or "l2"'
         elif name == "OrdinalEncoder":
             advice = "use a OneHotEncoder, or the numbers themselves"
         elif name == "IsotonicRegression":
