@@ -14,8 +14,8 @@ every producer had sent a heartbeat since the change. And after a change to `eve
 **Test:** `WatermarkChangesTest`.
 
 **Cost:** after a topic gains a producer, it is stale for two seconds and until every producer has passed that moment by one, whatever lag a model tolerates.
-A new lane may still hold the last promise of a producer that an earlier release dropped.
 
-**Still open:** that last cost is a wrong answer. A tester (a model) dropped a producer under 0.2.0, upgraded, and added another. It had the dropped one's last heartbeat in
-place of `complete_from`, so a model with `tolerate_lag` was `degraded`, not refused. Earlier editions did not record how many lanes there had been, so
-`StreamSettings` counts only the present producers. No fix was tried. `FormerProducersTest.alsoIfAnEarlierEditionDroppedTheOther` shows the lane being given out again.
+**Attempt to break it.** A tester (a model) dropped a producer under 0.2.0, upgraded, and added another. It had the dropped one's last heartbeat in
+place of `complete_from`, so a model with `tolerate_lag` was `degraded`, not refused. Earlier releases kept no count of lanes, but allowed at most 1,000 producers. So in a table
+from before the upgrade, new lanes now start at 1,000. Each copy of a shard then keeps 1,000 empty lanes for that table.
+`FormerProducersTest.alsoIfAnEarlierEditionDroppedTheOther` failed without that.

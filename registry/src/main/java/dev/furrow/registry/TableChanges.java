@@ -297,7 +297,8 @@ final class TableChanges {
         && kafka.startTime(before.createdAt()) < old.kafka().startTime(before.createdAt())) {
       requireNothingSkipped(before);
     }
-    return old.followedBy(kafka, rule, decision.time)
+    boolean isOld = !decision.catalog.cluster().isUpgraded(before.createdAt());
+    return old.followedBy(kafka, rule, decision.time, isOld)
         .withOptional(setting("optional", old.optional(), declared.optional(), edits));
   }
 

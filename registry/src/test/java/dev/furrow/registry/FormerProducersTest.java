@@ -3,13 +3,20 @@ package dev.furrow.registry;
 import static dev.furrow.registry.Harness.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.testing.KnownBug;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.core.Times;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A lane keeps its greatest heartbeat, so a new producer must not get a dropped one's. */
 class FormerProducersTest {
-  private final Harness cluster = new Harness();
+  private static final Command CREATE =
+      new Command.CreateCluster(
+          "test", 1, 1, List.of(new NodeRecord("only", "host", 1, "", false)), "1".repeat(64));
+
+  private final Registry registry = new Registry();
+  private long clock = Harness.START;
 
   @Test
   void aNewProducerGetsALaneOfItsOwn() {
@@ -17,14 +24,15 @@ class FormerProducersTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the new producer's lane")
   void alsoIfAnEarlierEditionDroppedTheOther() {
     assertNoLaneIsInherited(Edition.SECOND);
   }
 
   private void assertNoLaneIsInherited(Edition dropping) {
+    submit(Actor.CLUSTER, CREATE, dropping);
     int dropped = laneOfLast(dropping, "cards", "bank");
     laneOfLast(dropping, "cards");
+    submit(Actor.CLUSTER, new Command.Tick(List.of()), Edition.THIRD);
 
     assertThat(laneOfLast(Edition.THIRD, "cards", "atm"))
         .as("the new producer's lane")
@@ -35,13 +43,12 @@ class FormerProducersTest {
     String yaml =
         "sources: [{name: events, team: cards, entity: borrower, id: id, time: at, fields: {amount: long}, watermark: {producers: %s}}]"
             .formatted(List.of(producers));
-    Command apply = Harness.applying(yaml);
-    cluster
-        .registry
-        .apply(new Proposal(cluster.clock, ADMIN, null, apply, edition))
-        .result(Result.Applied.class);
-    return cluster.registry.catalog().table("events").stream()
-        .mark(producers.length - 1, cluster.clock)
-        .lane();
+    submit(ADMIN, Harness.applying(yaml), edition).result(Result.Applied.class);
+    return registry.catalog().table("events").stream().mark(producers.length - 1, clock).lane();
+  }
+
+  private Outcome submit(Actor actor, Command command, Edition edition) {
+    clock += Times.SECOND;
+    return registry.apply(new Proposal(clock, actor, null, command, edition));
   }
 }

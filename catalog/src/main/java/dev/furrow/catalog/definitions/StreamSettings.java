@@ -79,10 +79,15 @@ public record StreamSettings(
         kafka, completeFrom, watermark, optional, usual, all, lanes, restarts);
   }
 
-  /** These settings with another topic or rule from {@code time} on. */
-  public StreamSettings followedBy(@Nullable KafkaSettings topic, Watermark rule, long time) {
+  /**
+   * These settings with another topic or rule from {@code time} on.
+   *
+   * @param isOld whether a release before 0.3.0, which kept no count of lanes, may have used any
+   */
+  public StreamSettings followedBy(
+      @Nullable KafkaSettings topic, Watermark rule, long time, boolean isOld) {
     boolean staysWithoutTopic = kafka == null && topic == null;
-    List<Integer> numbers = staysWithoutTopic ? lanesFor(rule) : List.of();
+    List<Integer> numbers = staysWithoutTopic ? lanesFor(rule, isOld) : List.of();
     int used = numbers.stream().mapToInt(lane -> lane + 1).reduce(laneCount(), Math::max);
     return new StreamSettings(
         topic,
@@ -106,11 +111,11 @@ public record StreamSettings(
     return asksForMore || topic == null || (kafka == null && !alwaysCurrent());
   }
 
-  private List<Integer> lanesFor(Watermark rule) {
+  private List<Integer> lanesFor(Watermark rule, boolean isOld) {
     if (rule.equals(watermark)) {
       return lanesAt(Times.NEVER);
     }
-    int unused = laneCount();
+    int unused = Math.max(laneCount(), isOld ? Watermark.MAX_PRODUCERS : 0);
     List<Integer> numbers = new ArrayList<>();
     for (int slot = 0; slot < rule.slots(); slot++) {
       int former =

@@ -8,6 +8,8 @@ import java.util.List;
  * @param producers who must send heartbeats; empty for the other kinds
  */
 public record Watermark(Kind kind, List<String> producers) {
+  public static final int MAX_PRODUCERS = 1_000;
+
   public static final Watermark EVENT_TIME = new Watermark(Kind.EVENT_TIME, List.of());
   public static final Watermark CAUGHT_UP = new Watermark(Kind.CAUGHT_UP, List.of());
 

@@ -29,7 +29,6 @@ final class TableParser {
       List.of("entity", "time", "time_zone", "time_unit", "time_format", "max_future");
   private static final Set<String> RESERVED_COLUMNS = Set.of("_deleted", "available_at");
   private static final int MAX_COLUMN_NAME = 128;
-  private static final int MAX_PRODUCERS = 1_000;
 
   private static final Pattern CREDENTIALS_IN_URL = Pattern.compile("//[^/]*@");
 
@@ -112,8 +111,8 @@ final class TableParser {
             .map(Element::name)
             .distinct()
             .toList();
-    if (producers.isEmpty() || producers.size() > MAX_PRODUCERS) {
-      throw watermark.error("name 1 to " + MAX_PRODUCERS + " producers");
+    if (producers.isEmpty() || producers.size() > Watermark.MAX_PRODUCERS) {
+      throw watermark.error("name 1 to " + Watermark.MAX_PRODUCERS + " producers");
     }
     return new Watermark(Watermark.Kind.PRODUCERS, producers);
   }
