@@ -173,7 +173,8 @@ public final class RowReader {
   }
 
   private void applyDeletion() {
-    if (row.eventTime == 0) {
+    // The placeholder is the start of 1970, which may have been read in any time zone.
+    if (Math.abs(row.eventTime) < Times.DAY) {
       throw RowChecks.inField(
           schema.timeColumn(),
           "is only a placeholder; the database must log whole deleted rows (REPLICA IDENTITY FULL)");

@@ -65,6 +65,14 @@ class JsonRowsTest {
     assertThat(rows.idText(0)).isEqualTo(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Z", "+01:00", "-05:00"})
+  void aDeletionDatedByDebeziumsPlaceholderIsRefusedInAnyZone(String zone) {
+    String deletion =
+        event(",\"__deleted\":true").replace("2027-01-01T00:00:00Z", "1970-01-01T00:00:00" + zone);
+    assertThatThrownBy(() -> read(deletion)).hasMessageContaining("is only a placeholder");
+  }
+
   @Test
   void readsLinesAndArraysAndForgetsThePreviousRow() {
     String full = event(",\"type\":\"\",\"amount\":\"-1.5\",\"days\":3.0,\"late\":true,\"x\":[{}]");
