@@ -37,10 +37,19 @@ the fields that no row had. They now also name those that some rows left out. `S
 | A sparse field was renamed by 40% of the producers, with no gap. | `Absence` waited for a majority. | It waits for a tenth, which is twice what a sparse field may lack. |
 | A table's first request dropped a field half-way, with no gap. | Its "first 20 rows" were the whole request. | The census stops at the 20th, and judges the rest by those. |
 
-`VanishedFieldTest` has each. **Still open:** a sparse field that fewer than 20 rows in a row, and under a tenth of all, rename or drop
-(`soDoesOneThatUnderATenthRename`). Lowering the share was the attempt, and it can't go much further: a sparse field may be absent from 5% of rows, so chance
-would mark right answers for good.
+`VanishedFieldTest` has each.
 
-**Also open: a drop among explicit nulls.** A tester (a model) sent one call, and one file, in which 1% of the rows said `null` and the last 15 dropped a field that had just become usual. The short sum
-was plain. A batch says only which fields some row left out, so `PostedFields` counts all its nulls as left out, and `Probation` finds the field sparse. No fix was tried, since it
-takes a mark on each row. `DropAmongNullsTest` shows it, beside the same rows without the nulls.
+**Third attempt.** Testers (models) found two more:
+
+| What showed | Cause | Now |
+|---|---|---|
+| Under a tenth of the rows renamed a sparse field, unmarked. | Only the share of lacking rows counted, and it can't go lower: a sparse field may be absent from 5%. | An undeclared name that five rows have had, and none beside the field, opens the gap over those rows (`StandIns`). That holds for a topic, HTTP and `furrow ingest`. |
+| In one call or file, 1% of the rows said `null` and the last 15 dropped a field that had just become usual. The short sum was plain. | A batch says only which fields some row left out, so its nulls passed for scattered omissions, and `Probation` found the field sparse. | A batch also says where it has both (`Lack.MIXED`), and then proves nothing sparse. |
+
+`VanishedFieldTest`, `DropAmongNullsTest` and `SavedFilesTest` have them. The cost: a rare kind of event that lacks a sparse field and has a name of its own needs `optional`, and so does a sparse
+field in calls that mix nulls and omissions from the start. No score stops for either.
+
+**What can't be decided.** A sparse field that a few more rows drop, with nothing in its place. Take a field that each row lacks with a chance of 3%, and any history in which a producer drops it from
+some rows. A sound producer can send the very same bytes, so a rule that marks the one marks the other. Only how unlikely they are can decide, and a stream of billions of rows meets
+every short run by chance: five rows in a row, once in 40 million. So the mark comes at 20 in a row, or a tenth of a longer run. For the same reason one row with a new name proves nothing, and it takes
+five, at one node. A team that must know says `required`.

@@ -13,9 +13,13 @@
 
 **Attempt to break it.** A tester (a model) found two sound commands that the fix refused: a patch from one file of retractions and one of rows, and a JSON file whose sparse
 field first came after 4 MB. A file now lacks a column only if it has rows that are no retractions, and none of them names it. That may take a second pass over a JSON file.
-`SavedFilesTest` has both. A misspelt column in one file of two is refused. One that only some objects of a JSON file or call misspell is still a null there, as JSON's
-nulls may be left out; the answer lists the name as ignored.
+`SavedFilesTest` has both. A misspelt column in one file of two is refused.
 
-**Still open.** A tester (a model) showed what that last rule costs. A JSON file renamed `grade` half-way. `load` and `patch` succeeded with a note, and half of the stored values
-became `missing`, unmarked, whereas `ingest` opens a gap for the same drop. Staging refuses only a field that no row names. No fix was tried: refusing a left-out field
-beside an undeclared name would also refuse sound files that have a sparse field and an extra one. `FreshOrMarkedTest.norMayItsLaterRowsRenameOne` shows it.
+**Second attempt.** A tester (a model) renamed `grade` half-way through a JSON file. `load` and `patch` succeeded with a note, and half of the stored values became `missing`,
+unmarked, since staging refused only a field that no row named. Refusing any left-out field beside an undeclared name would also refuse a sparse field beside an extra one. What tells
+them apart is that no row has both a field's old name and its new one (`StandIns`). Such a file or call is now refused. `FreshOrMarkedTest.norMayItsLaterRowsRenameOne` and
+`SavedFilesTest.aBatchTakesNoJsonFileThatRenamesAFieldHalfWayUnlessNullIsRight` show it. The cost: sound JSON with kinds of rows, in which an undeclared name never meets a declared one, needs
+`--null-column`, or a `null` in one such row.
+
+**What can't be decided.** Rows that leave a field out with nothing in its place, or beside a name that other rows have together with it, are the same bytes as sound JSON that omits its nulls. They
+stay nulls.

@@ -14,4 +14,4 @@ It came with the fixes of bugs 21 and 23.
 **Cost.** A few bytes a row. An older Java client has to be upgraded with the nodes if it sends records with nulls.
 
 **Attempt to break it.** A tester (a model) saw the test fail without the fix, and found that `post(path, rows)` still left the nulls out. A list or an array
-now keeps them there too, and `BodyTest` shows it. Requests with explicit nulls are read as if they had none.
+then kept them, but a single record did not, which another tester (a model) saw in the code. `post` now goes by the path, and `BodyTest` shows both. Requests with explicit nulls are read as if they had none.

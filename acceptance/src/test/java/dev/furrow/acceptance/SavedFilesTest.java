@@ -19,6 +19,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -280,6 +281,53 @@ class SavedFilesTest {
 
     assertThat(client.get("/v1/gaps?target=" + source).findValuesAsString("cause"))
         .containsExactly("dropped");
+  }
+
+  @Test
+  void soDoesASparseOneThatAFewOfItsRowsRename() {
+    writeEvents("sparse.jsonl", 0, 1_100, id -> id % 30 == 29 ? "" : ",\"amount\":1");
+    cli.json("ingest", source, "sparse.jsonl");
+    assertThat(openGaps()).isZero();
+
+    writeEvents("few.jsonl", 1_100, 1_500, id -> id % 50 == 0 ? ",\"sum\":1" : ",\"amount\":1");
+    cli.json("ingest", source, "few.jsonl");
+    assertThat(openGaps()).isOne();
+  }
+
+  @Test
+  void aFilesNullsDoNotMakeAFieldThatItDropsPassForSparse() {
+    writeEvents(
+        "holed.jsonl",
+        0,
+        1_515,
+        id -> id >= 1_500 ? "" : ",\"amount\":" + (id % 100 == 99 ? null : 1));
+    cli.json("ingest", source, "holed.jsonl");
+    assertThat(openGaps()).isOne();
+  }
+
+  @Test
+  void aBatchTakesNoJsonFileThatRenamesAFieldHalfWayUnlessNullIsRight() {
+    writeEvents("half.jsonl", 0, 4, id -> id < 2 ? ",\"amount\":1" : ",\"Amount\":1");
+
+    assertThat(cli.refusal("patch", source, "half.jsonl"))
+        .contains("half.jsonl", "'Amount' in place of amount", "--null-column amount");
+    assertThat(cli.text("patch", source, "half.jsonl", "--null-column", "amount"))
+        .contains("Published");
+  }
+
+  private void writeEvents(String file, int firstId, int endId, IntFunction<String> members) {
+    String row = "{\"borrower_id\":1,\"event_id\":%d,\"event_time\":\"%s\",\"type\":\"fee\"%s}\n";
+    cli.write(
+        file,
+        IntStream.range(firstId, endId)
+            .mapToObj(id -> row.formatted(id, AT, members.apply(id)))
+            .collect(joining()));
+  }
+
+  private long openGaps() {
+    return client.get("/v1/gaps?target=" + source).findValuesAsString("status").stream()
+        .filter(status -> !status.equals("closed"))
+        .count();
   }
 
   @Test

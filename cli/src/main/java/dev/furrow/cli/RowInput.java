@@ -1,15 +1,21 @@
 package dev.furrow.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.client.Body;
 import dev.furrow.client.Receipt;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.StandIns.StandIn;
 import dev.furrow.files.InputFile;
 import dev.furrow.files.RowFile;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,8 +36,8 @@ final class RowInput {
   private final Consumer<Row> check;
   private final Output output;
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
-  private final Set<String> absentFields = new LinkedHashSet<>();
-  private final Set<String> leftOutFields = new LinkedHashSet<>();
+  private final Map<Lack, Set<String>> lackedFields = new EnumMap<>(Lack.class);
+  private boolean refusesRenames;
 
   /** The file being read, once it has given a row that is no retraction and so needs fields. */
   private @Nullable RowFile current;
@@ -50,6 +56,7 @@ final class RowInput {
     this.options = options;
     this.check = check;
     this.output = output;
+    Stream.of(Lack.values()).forEach(how -> lackedFields.put(how, new LinkedHashSet<>()));
     for (String field : options.nullColumns) {
       if (reader.schema().indexOf(field) < 0) {
         throw FurrowException.badInput(
@@ -70,6 +77,12 @@ final class RowInput {
     return upload.finish();
   }
 
+  /** A batch's nulls pass for the truth, so it takes no file that renames a field in some rows. */
+  RowInput refusingRenames() {
+    refusesRenames = true;
+    return this;
+  }
+
   /** Tells of columns that may be misspelled. */
   void noteColumns() {
     String table = reader.schema().name();
@@ -78,6 +91,7 @@ final class RowInput {
           "Ignored, since %s does not declare them: %s"
               .formatted(table, String.join(", ", ignoredColumns)));
     }
+    Set<String> absentFields = requireNonNull(lackedFields.get(Lack.ABSENT));
     if (!absentFields.isEmpty()) {
       output.note("Null, since there is no such column: " + String.join(", ", absentFields));
     }
@@ -85,14 +99,14 @@ final class RowInput {
 
   /** Says of a batch's nulls what the files so far have shown. */
   private Supplier<Body> encoding(RowBatch batch) {
-    List<Integer> absent = positions(absentFields, RowFile::absentFields);
-    List<Integer> leftOut = positions(leftOutFields, RowFile::leftOutFields);
-    return () -> Body.rows(batch, absent, leftOut);
+    Map<Lack, List<Integer>> lacked = new EnumMap<>(Lack.class);
+    lackedFields.forEach((how, earlier) -> lacked.put(how, positions(earlier, how)));
+    return () -> Body.rows(batch, lacked);
   }
 
-  private List<Integer> positions(Set<String> earlier, Function<RowFile, List<String>> ofFile) {
+  private List<Integer> positions(Set<String> earlier, Lack how) {
     return Stream.concat(
-            earlier.stream(), current == null ? Stream.empty() : ofFile.apply(current).stream())
+            earlier.stream(), current == null ? Stream.empty() : current.lacked(how).stream())
         .distinct()
         .filter(field -> !options.nullColumns.contains(field))
         .map(reader.schema()::indexOf)
@@ -116,8 +130,8 @@ final class RowInput {
           }
           ignoredColumns.addAll(rows.ignoredColumns());
           if (current != null) {
-            absentFields.addAll(rows.absentFields());
-            leftOutFields.addAll(rows.leftOutFields());
+            lackedFields.forEach((how, fields) -> fields.addAll(rows.lacked(how)));
+            rows.standIns().forEach(standIn -> check(standIn, file));
           }
           current = null;
         }
@@ -126,6 +140,13 @@ final class RowInput {
       }
     }
     return count;
+  }
+
+  private void check(StandIn standIn, InputFile file) {
+    String field = reader.schema().fields().get(standIn.field()).name();
+    if (refusesRenames && !options.nullColumns.contains(field)) {
+      throw FurrowException.badInput(file.path() + ": " + standIn.refusal(reader.schema()));
+    }
   }
 
   private void check(Row row, RowFile from) {

@@ -154,7 +154,8 @@ final class Staging {
         request.kind() == LoadState.Kind.IMPORT
             ? RowReader.forImport(schema)
             : new RowReader(schema);
-    return new RowInput(files, reader, options, timeCheck(schema), session.output());
+    return new RowInput(files, reader, options, timeCheck(schema), session.output())
+        .refusingRenames();
   }
 
   private Consumer<Row> timeCheck(TableSchema schema) {

@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.RowBatch;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.util.Collection;
-import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -25,6 +27,9 @@ import tools.jackson.databind.module.SimpleModule;
 /** What a request carries. The bytes are not copied, so leave them alone until the call ends. */
 public record Body(String contentType, byte[] bytes) {
   static final Body EMPTY = new Body("application/json", new byte[0]);
+
+  private static final Pattern ROWS_PATH =
+      Pattern.compile("/v1/(sources|views|loads)/[^/]+/(events|rows)(\\?.*)?");
 
   private static final JsonMapper CALLS =
       Json.MAPPER
@@ -60,11 +65,14 @@ public record Body(String contentType, byte[] bytes) {
     return new Body("application/json", ROWS.writeValueAsBytes(value));
   }
 
-  /** A request, without the fields that are not set. Only rows come as a list or an array. */
+  /** A request, without the fields that are not set. */
   static Body call(Object request) {
-    return request instanceof Collection<?> || request instanceof Object[]
-        ? json(request)
-        : new Body("application/json", CALLS.writeValueAsBytes(request));
+    return new Body("application/json", CALLS.writeValueAsBytes(request));
+  }
+
+  /** Only the path tells a single row from a request. */
+  static Body forPath(String path, Object value) {
+    return ROWS_PATH.matcher(path).matches() ? json(value) : call(value);
   }
 
   /**
@@ -107,17 +115,18 @@ public record Body(String contentType, byte[] bytes) {
    * @param absent those fields' positions in the table
    */
   public static Body rows(RowBatch batch, Collection<Integer> absent) {
-    return rows(batch, absent, List.of());
+    return rows(batch, Map.of(Lack.ABSENT, absent));
   }
 
   /**
    * The same, from input in which some rows did not name a field, as JSON allows.
    *
-   * @param leftOut those fields' positions in the table
+   * @param lacked those fields' positions in the table
    */
-  public static Body rows(RowBatch batch, Collection<Integer> absent, Collection<Integer> leftOut) {
-    String parameters = parameter("absent", absent) + parameter("left_out", leftOut);
-    return new Body(RowBatch.MEDIA_TYPE + parameters, batch.encode());
+  public static Body rows(RowBatch batch, Map<Lack, ? extends Collection<Integer>> lacked) {
+    StringBuilder type = new StringBuilder(RowBatch.MEDIA_TYPE);
+    lacked.forEach((how, positions) -> type.append(parameter(how.parameter(), positions)));
+    return new Body(type.toString(), batch.encode());
   }
 
   private static String parameter(String name, Collection<Integer> positions) {

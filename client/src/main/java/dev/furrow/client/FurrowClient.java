@@ -155,11 +155,11 @@ public final class FurrowClient implements AutoCloseable {
 
   /** Sends any value that Jackson can write. */
   public JsonNode post(String path, Object body) {
-    return send(Request.post(path, Body.call(body))).orThrow().json();
+    return send(Request.post(path, Body.forPath(path, body))).orThrow().json();
   }
 
   public <T> T post(String path, Object body, Class<T> answer) {
-    Request request = Request.post(path, Body.call(body));
+    Request request = Request.post(path, Body.forPath(path, body));
     return await(request, call(request, answer));
   }
 

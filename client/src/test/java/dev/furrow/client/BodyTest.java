@@ -52,9 +52,12 @@ class BodyTest {
 
   @Test
   void rowsThatArePostedKeepTheirNulls() {
-    assertThat(Body.call(List.of(new Payment(7, null))).bytes())
-        .asString(UTF_8)
-        .contains("\"amount\":null");
+    Payment row = new Payment(7, null);
+    for (Object rows : List.of(row, List.of(row))) {
+      assertThat(Body.forPath("/v1/sources/payments/events", rows).bytes())
+          .asString(UTF_8)
+          .contains("\"amount\":null");
+    }
   }
 
   @Test

@@ -2,10 +2,13 @@ package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.JsonRows;
+import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.StandIns.StandIn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -80,15 +83,28 @@ final class JsonRowFile extends RowFile {
   @Override
   public List<String> absentFields() {
     if (absent == null) {
-      List<String> soFar = notInFolders(rows.absent());
+      List<String> soFar = notInFolders(rows.lacked(Lack.ABSENT));
       absent = ended || soFar.isEmpty() ? soFar : neverNamed(soFar, flags);
     }
     return absent;
   }
 
   @Override
-  public List<String> leftOutFields() {
-    return notInFolders(rows.leftOut());
+  public List<String> lacked(Lack how) {
+    return switch (how) {
+      case ABSENT -> absentFields();
+      // A later row may yet have both names.
+      case REPLACED -> ended ? notInFolders(rows.lacked(how)) : List.of();
+      case LEFT_OUT, MIXED -> notInFolders(rows.lacked(how));
+    };
+  }
+
+  @Override
+  public List<StandIn> standIns() {
+    List<String> partly = new ArrayList<>(lacked(Lack.LEFT_OUT));
+    partly.removeAll(absentFields());
+    return rows.standIns()
+        .find(1, field -> partly.contains(reader.schema().fields().get(field).name()));
   }
 
   private List<String> notInFolders(List<String> fields) {

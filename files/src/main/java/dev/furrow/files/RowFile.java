@@ -2,8 +2,10 @@ package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.StandIns.StandIn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -87,8 +89,13 @@ public abstract sealed class RowFile implements AutoCloseable
    */
   public abstract List<String> absentFields();
 
-  /** The fields that some rows so far have not named, which only JSON allows. */
-  public List<String> leftOutFields() {
+  /** The fields that the rows so far have lacked. Only in JSON can one row differ from another. */
+  public List<String> lacked(Lack how) {
+    return how == Lack.ABSENT ? absentFields() : List.of();
+  }
+
+  /** The undeclared names that any rows so far have had in place of a field. */
+  public List<StandIn> standIns() {
     return List.of();
   }
 

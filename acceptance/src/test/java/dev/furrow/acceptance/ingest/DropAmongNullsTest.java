@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ class DropAmongNullsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the sum without the last rows")
   void soItDoesIfAFewEarlierRowsSayNull() {
     IntFunction<String> row = id -> id % 100 == 99 ? event(id).replace("1.00", "null") : event(id);
 

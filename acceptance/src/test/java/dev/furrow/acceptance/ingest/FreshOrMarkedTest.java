@@ -20,7 +20,6 @@ import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +134,6 @@ class FreshOrMarkedTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the patch that renames a field half-way")
   void norMayItsLaterRowsRenameOne() {
     apply(batchView("halved"));
     TimeRange day = new TimeRange(NOW - Times.DAY, NOW);
@@ -151,7 +149,11 @@ class FreshOrMarkedTest {
     assertThat(read("halved@v1:amount").values().getFirst().status())
         .as("the value after the patch that renames a field half-way")
         .isEqualTo(Reading.Status.PRESENT);
-    assertThat(refusal).hasMessageContaining("amount");
+    assertThat(refusal).hasMessageContaining("'Amount' in place of amount");
+
+    Map<String, Object> extra = Map.of("borrower", 0, "at", at, "amount", 5, "note", "");
+    Map<String, Object> sparse = Map.of("borrower", 1, "at", at, "note", "");
+    publish(LoadRequest.patch("halved@v1"), Body.json(List.of(extra, sparse)));
   }
 
   private static void importOutage(long from, long to) {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -315,11 +314,26 @@ class VanishedFieldTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the sum without the renamed records")
   void soDoesOneThatUnderATenthRename() {
     assertThat(isDegradedByRenamingASparseField("trickle", 20))
         .as("the sum without the renamed records is marked")
         .isTrue();
+  }
+
+  @Test
+  void overHttpThatTakesNoSingleCallAndANewNameBesideTheFieldMarksNothing() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "dripping", "watermark: caught_up")) {
+      post(accounts, 1_100, id -> id % 30 == 29);
+      for (int id = 1_100; id < 1_110; id++) {
+        String noted = event(id, 0).replace("}", ",\"note\":1}");
+        accounts.client.write(accounts.name, Accounts.lines(id == 1_100 ? dropped(noted) : noted));
+      }
+      assertThat(isDegraded(accounts)).isFalse();
+      for (int id = 1_110; id < 1_115; id++) {
+        accounts.client.write(accounts.name, Accounts.lines(renamed(event(id, 0))));
+      }
+      assertThat(isDegraded(accounts)).isTrue();
+    }
   }
 
   private boolean isDegradedByRenamingASparseField(String name, int oneIn) {

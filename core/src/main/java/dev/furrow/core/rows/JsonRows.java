@@ -1,16 +1,22 @@
 package dev.furrow.core.rows;
 
+import dev.furrow.core.Field;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.rows.StandIns.StandIn;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -45,8 +51,17 @@ public final class JsonRows {
   /** Per cell, the last row that gave it a value. */
   private final long[] givenIn;
 
+  /** Per cell, the place of its field, or a negative number. */
+  private final int[] fieldOfCell;
+
+  // By field.
   private final BitSet named = new BitSet();
   private final BitSet leftOut = new BitSet();
+  private final BitSet givenAsNull = new BitSet();
+  private final BitSet namedByRow = new BitSet();
+
+  private final List<String> undeclaredInRow = new ArrayList<>();
+  private final StandIns standIns;
   private long rowsBegun;
 
   public JsonRows(RowReader reader) {
@@ -60,6 +75,11 @@ public final class JsonRows {
     this.reader = reader;
     cells = reader.cells().toArray(Cell[]::new);
     givenIn = new long[cells.length];
+    List<Field> fields = reader.schema().fields();
+    Map<String, Integer> places = new HashMap<>();
+    fields.forEach(field -> places.put(field.name(), places.size()));
+    fieldOfCell = Stream.of(cells).mapToInt(cell -> places.getOrDefault(cell.name(), -1)).toArray();
+    standIns = new StandIns(fields.size());
     List<Named> names = reader.cells().stream().map(cell -> Named.fromString(cell.name())).toList();
     matcher = FACTORY.constructNameMatcher(names, false);
     flat = new FlatJson(reader.cells().stream().map(Cell::name).toList());
@@ -150,33 +170,47 @@ public final class JsonRows {
   }
 
   /**
-   * The table's fields that no object given to {@link #readAll} or {@link #read} has named, other
-   * than a retraction.
+   * The table's fields that the objects given to {@link #readAll} or {@link #read} have lacked in
+   * that way. A deletion needs no fields, and a retraction gives none.
    */
-  public List<String> absent() {
-    return fieldsAmong(IntStream.range(0, cells.length).filter(index -> !named.get(index)));
+  public List<String> lacked(Lack how) {
+    List<Field> fields = reader.schema().fields();
+    IntStream found =
+        switch (how) {
+          case ABSENT -> IntStream.range(0, fields.size()).filter(field -> !named.get(field));
+          case LEFT_OUT -> leftOut.stream();
+          case MIXED -> leftOut.stream().filter(givenAsNull::get);
+          case REPLACED ->
+              standIns.find(StandIns.BEYOND_CHANCE, named::get).stream()
+                  .mapToInt(StandIn::field)
+                  .distinct();
+        };
+    return found.mapToObj(field -> fields.get(field).name()).toList();
   }
 
-  /** The fields that one or more of those objects, other than deletions, did not name. */
-  public List<String> leftOut() {
-    return fieldsAmong(leftOut.stream());
+  /** Among those objects. */
+  public StandIns standIns() {
+    return standIns;
   }
 
-  private void noteNames() {
+  private Row noteNames(Row row) {
+    namedByRow.clear();
     for (int index = 0; index < cells.length && !reader.isRetraction(); index++) {
-      if (givenIn[index] == rowsBegun) {
-        named.set(index);
-      } else if (!reader.isDeletion()) {
-        leftOut.set(index);
+      int field = fieldOfCell[index];
+      if (field >= 0 && givenIn[index] == rowsBegun) {
+        namedByRow.set(field);
+        if (!row.present[field] && !reader.isDeletion()) {
+          givenAsNull.set(field);
+        }
+      } else if (field >= 0 && !reader.isDeletion()) {
+        leftOut.set(field);
       }
     }
-  }
-
-  private List<String> fieldsAmong(IntStream cellIndexes) {
-    return cellIndexes
-        .mapToObj(index -> cells[index].name())
-        .filter(name -> reader.schema().indexOf(name) >= 0)
-        .toList();
+    named.or(namedByRow);
+    for (int i = 0; i < undeclaredInRow.size() && !reader.isDeletion(); i++) {
+      standIns.note(undeclaredInRow.get(i), namedByRow, row.eventTime());
+    }
+    return row;
   }
 
   private JsonParser parser(byte[] json, int offset, int length) {
@@ -195,6 +229,7 @@ public final class JsonRows {
     reader.begin();
     defaults.run();
     rowsBegun++;
+    undeclaredInRow.clear();
     while (true) {
       int index = nextName(parser);
       if (index >= 0) {
@@ -206,11 +241,11 @@ public final class JsonRows {
         fill(cells[index], parser);
       } else if (index == PropertyNameMatcher.MATCH_UNKNOWN_NAME) {
         noteUndeclared(parser.currentName());
+        undeclaredInRow.add(shortened(parser.currentName()));
         parser.nextToken();
         parser.skipChildren();
       } else if (index == PropertyNameMatcher.MATCH_END_OBJECT) {
-        noteNames();
-        return reader.finish();
+        return noteNames(reader.finish());
       } else {
         throw FurrowException.badInput("the JSON ends early");
       }

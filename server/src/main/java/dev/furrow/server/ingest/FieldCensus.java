@@ -4,12 +4,15 @@ import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.StandIns;
+import dev.furrow.core.rows.StandIns.StandIn;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,8 @@ public final class FieldCensus {
    * What the catalog must hear of.
    *
    * @param sparse the fields that the catalog does not yet know to be so
-   * @param vanished by sparse or usual field that too many rows lack, those rows' event times
+   * @param vanished by sparse or usual field that too many rows lack or rename, those rows' event
+   *     times
    */
   public record Findings(List<String> sparse, Map<String, TimeRange> vanished) {}
 
@@ -47,6 +51,7 @@ public final class FieldCensus {
   private final @Nullable Probation[] probations;
 
   private final Absence[] absences;
+  private final StandIns standIns;
 
   /** Those that this census has found, which the catalog may not have yet. */
   private final Set<String> sparse = new HashSet<>();
@@ -62,10 +67,21 @@ public final class FieldCensus {
     absences = new Absence[fields.size()];
     Arrays.setAll(absences, _ -> new Absence());
     probations = new Probation[fields.size()];
+    standIns = new StandIns(fields.size());
   }
 
   public List<String> fields() {
     return fields;
+  }
+
+  /** Takes the undeclared names of the rows that are counted. */
+  public StandIns standIns() {
+    return standIns;
+  }
+
+  /** For rows whose nulls can't be told from omissions, and so don't show that it is sparse. */
+  void keepUsual(String field) {
+    probations[fields.indexOf(field)] = null;
   }
 
   /** Counts one field of the next row. Over HTTP, a null is neither had nor left out. */
@@ -84,17 +100,28 @@ public final class FieldCensus {
    * census may yet find it sparse, which closes the gap for its single rows.
    */
   public Findings take(StreamSettings stream, Predicate<String> isUsual) {
+    IntPredicate isWatched =
+        field -> {
+          String name = fields.get(field);
+          return (sparse.contains(name) || stream.isOptional(name) || isUsual.test(name))
+              && !stream.isCalledOptional(name);
+        };
     Map<String, TimeRange> vanished = new HashMap<>();
     for (int field = 0; field < absences.length; field++) {
-      String name = fields.get(field);
-      if (absences[field].take() instanceof TimeRange times
-          && (sparse.contains(name) || stream.isOptional(name) || isUsual.test(name))
-          && !stream.isCalledOptional(name)) {
-        vanished.put(name, times);
+      if (absences[field].take() instanceof TimeRange times && isWatched.test(field)) {
+        vanished.put(fields.get(field), times);
       }
+    }
+    for (StandIn found : standIns.find(StandIns.BEYOND_CHANCE, isWatched)) {
+      vanished.merge(fields.get(found.field()), found.times(), FieldCensus::spanning);
+      standIns.settle(found);
     }
     List<String> news = sparse.stream().filter(name -> !stream.isOptional(name)).toList();
     return new Findings(news, vanished);
+  }
+
+  private static TimeRange spanning(TimeRange one, TimeRange other) {
+    return new TimeRange(Math.min(one.from(), other.from()), Math.max(one.to(), other.to()));
   }
 
   /** How many more rows are among the first. */

@@ -70,7 +70,6 @@ final class PostedFields {
                 old != null && old.fields().size() >= fields.size()
                     ? old
                     : new FieldCensus(fields.stream().map(Field::name).toList()));
-    Set<String> leftOut = Set.copyOf(body.leftOut());
     synchronized (census) {
       UsualFields known = node.catalog().usualFields(table.id());
       UsualFields found = known;
@@ -78,10 +77,11 @@ final class PostedFields {
       boolean learns = stream.kafka() == null;
       int first = learns && events.length > census.firstRowsLeft() ? census.firstRowsLeft() : 0;
       if (first > 0) {
-        count(census, rows, Arrays.copyOf(events, first), leftOut);
+        count(census, Arrays.copyOf(events, first), body);
         found = census.afterFirstRows(known);
       }
-      count(census, rows, Arrays.copyOfRange(events, first, events.length), leftOut);
+      count(census, Arrays.copyOfRange(events, first, events.length), body);
+      census.standIns().addAll(body.standIns());
       if (learns) {
         found = census.after(events.length, node.timeline().now(), found, Set.of());
       }
@@ -95,7 +95,10 @@ final class PostedFields {
     }
   }
 
-  private static void count(FieldCensus census, RowBatch rows, int[] events, Set<String> leftOut) {
+  private static void count(FieldCensus census, int[] events, RowBodies.Rows body) {
+    RowBatch rows = body.batch();
+    Set<String> leftOut = Set.copyOf(body.leftOut());
+    body.mixed().forEach(census::keepUsual);
     for (int field = 0; field < census.fields().size(); field++) {
       boolean isLeftOut = leftOut.contains(census.fields().get(field));
       for (int row : events) {

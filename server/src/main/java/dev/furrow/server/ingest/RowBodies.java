@@ -3,14 +3,18 @@ package dev.furrow.server.ingest;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.rows.JsonRows;
+import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.StandIns;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.http.Request;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,8 +24,7 @@ import java.util.stream.Stream;
 public final class RowBodies {
   public static final int LIMIT = 16 << 20;
 
-  private static final Pattern ABSENT = Pattern.compile(";\\s*absent=\"?([^\";]*)");
-  private static final Pattern LEFT_OUT = Pattern.compile(";\\s*left_out=\"?([^\";]*)");
+  private static final Pattern PARAMETER = Pattern.compile(";\\s*(\\w+)=\"?([^\";]*)");
 
   /**
    * Valid rows.
@@ -29,13 +32,24 @@ public final class RowBodies {
    * @param undeclared the names that were ignored
    * @param absent the table's fields that the writer had no column for
    * @param leftOut those, and the fields that only some rows named
+   * @param mixed those of the latter that other rows gave as null
    */
   public record Rows(
-      RowBatch batch, List<String> undeclared, List<String> absent, List<String> leftOut) {
+      RowBatch batch,
+      List<String> undeclared,
+      List<String> absent,
+      List<String> leftOut,
+      List<String> mixed,
+      StandIns standIns) {
     public static Rows of(RowReader reader, Function<JsonRows, RowBatch> read) {
       JsonRows rows = new JsonRows(reader);
       return new Rows(
-          read.apply(rows), List.copyOf(rows.undeclared()), rows.absent(), rows.leftOut());
+          read.apply(rows),
+          List.copyOf(rows.undeclared()),
+          rows.lacked(Lack.ABSENT),
+          rows.lacked(Lack.LEFT_OUT),
+          rows.lacked(Lack.MIXED),
+          rows.standIns());
     }
   }
 
@@ -61,32 +75,54 @@ public final class RowBodies {
   public static Rows read(Request request, RowReader reader) {
     if (isBinary(request)) {
       RowBatch batch = RowBatch.decode(request.body());
-      RowChecks.requireValid(reader.schema(), batch);
+      TableSchema schema = reader.schema();
+      RowChecks.requireValid(schema, batch);
       return new Rows(
           batch,
           List.of(),
-          lacking(batch, request, reader.schema(), ABSENT),
-          lacking(batch, request, reader.schema(), ABSENT, LEFT_OUT));
+          lacking(batch, schema, listed(request, Lack.ABSENT)),
+          lacking(batch, schema, listed(request, Lack.ABSENT, Lack.LEFT_OUT)),
+          lacking(batch, schema, listed(request, Lack.MIXED)),
+          standIns(batch, schema, listed(request, Lack.REPLACED)));
     }
     return Rows.of(reader, json -> json.readAll(request.body()));
   }
 
-  /**
-   * The fields whose positions the media type lists, and those added since the batch's schema was
-   * read.
-   */
-  private static List<String> lacking(
-      RowBatch batch, Request request, TableSchema schema, Pattern... parameters) {
+  /** Whether the media type lists a field's position. */
+  private static IntPredicate listed(Request request, Lack... ways) {
     String type = String.valueOf(request.header("content-type"));
-    Set<String> named =
-        Stream.of(parameters)
-            .flatMap(parameter -> parameter.matcher(type).results())
-            .flatMap(found -> Stream.of(found.group(1).split(",")))
+    Set<String> positions =
+        PARAMETER
+            .matcher(type)
+            .results()
+            .filter(
+                found -> Stream.of(ways).anyMatch(how -> how.parameter().equals(found.group(1))))
+            .flatMap(found -> Stream.of(found.group(2).split(",")))
             .collect(Collectors.toSet());
+    return field -> positions.contains(Integer.toString(field));
+  }
+
+  /** The listed fields, and those added since the batch's schema was read. */
+  private static List<String> lacking(RowBatch batch, TableSchema schema, IntPredicate listed) {
     return IntStream.range(0, schema.fields().size())
-        .filter(i -> i >= batch.fieldCount() || named.contains(Integer.toString(i)))
+        .filter(i -> i >= batch.fieldCount() || listed.test(i))
         .mapToObj(i -> schema.fields().get(i).name())
         .toList();
+  }
+
+  /** A batch says neither the other name nor its rows, so each null is taken for one of those. */
+  private static StandIns standIns(RowBatch batch, TableSchema schema, IntPredicate replaced) {
+    StandIns standIns = new StandIns(schema.fields().size());
+    for (int field : IntStream.range(0, batch.fieldCount()).filter(replaced).toArray()) {
+      String name = "another name for " + schema.fields().get(field).name();
+      BitSet others = new BitSet();
+      others.set(0, schema.fields().size());
+      others.clear(field);
+      IntStream.range(0, batch.size())
+          .filter(row -> batch.isNull(field, row) && !batch.isRetraction(row))
+          .forEach(row -> standIns.note(name, others, batch.eventTime(row)));
+    }
+    return standIns;
   }
 
   private static boolean isBinary(Request request) {

@@ -61,6 +61,11 @@ final class FieldWatch {
     for (int field = 0; field < lackedBy.length; field++) {
       countField(field, eventTime);
     }
+    for (String stranger : names.strangers()) {
+      if (!usual.strangers().contains(stranger)) {
+        census.standIns().note(stranger, names.named(), eventTime);
+      }
+    }
     if (usual.fields().isEmpty() && strangers.size() + names.strangers().size() <= MOST_STRANGERS) {
       strangers.addAll(names.strangers());
     }

@@ -72,6 +72,11 @@ final class RecordNames {
     return named.get(field);
   }
 
+  /** By field. It changes with the next record. */
+  BitSet named() {
+    return named;
+  }
+
   /** Its undeclared names, or its Avro schema. */
   List<String> strangers() {
     return strangers;

@@ -9,6 +9,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.StandIns.StandIn;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
@@ -121,7 +122,8 @@ final class Stager {
 
   /**
    * A batch's nulls replace stored values, and pass for the truth in views that are defined later
-   * too. So a column that is absent, as a misspelt one is, is not taken for nulls.
+   * too. So a column that is absent, as a misspelt one is, is not taken for nulls. Nor is one that
+   * some rows have under another name.
    */
   private static void requireEveryColumn(Load load, TableSchema schema, RowBodies.Rows rows) {
     List<String> absent =
@@ -133,6 +135,10 @@ final class Stager {
                   + " would find none. Send the column too, or send it as null if it has no values"
                   + " (for a file, --null-column %s)")
               .formatted(String.join(" or ", absent), String.join(",", absent)));
+    }
+    List<StandIn> renames = rows.standIns().find(1, field -> !load.lacks(field));
+    if (!renames.isEmpty()) {
+      throw FurrowException.refused(renames.getFirst().refusal(schema));
     }
   }
 
