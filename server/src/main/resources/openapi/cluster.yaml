@@ -166,11 +166,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [cluster, time, catalog, leases, spares]
+                required: [cluster, time, catalog, answers, leases, spares]
                 properties:
                   cluster: {type: string}
                   time: {$ref: '#/components/schemas/Time'}
                   catalog: {type: string, contentEncoding: base64}
+                  answers: {type: string, contentEncoding: base64, description: The answers to idempotency keys.}
                   leases: {type: array, description: One for each shard., items: {$ref: '#/components/schemas/Lease'}}
                   spares: {type: array, description: The shards' other copies., items: {$ref: '#/components/schemas/Lease'}}
   /v1/nodes/{name}/leases/{id}/read:

@@ -72,8 +72,13 @@ final class BackupDownload {
               .toList();
       Backup.File catalog =
           Backup.File.write(dir.resolve(Backup.CATALOG), out -> out.write(plan.catalog()));
+      Backup.File answers =
+          plan.answers() instanceof byte[] bytes
+              ? Backup.File.write(dir.resolve(Backup.ANSWERS), out -> out.write(bytes))
+              : null;
       List<Backup.Shard> done = shards.stream().map(Futures::await).toList();
-      Backup backup = new Backup(Backup.FORMAT, plan.cluster(), plan.time(), catalog, done);
+      Backup backup =
+          new Backup(Backup.FORMAT, plan.cluster(), plan.time(), catalog, answers, done);
       backup.finish(dir);
       return backup;
     } finally {

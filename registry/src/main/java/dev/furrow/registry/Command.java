@@ -75,13 +75,16 @@ public sealed interface Command {
    * Creates the cluster around a restored catalog, with each shard where it was at {@code time}.
    *
    * @param thorough false in the entries of earlier builds, which gave up no numbers
+   * @param answers the backup's {@link Result.Answers}, unless it is too old to have them
    */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record RestoreCluster(
       CreateCluster create,
       ClusterRecord origin,
       @Micros long time,
       List<Long> positions,
-      boolean thorough)
+      boolean thorough,
+      byte @Nullable [] answers)
       implements Internal {}
 
   /**
@@ -95,6 +98,9 @@ public sealed interface Command {
       this(after, reason, true);
     }
   }
+
+  /** Yields the {@link Result.Answers} that a backup as of {@code time} needs. */
+  record ListAnswers(@Micros long time) implements Internal {}
 
   /** Adds a node, or updates its address and zone. A draining node goes on draining. */
   record JoinNode(String name, String host, int port, String zone) implements Internal {}

@@ -47,7 +47,7 @@ public final class Registry {
       return new Outcome(time, earlier, List.of(), List.of());
     }
     Decision decision = new Decision(catalog, time, actor, entry.edition());
-    Outcome outcome = Rules.decide(decision, cuts, command);
+    Outcome outcome = Rules.decide(decision, cuts, remembered, command);
     try {
       catalog = catalog.with(outcome.changes());
     } catch (RuntimeException e) {
@@ -66,7 +66,10 @@ public final class Registry {
       throw new IllegalArgumentException("only users' commands can be previewed");
     }
     return Rules.decide(
-        new Decision(catalog, time, actor, Edition.CURRENT), new CutLedger(), command);
+        new Decision(catalog, time, actor, Edition.CURRENT),
+        new CutLedger(),
+        new RememberedResults(),
+        command);
   }
 
   /** The same instance until an entry changes something in it. */

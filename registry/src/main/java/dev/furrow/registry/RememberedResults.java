@@ -1,10 +1,12 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Json;
+import dev.furrow.core.Times;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ final class RememberedResults {
 
   private static final int SMALL_BYTES = 1 << 10;
   private static final int ROOM_FOR_LARGE_BYTES = 8 << 20;
+
+  /** So that all of a backup's answers fit the one entry that restores them. */
+  private static final int BACKED_UP_BYTES = 400;
 
   private final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
   private final SequencedMap<String, Entry> large = new LinkedHashMap<>();
@@ -108,9 +113,43 @@ final class RememberedResults {
 
   static RememberedResults readFrom(Bytes.Reader in) {
     RememberedResults results = new RememberedResults();
-    for (int left = in.count(); left > 0; left--) {
-      results.add(new Request(in.string(), in.string()), Result.decode(in.sized()));
-    }
+    results.addAll(in);
     return results;
+  }
+
+  void addAll(Bytes.Reader in) {
+    for (int left = in.count(); left > 0; left--) {
+      add(new Request(in.string(), in.string()), Result.decode(in.sized()));
+    }
+  }
+
+  /** Only of changes that a backup as of {@code time} has. A later one must be made again. */
+  Result.Answers madeBy(long time, Catalog catalog) {
+    RememberedResults kept = new RememberedResults();
+    entries.forEach(
+        (key, entry) -> {
+          Result result = Result.decode(entry.result());
+          if (madeAt(result, catalog) <= time) {
+            boolean isLong = entry.result().length > BACKED_UP_BYTES;
+            kept.add(new Request(key, entry.fingerprint()), isLong ? summaryOf(result) : result);
+          }
+        });
+    Bytes.Writer out = new Bytes.Writer();
+    kept.writeTo(out);
+    return new Result.Answers(out.toArray());
+  }
+
+  private static long madeAt(Result result, Catalog catalog) {
+    return switch (result) {
+      case Result.Done done -> done.acceptedAt();
+      case Result.Applied applied -> applied.acceptedAt();
+      case Result.LoadChanged changed -> changed.acceptedAt();
+      case Result.Registered added ->
+          catalog.model(added.model()).version(added.version()).registeredAt();
+      case Result.Recorded recorded -> recorded.acceptedAt();
+      case Result.Moved moved -> moved.acceptedAt();
+      case Result.Overridden overridden -> overridden.acceptedAt();
+      case Result.Refused _, Result.Answers _ -> Times.NEVER;
+    };
   }
 }

@@ -6,6 +6,7 @@ import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.shards.Partitions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that give a new registry a backup's catalog. That may be too large for one entry, so
@@ -18,12 +19,17 @@ public final class RestorePlan {
   private final List<Change> changes;
   private final Command.RestoreCluster last;
 
-  /** Takes the catalog and each shard's position as of {@code time}. */
+  /** Takes the catalog, each shard's position and any {@link Result.Answers} as of {@code time}. */
   public RestorePlan(
-      Command.CreateCluster create, Catalog backup, long time, List<Long> positions) {
+      Command.CreateCluster create,
+      Catalog backup,
+      long time,
+      List<Long> positions,
+      byte @Nullable [] answers) {
     changes = backup.asChanges().stream().flatMap(RestorePlan::withoutOldNodes).toList();
     last =
-        new Command.RestoreCluster(create, backup.cluster(), time, positions, /* thorough= */ true);
+        new Command.RestoreCluster(
+            create, backup.cluster(), time, positions, /* thorough= */ true, answers);
   }
 
   private static Stream<Change> withoutOldNodes(Change change) {

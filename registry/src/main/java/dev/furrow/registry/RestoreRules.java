@@ -10,6 +10,7 @@ import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -32,7 +33,11 @@ final class RestoreRules {
     return decision.done();
   }
 
-  static Result finish(Decision decision, CutLedger ledger, Command.RestoreCluster command) {
+  static Result finish(
+      Decision decision,
+      CutLedger ledger,
+      RememberedResults remembered,
+      Command.RestoreCluster command) {
     if (decision.catalog.created()) {
       return decision.done();
     }
@@ -76,6 +81,9 @@ final class RestoreRules {
         "from cluster %s as of %s; %d unfinished loads abandoned"
             .formatted(command.origin().id(), backupTime, decision.catalog.pendingLoads().size()),
         null);
+    if (command.answers() != null) {
+      remembered.addAll(new Bytes.Reader(command.answers()));
+    }
     ledger.startAt(command.positions());
     return decision.done();
   }

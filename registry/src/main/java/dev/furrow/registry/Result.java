@@ -52,6 +52,10 @@ public sealed interface Result {
 
   record Overridden(@Micros long acceptedAt, @Micros long until) implements Result {}
 
+  /** The answers to idempotency keys, for {@link Command.RestoreCluster}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Answers(byte[] encoded) implements Result {}
+
   /** The command changed nothing. */
   record Refused(ErrorCode code, String message, List<String> reasons) implements Result {
     public FurrowException exception() {

@@ -9,10 +9,11 @@ import java.util.List;
 final class Rules {
   private Rules() {}
 
-  static Outcome decide(Decision decision, CutLedger ledger, Command command) {
+  static Outcome decide(
+      Decision decision, CutLedger ledger, RememberedResults remembered, Command command) {
     try {
       AccessRules.admit(decision, command);
-      Result result = dispatch(decision, ledger, command);
+      Result result = dispatch(decision, ledger, remembered, command);
       List<Cut> cuts =
           command instanceof Command.Tick(var progress)
               ? ledger.cut(decision.catalog, progress, decision.time)
@@ -38,7 +39,8 @@ final class Rules {
     return new Outcome(decision.time, refused, List.of(), List.of());
   }
 
-  private static Result dispatch(Decision decision, CutLedger ledger, Command command) {
+  private static Result dispatch(
+      Decision decision, CutLedger ledger, RememberedResults remembered, Command command) {
     return switch (command) {
       case Command.Tick _ -> {
         ClusterRules.dateUpgrade(decision);
@@ -47,7 +49,9 @@ final class Rules {
       case Command.CreateCluster create -> ClusterRules.create(decision, create);
       case Command.RecoverRegistry recover -> RestoreRules.recover(decision, ledger, recover);
       case Command.RestorePart part -> RestoreRules.addPart(decision, part);
-      case Command.RestoreCluster restore -> RestoreRules.finish(decision, ledger, restore);
+      case Command.RestoreCluster restore ->
+          RestoreRules.finish(decision, ledger, remembered, restore);
+      case Command.ListAnswers list -> remembered.madeBy(list.time(), decision.catalog);
       case Command.JoinNode join -> ClusterRules.join(decision, join);
       case Command.DrainNode drain -> ClusterRules.drain(decision, drain);
       case Command.RemoveNode remove -> ClusterRules.remove(decision, remove);

@@ -20,6 +20,7 @@ import dev.furrow.core.Times;
 import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RestoreTest {
@@ -120,7 +121,8 @@ class RestoreTest {
     long time = origin.now();
 
     List<List<Long>> numbers =
-        Stream.of(origin.registry, restore(backup, time), restore(backup, time, 2 * Times.HOUR))
+        Stream.of(
+                origin.registry, restore(backup, time), restore(backup, time, 2 * Times.HOUR, null))
             .map(RestoreTest::nextNumbers)
             .toList();
 
@@ -148,6 +150,23 @@ class RestoreTest {
     assertThat(register(restored))
         .as("the first version of a model that the backup never heard of")
         .isNotEqualTo(register(origin.registry));
+  }
+
+  @Test
+  void aRestoreKeepsTheKeysOfChangesThatTheBackupHasAndOfNoLaterOne() {
+    Command register = Harness.registering("spend@v1:total_30d");
+    Result first = origin.submit(Harness.ADMIN, "before", register).result();
+    Catalog backup = origin.catalog();
+    long time = origin.now();
+    origin.submit(Harness.ADMIN, "after", register);
+    Outcome listed =
+        origin.registry.apply(time, Actor.CLUSTER, null, new Command.ListAnswers(time));
+
+    Registry restored =
+        restore(backup, time, Times.HOUR, listed.result(Result.Answers.class).encoded());
+
+    assertThat(restored.apply(time, Harness.ADMIN, "before", register).result()).isEqualTo(first);
+    assertThat(restored.apply(time, Harness.ADMIN, "after", register).changes()).isNotEmpty();
   }
 
   /** Of a version, a load and a gap. */
@@ -228,7 +247,8 @@ class RestoreTest {
 
   @Test
   void timeNeverGoesBackBehindTheBackup() {
-    RestorePlan plan = new RestorePlan(CREATE, origin.catalog(), origin.now(), List.of(5L, 0L));
+    RestorePlan plan =
+        new RestorePlan(CREATE, origin.catalog(), origin.now(), List.of(5L, 0L), null);
     Registry registry = new Registry();
     registry.apply(origin.now() - Times.DAY, Actor.CLUSTER, null, plan.next(registry.catalog()));
 
@@ -241,11 +261,12 @@ class RestoreTest {
   }
 
   private static Registry restore(Catalog backup, long time) {
-    return restore(backup, time, Times.HOUR);
+    return restore(backup, time, Times.HOUR, null);
   }
 
-  private static Registry restore(Catalog backup, long time, long later) {
-    RestorePlan plan = new RestorePlan(CREATE, backup, time, List.of(5L, 0L));
+  private static Registry restore(
+      Catalog backup, long time, long later, byte @Nullable [] answers) {
+    RestorePlan plan = new RestorePlan(CREATE, backup, time, List.of(5L, 0L), answers);
     Registry registry = new Registry();
     while (!registry.catalog().created()) {
       Command next = plan.next(registry.catalog());

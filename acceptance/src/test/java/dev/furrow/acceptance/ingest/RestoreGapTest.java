@@ -48,16 +48,21 @@ class RestoreGapTest {
   private static final List<Payments> ALL =
       List.of(LOADED, ACCEPTED, RESENT, LAGGING, UNSETTLED, AHEAD, SCHEDULED);
   private static final ScoreRequest SCORE = ScoreRequest.of("risk", BORROWER);
+  private static final Request KEYED_ROLLBACK =
+      Request.post("/v1/models/stepped/rollback", Body.json(Map.of("reason", "drill")))
+          .withIdempotencyKey("once");
   private static final String PROFILE_AND_GATE =
       """
       views:
         - {name: profile, version: 1, team: cards, entity: borrower, time: at, feed: stream,
            watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, features: {amount: long}}
         - {name: bureau, version: 1, team: cards, entity: borrower, time: at, features: {amount: long}}
+        - {name: daily, version: 1, team: cards, entity: borrower, time: at, features: {amount: long}}
       gates:
         - {model: risk, team: cards, checks: {recorded: [review]}}
         - {model: fresh, team: cards, checks: {recorded: [review]}}
         - {model: blanked, team: cards, checks: {recorded: [review]}}
+        - {model: stepped, team: cards, checks: {recorded: [review]}}
       """;
 
   private static LocalCluster restored;
@@ -90,6 +95,9 @@ class RestoreGapTest {
       List.of("risk", "fresh", "blanked")
           .forEach(model -> original.promote(model, Promotion.of(1)));
       List.of("fresh", "blanked").forEach(model -> original.promote(model, Promotion.of(2)));
+      register(original, "stepped", "bureau@v1:amount", "bureau@v1:amount", "bureau@v1:amount");
+      List.of(1, 2, 3).forEach(version -> original.promote("stepped", Promotion.of(version)));
+      original.send(KEYED_ROLLBACK).orThrow();
       backedUpAt = time(before.json("backup", backup), "as_of");
       lostAt = Times.wallClock();
       Load correction = original.begin(LoadRequest.patch("bureau@v1"));
@@ -190,6 +198,25 @@ class RestoreGapTest {
 
     assertThat(cli.json("rollback", "blanked", "--reason", "drill").path("warnings").toString())
         .contains("restored from a backup");
+  }
+
+  @Test
+  void aRollbackThatTheBackupHasIsNotMadeAgainUnderItsKey() {
+    try (var author = FurrowClient.connect(restored.urls().getFirst(), CLUSTER.nodes().token())) {
+      assertThat(author.send(KEYED_ROLLBACK).orThrow().json().path("version").asInt()).isEqualTo(2);
+    }
+    assertThat(client.score(ScoreRequest.of("stepped", BORROWER)).version()).isEqualTo(2);
+  }
+
+  @Test
+  void aBatchViewsGapsAreCountedToo() {
+    for (long time : List.of(YESTERDAY, YESTERDAY + Times.HOUR)) {
+      Load load = client.begin(LoadRequest.load("daily@v1", new TimeRange(time, time + 1)));
+      load.stage(Payments.events(0, 1, time));
+      load.publish();
+    }
+
+    assertThat(metrics()).contains("furrow_gaps{status=\"accepted\",table=\"daily@v1\"} 1");
   }
 
   @Test

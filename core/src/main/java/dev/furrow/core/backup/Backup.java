@@ -22,6 +22,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -29,12 +31,19 @@ import tools.jackson.databind.JsonNode;
  * The manifest of a backup: a cluster's catalog and one store of each shard, all as of one
  * acceptance time. It is written last, so a folder that has one holds a whole backup.
  *
+ * @param answers to idempotency keys; absent from the backups of earlier releases
  * @param shards in order of their numbers
  */
 public record Backup(
-    int format, String cluster, @Micros long time, File catalog, List<Shard> shards) {
+    int format,
+    String cluster,
+    @Micros long time,
+    File catalog,
+    @Nullable File answers,
+    List<Shard> shards) {
   public static final int FORMAT = 2;
   public static final String CATALOG = "catalog";
+  public static final String ANSWERS = "answers";
 
   private static final String MANIFEST = "backup.json";
   private static final String DIGEST = MANIFEST + ".sha256";
@@ -173,7 +182,9 @@ public record Backup(
 
   /** Reads every file, and throws at the first that is missing or has changed. */
   public void verify(Path folder) throws IOException {
-    catalog.verify(folder);
+    for (File file : registryFiles()) {
+      file.verify(folder);
+    }
     for (int shard = 0; shard < shards.size(); shard++) {
       for (File file : shards.get(shard).files()) {
         file.verify(folderOf(folder, shard));
@@ -199,8 +210,14 @@ public record Backup(
   }
 
   public long totalBytes() {
-    return catalog.bytes()
-        + shards.stream().flatMap(shard -> shard.files().stream()).mapToLong(File::bytes).sum();
+    return Stream.concat(
+            registryFiles().stream(), shards.stream().flatMap(shard -> shard.files().stream()))
+        .mapToLong(File::bytes)
+        .sum();
+  }
+
+  List<File> registryFiles() {
+    return answers == null ? List.of(catalog) : List.of(catalog, answers);
   }
 
   private static String sha256Of(Content content, OutputStream out) throws IOException {

@@ -22,13 +22,23 @@ public record RestorePoint(String folder, Backup backup) {
   }
 
   public void write(Path identityFolder) throws IOException {
-    backup.catalog().copy(Path.of(folder), identityFolder);
+    for (Backup.File file : backup.registryFiles()) {
+      file.copy(Path.of(folder), identityFolder);
+    }
     Backup.File.write(identityFolder.resolve(FILE), out -> out.write(Json.bytes(this)));
   }
 
   public byte[] catalogIn(Path identityFolder) throws IOException {
-    backup.catalog().verify(identityFolder);
-    return Files.readAllBytes(identityFolder.resolve(backup.catalog().name()));
+    return contentOf(backup.catalog(), identityFolder);
+  }
+
+  public byte @Nullable [] answersIn(Path identityFolder) throws IOException {
+    return backup.answers() == null ? null : contentOf(backup.answers(), identityFolder);
+  }
+
+  private static byte[] contentOf(Backup.File file, Path identityFolder) throws IOException {
+    file.verify(identityFolder);
+    return Files.readAllBytes(identityFolder.resolve(file.name()));
   }
 
   /** Copies a shard's store into an empty folder. */

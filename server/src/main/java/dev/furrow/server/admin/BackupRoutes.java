@@ -1,6 +1,7 @@
 package dev.furrow.server.admin;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.ErrorCode;
@@ -10,6 +11,8 @@ import dev.furrow.core.Times;
 import dev.furrow.core.backup.BackupPlan;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.Outcome;
+import dev.furrow.registry.Result;
 import dev.furrow.replication.Leases;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Request;
@@ -113,7 +116,10 @@ public final class BackupRoutes {
       best.add(granted.getFirst());
       spares.addAll(granted.subList(1, granted.size()));
     }
-    return new BackupPlan(cluster, time, catalog.encode(), best, spares);
+    Outcome listed =
+        Futures.await(node.timeline().submit(Actor.CLUSTER, null, new Command.ListAnswers(time)));
+    byte[] answers = listed.result(Result.Answers.class).encoded();
+    return new BackupPlan(cluster, time, catalog.encode(), answers, best, spares);
   }
 
   /** A later catalog won't do: it could publish a load whose last rows the stores lack. */

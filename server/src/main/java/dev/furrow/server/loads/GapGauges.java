@@ -10,7 +10,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.Locale;
 
-/** Exports how many gaps of each streamed table are within the reach of a feature today. */
+/** Exports how many gaps of each table are within the reach of a feature today. */
 public final class GapGauges {
   private final NodeContext node;
   private int nextTableId = TableSchema.FIRST_USER_ID;
@@ -23,9 +23,6 @@ public final class GapGauges {
   private void addNewTables(Catalog catalog) {
     for (; nextTableId < catalog.nextTableId(); nextTableId++) {
       int id = nextTableId;
-      if (catalog.table(id).stream() == null) {
-        continue;
-      }
       for (var status : List.of(GapStanding.Status.OPEN, GapStanding.Status.ACCEPTED)) {
         Gauge.builder("furrow.gaps", () -> count(id, status))
             .tags(

@@ -42,7 +42,8 @@ final class Genesis {
           createCluster(),
           Catalog.decode(point.catalogIn(identityFolder)),
           point.backup().time(),
-          point.backup().shards().stream().map(Backup.Shard::position).toList());
+          point.backup().shards().stream().map(Backup.Shard::position).toList(),
+          point.answersIn(identityFolder));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
