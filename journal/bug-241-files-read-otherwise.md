@@ -4,8 +4,11 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| With `--null=-999`, Parquet and JSON gave a bureau score of -999, and CSV a null | Spellings of null were compared only with texts. Parquet label files ignored them altogether. | Numbers are compared by value, and CSV's `-999.0` counts too | `ExactValuesTest.aNumberMayStandForNullInEveryFormat`, `LabelColumnsTest` |
+| With `--null=-999`, Parquet and JSON gave a bureau score of -999, and CSV a null | Spellings of null were compared only with texts. Parquet label files ignored them altogether. | Numbers are compared by value, in CSV too | `ExactValuesTest.aNumberMayStandForNullInEveryFormat`, `LabelColumnsTest` |
 | With `--encoding UTF-8`, a Latin-1 file's `müller` and `möller` became one key | Naming an encoding turned off the check for replaced bytes | At the first U+FFFD, the file is decoded strictly | `TextFilesTest.aNamedEncodingMustBeTheFiles` |
 | Of two partitions that link to one file, only the first was loaded | Files were listed once for each real path | Once for each real path and partition | `ExactValuesTest.partitionsThatLinkToOneFileAreEachRead` |
+
+**Attempt to break it.** A tester (a model) found that a link `latest` beside its partition now doubled a training set's labels, and that CSV's `-999.00` was missed. A path is now left out if another to the same
+file has all of its partition, and CSV's numbers are compared by value. The same tests have both.
 
 **Cost.** A file that really has a U+FFFD is read once more.

@@ -6,7 +6,7 @@
 
 **Cause.** Jackson's snake case drops a leading underscore. The node answered that it had ignored `deleted`, but `Receipt` had no place for that.
 
-**Fix.** That name is sent as it is, and `Receipt` has `undeclaredFields`.
+**Fix.** That name is sent as it is. So is Debezium's `__deleted`, which the tester then saw go out as a retraction, and `Receipt` has `undeclaredFields`.
 
 **Test.** `BodyTest.aRecordCanRetract`.
 

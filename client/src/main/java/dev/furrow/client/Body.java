@@ -50,13 +50,13 @@ public record Body(String contentType, byte[] bytes) {
           .changeDefaultPropertyInclusion(all -> all.withValueInclusion(JsonInclude.Include.ALWAYS))
           .build();
 
-  /** Jackson's snake case would drop the underscore of a retraction's mark. */
+  /** Jackson's snake case would drop an underscore of a retraction's mark, or of Debezium's. */
   private static final class FieldNames extends PropertyNamingStrategies.SnakeCaseStrategy {
     private static final long serialVersionUID = 1;
 
     @Override
     protected String translate(String name) {
-      return name.equals("_deleted") ? name : super.translate(name);
+      return name.equals("_deleted") || name.startsWith("__") ? name : super.translate(name);
     }
   }
 

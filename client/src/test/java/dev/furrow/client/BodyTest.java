@@ -26,9 +26,10 @@ class BodyTest {
 
   @Test
   void aRecordCanRetract() {
-    record Retraction(int borrowerId, boolean _deleted) {}
+    record Retraction(int borrowerId, boolean _deleted, boolean __deleted) {}
 
-    assertThat(json(new Retraction(7, true))).contains("\"_deleted\":true", "borrower_id");
+    assertThat(json(new Retraction(7, true, false)))
+        .contains("\"_deleted\":true", "\"__deleted\":false", "borrower_id");
   }
 
   @Test

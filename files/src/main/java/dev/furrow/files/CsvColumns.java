@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +30,14 @@ final class CsvColumns implements UntypedColumns {
   private final CsvLayout layout;
   private final int[] named;
   private final int key;
+  private final Predicate<String> isNullNumeral;
   private final List<DecimalMark> marks = new ArrayList<>();
   private final SequencedMap<String, ValueKind> own = new LinkedHashMap<>();
 
   CsvColumns(InputFile file, RowReader reader, CsvOptions options) {
     this.file = file;
     this.options = options;
+    isNullNumeral = options.nullNumerals();
     TableSchema schema = reader.schema();
     Binding binding;
     DecimalMark stated;
@@ -118,13 +121,17 @@ final class CsvColumns implements UntypedColumns {
     return table;
   }
 
+  private boolean isMissing(String number, DecimalMark mark) {
+    return Numerals.isNaN(number)
+        || isNullNumeral.test(Objects.requireNonNullElse(mark.normalize(number), number));
+  }
+
   private String name(int column) {
     return layout.header().get(named[column]);
   }
 
-  private static void write(
-      TableWriter rows, FieldType type, DecimalMark mark, @Nullable String text) {
-    if (text == null || (type.numeric() && Numerals.isNaN(text))) {
+  private void write(TableWriter rows, FieldType type, DecimalMark mark, @Nullable String text) {
+    if (text == null || (type.numeric() && isMissing(text, mark))) {
       rows.addNull();
       return;
     }

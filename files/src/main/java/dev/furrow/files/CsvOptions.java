@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,17 @@ public record CsvOptions(
     return text.isEmpty() || standsForNull(text);
   }
 
-  /** pandas adds ".0" to the whole numbers of a column of floats. */
   boolean standsForNull(String text) {
-    return !nullTexts.isEmpty()
-        && (nullTexts.contains(text)
-            || (text.endsWith(".0") && nullTexts.contains(text.substring(0, text.length() - 2))));
+    return !nullTexts.isEmpty() && nullTexts.contains(text);
+  }
+
+  /** Tells a number that stands for null by its value, as -999.00 does for -999. */
+  Predicate<String> nullNumerals() {
+    List<BigDecimal> numbers = nullNumbers();
+    return text ->
+        !numbers.isEmpty()
+            && NUMBER.matcher(text).matches()
+            && numbers.contains(new BigDecimal(text).stripTrailingZeros());
   }
 
   /** The numbers that stand for null, without trailing zeros. */

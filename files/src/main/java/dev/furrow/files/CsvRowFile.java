@@ -8,6 +8,7 @@ import dev.furrow.core.rows.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows from delimited text, as databases export it and as spreadsheets save it. */
@@ -18,6 +19,7 @@ final class CsvRowFile extends RowFile {
   private final boolean[] numeric;
   private final Numerals numerals;
   private final CsvRecords records;
+  private final Predicate<String> isNullNumeral;
 
   CsvRowFile(InputFile file, RowReader reader, CsvOptions options) throws IOException {
     super(file, reader, options);
@@ -29,6 +31,7 @@ final class CsvRowFile extends RowFile {
     numbers.forEach(index -> numeric[index] = true);
     useFoldersWhereAbsent(binding::hasColumn);
     numerals = new Numerals(layout.decimalMark(file, options, numbers), layout.separator());
+    isNullNumeral = options.nullNumerals();
     records = layout.rows(file, options);
   }
 
@@ -45,7 +48,10 @@ final class CsvRowFile extends RowFile {
       String text = record.getField(column.index());
       boolean number = numeric[column.index()];
       if (!options.isNull(text) && !(number && Numerals.isNaN(text))) {
-        CsvOptions.give(column.cell(), prepare(text, number, column.cell()));
+        String prepared = prepare(text, number, column.cell());
+        if (!(number && isNullNumeral.test(prepared))) {
+          CsvOptions.give(column.cell(), prepared);
+        }
       }
     }
     return reader.finish();

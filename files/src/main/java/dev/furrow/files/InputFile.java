@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -35,7 +37,8 @@ public record InputFile(
 
   /** The named files and all those under the named folders, each once, in order. */
   public static List<InputFile> list(List<Path> paths) {
-    Map<List<?>, InputFile> found = new LinkedHashMap<>();
+    List<InputFile> found = new ArrayList<>();
+    Map<Path, List<InputFile>> namesOfFile = new HashMap<>();
     Set<Path> plainFolders = new HashSet<>();
     try {
       for (Path path : paths) {
@@ -57,15 +60,27 @@ public record InputFile(
               && plainFolders.add(folder)) {
             TableFormat.refuseFilesIn(folder);
           }
-          // Partitions with equal contents may be links to one file.
-          Map<String, @Nullable String> partition = partitionOf(file);
-          found.putIfAbsent(List.of(real, partition), new InputFile(file, format, size, partition));
+          InputFile input = new InputFile(file, format, size, partitionOf(file));
+          List<InputFile> others = namesOfFile.computeIfAbsent(real, _ -> new ArrayList<>());
+          if (others.stream().noneMatch(other -> other.covers(input))) {
+            others.stream().filter(input::covers).forEach(found::remove);
+            others.add(input);
+            found.add(input);
+          }
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return List.copyOf(found.values());
+    return List.copyOf(found);
+  }
+
+  /**
+   * Of two paths to one file. Partitions with equal contents may be links to it, and each counts,
+   * but a link such as {@code latest} adds nothing.
+   */
+  private boolean covers(InputFile other) {
+    return partition.entrySet().containsAll(other.partition.entrySet());
   }
 
   /** Spark and Hadoop keep the parts that they have yet to commit beside the finished ones. */

@@ -6,10 +6,9 @@ import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -32,12 +31,12 @@ final class JsonObjects implements AutoCloseable {
   /** Shows NaN, and the options' spellings of null, as nulls. */
   private static final class WithNulls extends JsonParserDelegate {
     private final CsvOptions options;
-    private final List<BigDecimal> nullNumbers;
+    private final Predicate<String> isNullNumeral;
 
     WithNulls(JsonParser parser, CsvOptions options) {
       super(parser);
       this.options = options;
-      nullNumbers = options.nullNumbers();
+      isNullNumeral = options.nullNumerals();
     }
 
     @Override
@@ -53,7 +52,7 @@ final class JsonObjects implements AutoCloseable {
     private boolean isMissingNumber() {
       return isNaN()
           ? Numerals.isNaN(getString())
-          : !nullNumbers.isEmpty() && nullNumbers.contains(getDecimalValue().stripTrailingZeros());
+          : !options.nullTexts().isEmpty() && isNullNumeral.test(getString());
     }
   }
 

@@ -80,12 +80,7 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
     Stream<String> numbers =
         options.nullNumbers().stream().map(number -> Duck.literal(number.toPlainString()));
     if (type.equals("VARCHAR")) {
-      return without(
-          name,
-          name,
-          options.nullTexts().stream()
-              .flatMap(text -> Stream.of(text, text + ".0"))
-              .map(Duck::literal));
+      return without(name, name, options.nullTexts().stream().map(Duck::literal));
     }
     if (type.equals("FLOAT") || type.equals("DOUBLE")) {
       return without(

@@ -28,7 +28,7 @@ class ExactValuesTest {
         "SELECT 7 borrower_id, abs(n) event_id, '%s' event_time, 'fee' AS type, n::%s amount FROM (VALUES (-990), (-99)) t(n)"
             .formatted(AT, type);
     Path parquet = Samples.parquet(dir.resolve("rows.parquet"), rows);
-    String amount = type.equals("BIGINT") ? "-990" : "-990.0";
+    String amount = type.equals("BIGINT") ? "-990" : "-990.00";
     Path json =
         Files.writeString(
             dir.resolve("rows.jsonl"),
@@ -56,6 +56,8 @@ class ExactValuesTest {
       Path folder = Files.createDirectories(dir.resolve("table/borrower_id=" + borrower));
       Files.createSymbolicLink(folder.resolve("part.csv"), cached);
     }
+
+    Files.createSymbolicLink(dir.resolve("table/latest"), dir.resolve("table/borrower_id=8"));
 
     assertThat(Samples.read(dir.resolve("table"))).hasSize(2);
   }

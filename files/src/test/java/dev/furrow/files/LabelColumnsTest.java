@@ -126,6 +126,14 @@ class LabelColumnsTest {
   }
 
   @Test
+  void inCsvANumberForNullIsFoundByItsValue() throws IOException {
+    write("a.csv", "borrower_id,event_time,x\n", "7," + AT + ",%s\n", "-999.00 1.50");
+    options = new CsvOptions(null, null, Set.of("-999"));
+
+    assertThat(column("x")).isEqualTo("null 1.5");
+  }
+
+  @Test
   void csvNeverChangesAKey() throws IOException {
     write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", "+420777000111");
     assertThatThrownBy(() -> new TrainingFile(labels(), dir.resolve("out.csv"), List.of()))
