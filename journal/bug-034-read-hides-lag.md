@@ -14,6 +14,7 @@ clients pass that on. A read that names its instant is unchanged, since it must 
 **Attempt to break it.** A tester (a model) read a stopped and a late batch view through a derived feature, over HTTP and Feast, and the late one from the command line. All said `degraded`.
 
 **Feast's own client.** A tester (a model) used Feast 0.59 itself, and got a value of a silent stream as `PRESENT`, even for a feature service. That client sends only `features`, and drops the metadata. Any other status
-becomes a null, so only an error reaches its caller. Under the path `/fresh`, which the docs now give it, a lookup that lags gets 503. The same test shows it.
+becomes a null, so only an error reaches its caller. A lookup of `features` now gets 503 wherever a model with the default tolerance would refuse its lag. A first fix did so only under a new path, which left every
+existing repository as it was. The same test shows it.
 
-The old path still answers, with the mark. Programs were told that it is not refused for lag, and the node can't tell Feast's client from one that reads the mark. So a Feast repository must change its path to be safe.
+It costs Feast's callers their answers while a stream lags, which they were told would not happen. What a score only marks, such as an accepted gap, is still only marked, and that client can't see it.

@@ -5,11 +5,42 @@ paths:
       tags: [Feast]
       summary: Read features as a Feast client does
       security: [{token: [reader]}, {token: [scorer]}]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Lookup'}}}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [entities]
+              properties:
+                entities: {type: object, additionalProperties: {type: array, items: {$ref: '#/components/schemas/Cell'}}}
+                features: {type: array, items: {type: string}, description: Needs reader.}
+                feature_service: {type: string, description: A model's name. Needs scorer.}
+                full_feature_names: {type: boolean}
       responses:
         '200':
           description: One column for the key, then one for each feature.
-          content: {application/json: {schema: {$ref: '#/components/schemas/OnlineFeatures'}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [metadata, results]
+                properties:
+                  metadata:
+                    type: object
+                    required: [feature_names]
+                    properties:
+                      feature_names: {type: array, items: {type: string}}
+                      degraded: {type: boolean, description: "Some row has lag that is tolerated, or a value that may lack rows."}
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [values, statuses, event_timestamps]
+                      properties:
+                        values: {type: array, items: {$ref: '#/components/schemas/Cell'}}
+                        statuses: {type: array, items: {type: string}}
+                        event_timestamps: {type: array, items: {$ref: '#/components/schemas/Time'}}
   /push:
     post:
       operationId: push
@@ -27,29 +58,6 @@ paths:
       operationId: writeToOnlineStore
       tags: [Feast]
       summary: Write a data frame
-      security: [{token: [writer]}]
-      parameters: [{$ref: '#/components/parameters/Deadline'}]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Push'}}}}
-      responses:
-        '200':
-          description: Every row is durable.
-          content: {application/json: {schema: {$ref: '#/components/schemas/Written'}}}
-  /fresh/get-online-features:
-    post:
-      operationId: getFreshOnlineFeatures
-      tags: [Feast]
-      summary: Read features, unless a feed is over 5 s behind
-      security: [{token: [reader]}, {token: [scorer]}]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Lookup'}}}}
-      responses:
-        '200':
-          description: One column for the key, then one for each feature.
-          content: {application/json: {schema: {$ref: '#/components/schemas/OnlineFeatures'}}}
-  /fresh/write-to-online-store:
-    post:
-      operationId: writeToFreshOnlineStore
-      tags: [Feast]
-      summary: Write a data frame, for a client whose path ends in /fresh
       security: [{token: [writer]}]
       parameters: [{$ref: '#/components/parameters/Deadline'}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Push'}}}}
@@ -192,33 +200,6 @@ paths:
         default: {$ref: '#/components/responses/InferenceError'}
 components:
   schemas:
-    Lookup:
-      type: object
-      required: [entities]
-      properties:
-        entities: {type: object, additionalProperties: {type: array, items: {$ref: '#/components/schemas/Cell'}}}
-        features: {type: array, items: {type: string}, description: Needs reader.}
-        feature_service: {type: string, description: A model's name. Needs scorer.}
-        full_feature_names: {type: boolean}
-    OnlineFeatures:
-      type: object
-      required: [metadata, results]
-      properties:
-        metadata:
-          type: object
-          required: [feature_names]
-          properties:
-            feature_names: {type: array, items: {type: string}}
-            degraded: {type: boolean, description: "Some row has more than 5 s of lag, or a value that may lack rows."}
-        results:
-          type: array
-          items:
-            type: object
-            required: [values, statuses, event_timestamps]
-            properties:
-              values: {type: array, items: {$ref: '#/components/schemas/Cell'}}
-              statuses: {type: array, items: {type: string}}
-              event_timestamps: {type: array, items: {$ref: '#/components/schemas/Time'}}
     Push:
       type: object
       required: [df]

@@ -276,11 +276,6 @@ class OpenApiTest {
     Object frame = Map.of("borrower", List.of(2), "event_time", List.of(now), "age", List.of(40));
     api.call("POST /push", Map.of("push_source_name", "profile", "df", frame));
     api.call("POST /write-to-online-store", Map.of("feature_view_name", "profile", "df", frame));
-    api.call(
-        "POST /fresh/write-to-online-store", Map.of("feature_view_name", "profile", "df", frame));
-    api.call(
-        "POST /fresh/get-online-features",
-        Map.of("entities", Map.of("borrower", List.of(1)), "features", List.of("spend:total")));
     for (String model : List.of("/v2/models/risk", "/v2/models/risk/versions/2")) {
       api.call("GET " + model);
       api.call("GET " + model + "/ready");

@@ -94,10 +94,8 @@ class FreshOrMarkedTest {
     assertThat(client.read(request.withEventTime(watermark - Times.MINUTE)).lagMs()).isZero();
     assertThat(client.read(request.withAsOf(present.asOf())).lagMs()).isNull();
     Object feast = Map.of("features", List.of(count), "entities", Map.of("borrower", List.of(1)));
-    assertThat(client.post("/get-online-features", feast).at("/metadata/degraded").asBoolean())
-        .isTrue();
-    Request bounded = Request.post("/fresh/get-online-features", Body.json(feast));
-    assertThat(client.send(bounded).json().at("/error/code").asString()).isEqualTo("stale");
+    Request lookup = Request.post("/get-online-features", Body.json(feast));
+    assertThat(client.send(lookup).json().at("/error/code").asString()).isEqualTo("stale");
   }
 
   @Test

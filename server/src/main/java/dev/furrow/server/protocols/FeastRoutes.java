@@ -11,7 +11,6 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -64,19 +63,13 @@ public final class FeastRoutes {
     this.reading = reading;
     this.scoring = scoring;
     this.ingest = ingest;
-    routes
-        .post("/get-online-features", Access.ANY_TOKEN, request -> lookUp(request, false))
-        .onlyReads();
-    // Feast's own client drops the mark `degraded`, and nothing but its path can be set.
-    routes
-        .post("/fresh/get-online-features", Access.ANY_TOKEN, request -> lookUp(request, true))
-        .onlyReads();
-    for (String path : List.of("/push", "/write-to-online-store", "/fresh/write-to-online-store")) {
+    routes.post("/get-online-features", Access.ANY_TOKEN, this::lookUp).onlyReads();
+    for (String path : List.of("/push", "/write-to-online-store")) {
       routes.post(path, Access.role(Role.WRITER), this::push).bodyLimit(RowBodies.LIMIT / 4);
     }
   }
 
-  private Object lookUp(Request request, boolean refusesLag) {
+  private Object lookUp(Request request) {
     Lookup lookup = request.json(Lookup.class);
     List<String> features = Objects.requireNonNullElse(lookup.features(), List.of());
     if ((lookup.featureService() == null) == features.isEmpty()) {
@@ -86,12 +79,12 @@ public final class FeastRoutes {
     Map<String, List<JsonNode>> given = required(lookup.entities(), "entities");
     List<ObjectNode> rows = Columns.toRows(given, Columns.MAX_LOOKUPS);
     return lookup.featureService() == null
-        ? read(features, lookup.fullFeatureNames(), rows, refusesLag)
+        ? read(features, lookup.fullFeatureNames(), rows)
         : score(lookup.featureService(), request.actor().name(), rows);
   }
 
-  private Response read(
-      List<String> features, boolean fullNames, List<ObjectNode> rows, boolean refusesLag) {
+  /** Lag is refused, since Feast's own client would drop the mark `degraded`. */
+  private Response read(List<String> features, boolean fullNames, List<ObjectNode> rows) {
     List<FeatureRef> refs =
         features.stream().map(feature -> refOf(required(feature, "features"))).toList();
     String entity = node.catalog().entityOf(refs);
@@ -105,23 +98,9 @@ public final class FeastRoutes {
         rows,
         refs.size(),
         row ->
-            reading.read(
+            reading.readFresh(
                 new Reading.Query(keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row)),
-        readings -> {
-          if (refusesLag) {
-            readings.forEach(FeastRoutes::requireFresh);
-          }
-          return FeastAnswer.ofReadings(entity, rows, names, readings);
-        });
-  }
-
-  private static void requireFresh(JsonNode reading) {
-    if (reading.has("degraded")) {
-      throw new FurrowException(
-          ErrorCode.STALE,
-          "a feed of these features is %s ms behind; see `furrow status`"
-              .formatted(reading.get("lag_ms")));
-    }
+        readings -> FeastAnswer.ofReadings(entity, rows, names, readings));
   }
 
   /** A feature service is a model's champion, with its bound on staleness and its decision log. */

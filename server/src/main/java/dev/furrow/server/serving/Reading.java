@@ -74,34 +74,47 @@ public final class Reading {
 
   private final NodeContext node;
   private final ShardCall<byte[], byte[]> onAnyCopy;
+  private final ShardCall<byte[], byte[]> onAnyFreshCopy;
   private final Cache<List<String>, Plan> plans = PlanCaches.create(plan -> plan);
 
   public Reading(NodeContext node, Routes routes, Evaluators evaluators) {
     this.node = node;
-    onAnyCopy =
-        node.calls()
-            .cancellable(
-                "read",
-                ShardCalls.Pace.INTERACTIVE,
-                (_, store, body, ticket) ->
-                    evaluators.onWorker(
-                        ticket,
-                        evaluator ->
-                            Json.bytes(answer(evaluator, store, Json.read(body, Query.class)))));
+    onAnyCopy = call("read", evaluators, false);
+    onAnyFreshCopy = call("fresh-read", evaluators, true);
     routes.postAsync(
         "/v1/read",
         Access.role(Role.READER),
         request ->
-            read(request.json(Query.class))
+            read(request.json(Query.class), onAnyCopy)
                 .thenApply(answer -> Response.of(Response.JSON, answer)));
   }
 
-  /** Completes with the answer in JSON. Never blocks. */
-  public CompletableFuture<byte[]> read(Query query) {
+  private ShardCall<byte[], byte[]> call(String name, Evaluators evaluators, boolean refusesLag) {
+    return node.calls()
+        .cancellable(
+            name,
+            ShardCalls.Pace.INTERACTIVE,
+            (_, store, body, ticket) ->
+                evaluators.onWorker(
+                    ticket,
+                    evaluator ->
+                        Json.bytes(
+                            answer(evaluator, store, Json.read(body, Query.class), refusesLag))));
+  }
+
+  /**
+   * Completes with the answer in JSON, or refuses the lag that a model would by default. Never
+   * blocks.
+   */
+  public CompletableFuture<byte[]> readFresh(Query query) {
+    return read(query, onAnyFreshCopy);
+  }
+
+  private CompletableFuture<byte[]> read(Query query, ShardCall<byte[], byte[]> call) {
     return Instants.unlessUncommitted(
         node.timeline(),
         query.asOf(),
-        time -> onAnyCopy.on(query.entity().shard(node.shardCount()), time, Json.bytes(query)));
+        time -> call.on(query.entity().shard(node.shardCount()), time, Json.bytes(query)));
   }
 
   /** A time that is far from the clocks must not pass for now. */
@@ -114,14 +127,25 @@ public final class Reading {
   }
 
   /** How far the slowest feed is behind the event time, as a score would have it of the present. */
-  private long lag(Plan plan, ShardStore store, Query query, long eventTime, long asOf) {
+  private long lag(
+      Plan plan, ShardStore store, Query query, long eventTime, long asOf, boolean refusesLag) {
     Catalog catalog = node.catalog();
     Feeds.Lag feeds = Feeds.of(catalog, plan).lag(catalog, store, query.entity(), asOf);
-    long lag = Math.max(Currency.lag(node.timeline(), asOf, feeds.micros()), feeds.late());
-    return Math.max(0, lag - Math.max(0, asOf - eventTime));
+    long lag = Currency.lag(node.timeline(), asOf, feeds.micros());
+    if (refusesLag && lag > Currency.STRICT_LAG) {
+      throw stale(feeds, store);
+    }
+    return Math.max(0, Math.max(lag, feeds.late()) - Math.max(0, asOf - eventTime));
   }
 
-  private Answer answer(Evaluator evaluator, ShardStore store, Query query) {
+  private FurrowException stale(Feeds.Lag feeds, ShardStore store) {
+    String advice = "; /v1/read answers despite lag, and says how much";
+    return feeds.micros() > Currency.STRICT_LAG && Currency.isCurrent(node.timeline(), store, 0)
+        ? new FurrowException(ErrorCode.STALE, feeds.describe() + advice).onEveryNode()
+        : new FurrowException(ErrorCode.STALE, "this copy is not known to be current" + advice);
+  }
+
+  private Answer answer(Evaluator evaluator, ShardStore store, Query query, boolean refusesLag) {
     long asOf = Instants.toRead(node.timeline(), store, query.asOf());
     long eventTime = query.eventTime() == Times.NEVER ? asOf : query.eventTime();
     if (query.eventTime() == Times.NEVER && query.asOf() == Times.NEVER) {
@@ -139,7 +163,8 @@ public final class Reading {
     Inputs inputs = Inputs.parse(plan, query.inputs());
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);
-    Long lag = query.asOf() == Times.NEVER ? lag(plan, store, query, eventTime, asOf) : null;
+    Long lag =
+        query.asOf() == Times.NEVER ? lag(plan, store, query, eventTime, asOf, refusesLag) : null;
     return new Answer(
         eventTime,
         asOf,
