@@ -21,3 +21,11 @@ brokers are down for everyone, one reader ends up with the whole topic, and the 
 Another tester (a model) throttled what one node sends. Its primaries moved, but it kept its partitions, and the healthy nodes refused scores for as long as
 that lasted. `Reach` now also reports a reader whose writes to most shards take over 2 s. A trial writes nothing and would be passed at once, so such a node
 rests first, from 30 s up to 16 minutes. If its link is still slow then, scores stop again for about 10 s. `BrokenLinkTest` shows the handover, but not the rest.
+
+**Several links.** A tester (a model) cut two nodes of five off from two others. Writes took their detours, but a reader must also read a shard's offsets, and it reached
+only a copy that could not catch up. That shard's entities were refused on every node until the links were mended. A short call that the cluster makes for itself now goes
+through the registry's leader if no copy answers it. Clients' calls do not, since a quick refusal sends them to another node. Handing the partitions over was rejected:
+each pair misses some shard, so only the leader could read. `PartialSplitTest` shows it. It costs one kind of message, and a second attempt before such a call fails.
+
+**Still open.** If all links fail but the leader's, a shard with no copy on the leader takes no writes until they are mended. Its copies are all live, so nothing moves,
+and replication takes no detours. Nothing is lost or wrong. `furrow status` need not list the shard meanwhile. No fix has been tried; the other test of that class is expected to fail.

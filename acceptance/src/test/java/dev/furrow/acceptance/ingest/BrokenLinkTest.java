@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  * reader.
  */
 class BrokenLinkTest {
-  private static final String SOURCE =
+  static final String SOURCE =
       """
       sources:
         - {name: events, team: cards, entity: borrower, id: id, time: at,
@@ -100,7 +100,7 @@ class BrokenLinkTest {
               "payments.yaml",
               source.replace("watermark: event_time", topic.stream("caught_up", ""))));
       topic.send(IntStream.range(0, 60).mapToObj(i -> new Event(i, i, time, i)).toList());
-      awaitCaughtUp(cluster.leader());
+      awaitCaughtUp(cluster, cluster.leader());
       String leader = cluster.leader();
       String reader =
           CabledCluster.NAMES.stream()
@@ -114,7 +114,7 @@ class BrokenLinkTest {
           topic.send(
               i % 6, new Event(i, 0, time, i).json().replace(":0,\"at", ":\"" + HELD + "\",\"at"));
         }
-        awaitCaughtUp(leader);
+        awaitCaughtUp(cluster, leader);
       } finally {
         cluster.peerCables().forEach(Cable::release);
       }
@@ -128,7 +128,7 @@ class BrokenLinkTest {
         .anyMatch(line -> line.matches("furrow_ingest_rows_total.*kafka.*} [1-9].*"));
   }
 
-  private static void awaitCaughtUp(String node) {
+  static void awaitCaughtUp(CabledCluster cluster, String node) {
     long moment = Times.wallClock();
     Request table = Request.get("/v1/tables/payments").onlyTo(cluster.url(node));
     eventually()

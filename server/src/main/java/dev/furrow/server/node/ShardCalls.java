@@ -83,6 +83,9 @@ public final class ShardCalls {
   /** On the calls' own lanes it could wait behind the answers that it is meant to spare. */
   private static final MessageType CANCEL = new MessageType(71, MessageType.Lane.CONTROL);
 
+  /** To the registry's leader: make this call for me. */
+  private static final MessageType ON_BEHALF = new MessageType(68, MessageType.Lane.DATA);
+
   private final LocalNode self;
   private final Transport transport;
   private final Timeline timeline;
@@ -115,6 +118,7 @@ public final class ShardCalls {
     for (Pace pace : Pace.values()) {
       transport.on(pace.message, this::answer);
     }
+    transport.on(ON_BEHALF, (_, body) -> callOnBehalf(new Bytes.Reader(body)));
     transport.on(
         CANCEL,
         (caller, body) -> {
@@ -202,8 +206,43 @@ public final class ShardCalls {
 
   private CompletableFuture<byte[]> call(
       String name, Pace pace, Duration patience, int shard, long time, byte[] body) {
+    Ticket ticket = Ticket.current();
+    CompletableFuture<byte[]> direct = race(name, pace, patience, shard, time, body, ticket);
+    // A client can turn to another node. The cluster's own work, such as reading a topic, can't.
+    return ticket.equals(Ticket.CLUSTER) && pace == Pace.INTERACTIVE
+        ? direct.exceptionallyCompose(
+            failure -> askLeader(name, shard, time, body, FurrowException.of(failure)))
+        : direct;
+  }
+
+  /** The leader reaches every live node, whichever links between the others are broken. */
+  private CompletableFuture<byte[]> askLeader(
+      String name, int shard, long time, byte[] body, FurrowException failure) {
+    String leader = timeline.leader();
+    if (!failure.anotherNodeMayDoBetter()
+        || leader == null
+        || leader.equals(self.name())
+        || !Currency.isCurrent(timeline)) {
+      return Futures.refusal(failure);
+    }
+    return transport
+        .call(
+            NodeContext.addressOf(timeline.catalog().node(leader)),
+            ON_BEHALF,
+            new Bytes.Writer().string(name).varint(shard).int64(time).sized(body).toArray(),
+            Pace.INTERACTIVE.timeout)
+        .exceptionallyCompose(_ -> Futures.refusal(failure));
+  }
+
+  private CompletableFuture<byte[]> callOnBehalf(Bytes.Reader in) {
+    Pace pace = Pace.INTERACTIVE;
+    return race(
+        in.string(), pace, pace.patience, in.count(), in.int64(), in.sized(), Ticket.CLUSTER);
+  }
+
+  private CompletableFuture<byte[]> race(
+      String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket whole) {
     Catalog catalog = timeline.catalog();
-    Ticket whole = Ticket.current();
     boolean awaited = pace == Pace.INTERACTIVE;
     return Hedge.race(
         copies.byPreference(catalog, shard, time),
