@@ -74,7 +74,7 @@ enum Harm {
       for (int row = Math.max(slice.from(), block.firstRowFrom(first)); row < slice.to(); row++) {
         if ((!slice.isMasked() || (slice.liveMask()[row >>> 6] & (1L << row)) != 0)
             && block.isNull(field, row)
-            && (!streamed || Math.max(block.time(row), slice.acceptedAt(row)) < addedAt)) {
+            && (!streamed || slice.acceptedAt(row) < addedAt)) {
           return true;
         }
       }

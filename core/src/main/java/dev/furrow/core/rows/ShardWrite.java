@@ -11,13 +11,17 @@ import java.util.List;
  *
  * @param loadId {@link LoadState#STREAMED}, or the load that stages these rows
  * @param deadline if its cut is later than this, it is not stored
+ * @param fieldsKnown how many fields the table had when the rows were read, or 0 for any number. It
+ *     is not stored once a further one counts as whole, since its values may have been dropped.
  */
-public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks, long deadline) {
-  private static final int VERSION = 3;
+public record ShardWrite(
+    int tableId, long loadId, RowBatch rows, List<Mark> marks, long deadline, int fieldsKnown) {
+  private static final int VERSION = 4;
 
-  /**
-   * The same bytes as the present one, but its marks {@link Mark#startsAnywhere start anywhere}.
-   */
+  /** Has no {@link #fieldsKnown}. */
+  private static final int THIRD_VERSION = 3;
+
+  /** The same bytes as the third, but its marks {@link Mark#startsAnywhere start anywhere}. */
   private static final int SECOND_VERSION = 2;
 
   private static final int FIRST_VERSION = 1;
@@ -27,7 +31,7 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
   }
 
   public ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks) {
-    this(tableId, loadId, rows, marks, Times.NEVER);
+    this(tableId, loadId, rows, marks, Times.NEVER, 0);
   }
 
   public static ShardWrite streamed(int tableId, RowBatch rows, List<Mark> marks) {
@@ -39,7 +43,12 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
   }
 
   public ShardWrite withDeadline(long time) {
-    return new ShardWrite(tableId, loadId, rows, marks, time);
+    return new ShardWrite(tableId, loadId, rows, marks, time, fieldsKnown);
+  }
+
+  /** For rows that were read by this definition. */
+  public ShardWrite readBy(TableSchema schema) {
+    return new ShardWrite(tableId, loadId, rows, marks, deadline, schema.fields().size());
   }
 
   /** What takes the place of a write that came too late. */
@@ -49,7 +58,11 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
 
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer(36 * marks.size() + RowCodec.likelySize(rows));
-    out.int8(marks.stream().anyMatch(Mark::startsAnywhere) ? SECOND_VERSION : VERSION);
+    if (fieldsKnown > 0) {
+      out.int8(VERSION).varint(fieldsKnown);
+    } else {
+      out.int8(marks.stream().anyMatch(Mark::startsAnywhere) ? SECOND_VERSION : THIRD_VERSION);
+    }
     out.int64(deadline).varint(tableId).varint(loadId).varint(marks.size());
     for (Mark mark : marks) {
       out.varint(mark.lane()).varint(mark.laneCount());
@@ -64,6 +77,7 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
     int version =
         bytes.length > 0 && bytes[0] >= FIRST_VERSION ? Math.min(bytes[0], VERSION) : VERSION;
     Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(version, "a shard write");
+    int fieldsKnown = version == VERSION ? in.count() : 0;
     long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
     int tableId = in.count();
     long loadId = in.varint();
@@ -79,6 +93,6 @@ public record ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> mar
               version == FIRST_VERSION ? Mark.NO_LINEAGE : in.varint(),
               version <= SECOND_VERSION));
     }
-    return new ShardWrite(tableId, loadId, RowCodec.readWhole(in), marks, deadline);
+    return new ShardWrite(tableId, loadId, RowCodec.readWhole(in), marks, deadline, fieldsKnown);
   }
 }

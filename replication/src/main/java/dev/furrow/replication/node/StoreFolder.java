@@ -3,6 +3,7 @@ package dev.furrow.replication.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
@@ -165,7 +166,7 @@ final class StoreFolder implements CopyStore {
     timedSnapshots.beforeApply(generation.store, acceptedAt);
     try {
       // The cut's time is the same on every copy, so they all decide alike, however late they do.
-      boolean inTime = acceptedAt <= write.deadline();
+      boolean inTime = acceptedAt <= write.deadline() && !lacksAWholeField(write, acceptedAt);
       ShardStore store = generation.store;
       long hiddenBefore = store.hiddenRows(write.tableId());
       boolean stored = store.apply(position, acceptedAt, inTime ? write : write.emptied());
@@ -176,6 +177,17 @@ final class StoreFolder implements CopyStore {
       generation.mustReopen = !(e instanceof FurrowException refusal && refusal.code().retryable());
       throw e;
     }
+  }
+
+  /**
+   * A field is whole no earlier than its apply, so any catalog that is new enough says the same.
+   */
+  private boolean lacksAWholeField(ShardWrite write, long acceptedAt) {
+    int known = write.fieldsKnown();
+    return known > 0
+        && node.peers().catalog().findTable(write.tableId()) instanceof Table table
+        && known < table.fieldsAddedAt().size()
+        && table.fieldsAddedAt().get(known) <= acceptedAt;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
@@ -140,13 +141,19 @@ public final class IngestRoutes {
             ? List.of(stream.mark(0, watermark))
             : List.of();
     Map<Integer, CompletableFuture<Receipt>> writes =
-        ShardWrites.stream(node, table.id(), rows, marks, deadline);
+        ShardWrites.stream(node, table.schema(), rows, marks, deadline);
     Map<Integer, CompletableFuture<Receipt>> others = Map.of();
     if (watermark > spread.getOrDefault(table.id(), Times.BEGINNING) + SPREAD_STEP) {
       spread.merge(table.id(), watermark, Math::max);
       others = markShards(table, marks, writes.keySet());
     }
     Receipt receipt = ShardWrites.await(node, writes.values(), deadline);
+    if (!receipt.applied()) {
+      throw new FurrowException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the table gained a field while the rows were on their way, and only some may be stored;"
+              + " send them again, and each row counts once");
+    }
     long acceptedAt = receipt.acceptedAt();
     node.metrics()
         .counter("furrow.ingest.rows", "table", table.name(), "via", "http")

@@ -6,6 +6,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.SupersededException;
 import dev.furrow.server.node.NodeContext;
@@ -21,20 +22,14 @@ import java.util.function.Function;
 public final class ShardWrites {
   private ShardWrites() {}
 
-  /** Starts a streamed write of rows that may be stored however late. */
-  public static Map<Integer, CompletableFuture<Receipt>> stream(
-      NodeContext node, int tableId, RowBatch rows, List<Mark> marks) {
-    return stream(node, tableId, rows, marks, Deadline.NONE);
-  }
-
   /** Starts a streamed write, with the marks, on each shard that has some of the rows. */
   public static Map<Integer, CompletableFuture<Receipt>> stream(
-      NodeContext node, int tableId, RowBatch rows, List<Mark> marks, Deadline deadline) {
+      NodeContext node, TableSchema schema, RowBatch rows, List<Mark> marks, Deadline deadline) {
     return start(
         node,
         rows.splitByShard(node.shardCount()),
         deadline,
-        part -> ShardWrite.streamed(tableId, part, marks));
+        part -> ShardWrite.streamed(schema.id(), part, marks).readBy(schema));
   }
 
   /** Starts a write on each shard whose part has rows, one after another. */

@@ -3,12 +3,13 @@ package dev.furrow.server.kafka;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.replication.Receipt;
 import dev.furrow.server.node.NodeContext;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -137,7 +138,7 @@ final class ReplayPage {
     }
     if (!due.isEmpty()) {
       RowBatch stored = rowsOf(all, due);
-      long storedAt = write(shard, table.id(), stored);
+      long storedAt = writeReplayed(shard, stored);
       // What the stream brought meanwhile is the newer, so it is put back on top.
       ReplayLookup.Overtaken overtaken =
           lookup.overtaken(shard, table.id(), stored, time, storedAt);
@@ -172,10 +173,18 @@ final class ReplayPage {
   }
 
   /** Returns their acceptance time. */
-  private long write(int shard, int tableId, RowBatch batch) {
-    return batch.size() == 0
-        ? Times.NEVER
-        : Futures.await(node.shards().write(shard, ShardWrite.streamed(tableId, batch, List.of())))
-            .acceptedAt();
+  private long writeReplayed(int shard, RowBatch batch) {
+    ShardWrite write = ShardWrite.streamed(table.id(), batch, List.of()).readBy(table.schema());
+    Receipt receipt = Futures.await(node.shards().write(shard, write));
+    if (!receipt.applied()) {
+      throw FurrowException.unavailable("the table gained a field meanwhile; replay again");
+    }
+    return receipt.acceptedAt();
+  }
+
+  private void write(int shard, int tableId, RowBatch batch) {
+    if (batch.size() > 0) {
+      Futures.await(node.shards().write(shard, ShardWrite.streamed(tableId, batch, List.of())));
+    }
   }
 }

@@ -87,7 +87,7 @@ final class ShardFeed {
 
   private final Function<ShardWrite, CompletableFuture<Receipt>> writer;
   private final int shard;
-  private final int tableId;
+  private final TableSchema schema;
 
   private final Topic topic;
   private final long mostBytes;
@@ -116,7 +116,7 @@ final class ShardFeed {
       int shardCount) {
     this.writer = writer;
     this.shard = shard;
-    this.tableId = schema.id();
+    this.schema = schema;
     isView = !schema.hasIds();
     this.topic = topic;
     this.lanes = lanes;
@@ -238,7 +238,7 @@ final class ShardFeed {
     }
     rewound.clear();
     if (!marks.isEmpty()) {
-      ShardWrite write = ShardWrite.streamed(tableId, rows.build(), marks);
+      ShardWrite write = ShardWrite.streamed(schema.id(), rows.build(), marks).readBy(schema);
       waiting.add(new Waiting(write, rows.bytes(), nanos, rejectsStored));
       unconfirmedBytes += rows.bytes();
       rows = RowBatch.Builder.like(write.rows());
