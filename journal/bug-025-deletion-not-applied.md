@@ -37,5 +37,9 @@ We rejected two other ways. Taking the nulls back shows the load's value, which 
 
 **Test:** `DeletionsTest` has the three cases, which failed before, and `DeletedRowsTest` the orders of arrival.
 
-**Cost:** a `__deleted` row is stored twice, and a keyed view's row has one more column. A read of a deleted entity searches up to three times; not measured. Nulls from before
-the last node was upgraded have no stamp, and hide as they did. Nor does a replayed deletion get the second row.
+**Cost:** a `__deleted` row is stored twice, and a keyed view's row has one more column. A read of a deleted entity searches up to three times; not measured. Nulls that an
+earlier release stored have no stamp, and hide as they did. Nor does a replayed deletion get the second row.
+
+**Third attempt.** A tester (a model) fed a view from a topic by day, and loaded each day's rows at night. The load of the deletion's day rightly lacked the entity, hid the stamped nulls, and so
+brought back the row of the night before. Now no load hides a deletion. One that ran past it has the last word only on its own rows and range. `DeletedRowsTest.aLaterLoadOfOtherTimesDoesNotBringTheRowBack`
+shows it. The cost: in a view with both loads and a stream, each read also probes the streamed runs that are newer than its row; not measured.

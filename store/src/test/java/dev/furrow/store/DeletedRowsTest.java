@@ -1,6 +1,5 @@
 package dev.furrow.store;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
@@ -18,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view's deletion hides what came before it, and gives way to what came after. */
 class DeletedRowsTest {
@@ -104,6 +105,40 @@ class DeletedRowsTest {
     expect(null);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterLoadOfOtherTimesDoesNotBringTheRowBack(boolean byTombstone) {
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    if (byTombstone) {
+      stream(nulls(50, Stamp.tombstone(0, 2)));
+    } else {
+      stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    }
+    batch(Kind.LOAD, new TimeRange(20, 60));
+    expect(null);
+    stream(record(10, 6, 0, 3));
+    expect(6L);
+    batch(Kind.LOAD, new TimeRange(0, 60), row(10, 7));
+    expect(7L);
+  }
+
+  @Test
+  void aSnapshotRemovesARowThatCameBackBeforeItsEndButNotALaterOne() {
+    stream(nulls(50, Stamp.tombstone(0, 2)), record(10, 5, 0, 3));
+    batch(Kind.LOAD, new TimeRange(0, harness.tick(1)));
+    expect(null);
+    stream(record(10, 6, 0, 4));
+    expect(6L);
+  }
+
+  @Test
+  void aPatchTakesADeletionBack() {
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    stream(nulls(50, Stamp.tombstone(0, 2)));
+    batch(Kind.PATCH, TimeRange.ALL, row(50, 0).retracted());
+    expect(5L);
+  }
+
   @Test
   void aLoadPastADeletionIsNotSaidToRemoveItsRepetition() {
     stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
@@ -140,6 +175,7 @@ class DeletedRowsTest {
 
   private Object valueAt(long at) {
     Sight sight = Sight.at(at, harness.loads);
-    return requireNonNull(harness.store.latest(TABLE, ENTITY, Times.NEVER, sight)).value(0);
+    RowVersion row = harness.store.latest(TABLE, ENTITY, Times.NEVER, sight);
+    return row == null ? null : row.value(0);
   }
 }

@@ -5,23 +5,26 @@ package dev.furrow.core.rows;
  * imports have an {@code available_at}, so a streamed row keeps its stamp in that cell.
  */
 public final class Stamp {
+  /** Above every time, so that no other value of the cell passes for a stamp. */
+  private static final long LEAST = 1L << 62;
+
   /** For nulls that stand for the deletion of an earlier row, and spare loaded rows after that. */
-  public static final long ROW_DELETED = 2;
+  public static final long ROW_DELETED = LEAST + 2;
 
   /** For nulls that stand for the deletion of an earlier row, and of all after it. */
-  public static final long ENTITY_DELETED = 3;
+  public static final long ENTITY_DELETED = LEAST + 3;
 
   // The kind is in the lowest bits, then comes the offset, and then the partition.
   private static final long RECORD = 0;
   private static final long TOMBSTONE = 1;
   private static final int KIND_BITS = 2;
-  private static final int PARTITION_SHIFT = 48;
+  private static final int PARTITION_SHIFT = 46;
 
   private Stamp() {}
 
   /** For a row that a tombstone may precede. */
   public static long record(int partition, long offset) {
-    return ((long) partition << PARTITION_SHIFT) + (offset << KIND_BITS) + RECORD;
+    return LEAST + ((long) partition << PARTITION_SHIFT) + (offset << KIND_BITS) + RECORD;
   }
 
   public static long tombstone(int partition, long offset) {
@@ -29,15 +32,11 @@ public final class Stamp {
   }
 
   public static boolean isDeletion(long stamp) {
-    return kindOf(stamp) != RECORD;
-  }
-
-  public static boolean repeatsDeletion(long stamp) {
-    return stamp == ROW_DELETED || stamp == ENTITY_DELETED;
+    return stamp >= LEAST && kindOf(stamp) != RECORD;
   }
 
   public static boolean isTombstone(long stamp) {
-    return kindOf(stamp) == TOMBSTONE;
+    return isDeletion(stamp) && kindOf(stamp) == TOMBSTONE;
   }
 
   /** Whether it is of a row that comes after the tombstone in one partition. */

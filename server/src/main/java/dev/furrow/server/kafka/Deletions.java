@@ -45,11 +45,10 @@ final class Deletions {
   /**
    * @param sparedInDoubt the time of the latest row that it spares, though that may have been
    *     written before it and dated ahead; or {@link Times#BEGINNING}
-   * @param areStamped false while some node may be of a release that reads no stamps
    */
-  record Nulls(long[] times, long sparedInDoubt, boolean areStamped) {
+  record Nulls(long[] times, long sparedInDoubt) {
     static Nulls at(long time) {
-      return new Nulls(new long[] {time}, Times.BEGINNING, false);
+      return new Nulls(new long[] {time}, Times.BEGINNING);
     }
   }
 
@@ -95,14 +94,13 @@ final class Deletions {
         node.catalog().loadStates(query.tableId()).stream()
             .filter(load -> load.visibleAt(asOf))
             .toList();
-    boolean stamps = node.catalog().cluster().isUpgraded(asOf);
     List<Nulls> all = new ArrayList<>();
     for (Deletion deletion : query.deletions()) {
       List<Held> rows = stored(store, query.tableId(), deletion, asOf);
       for (long time : query.unconfirmed().getOrDefault(deletion.entityHash(), List.of())) {
         rows.add(new Held(time, Times.NEVER, LoadState.STREAMED, true));
       }
-      all.add(nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture, stamps));
+      all.add(nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture));
     }
     return new Answer(all);
   }
@@ -133,7 +131,7 @@ final class Deletions {
   }
 
   private static Nulls nulls(
-      Deletion deletion, List<Held> rows, List<LoadState> loads, long maxFuture, boolean stamps) {
+      Deletion deletion, List<Held> rows, List<LoadState> loads, long maxFuture) {
     Coverage owned = Coverage.NONE;
     Set<Long> loadIds = new HashSet<>();
     for (LoadState load : loads) {
@@ -164,7 +162,7 @@ final class Deletions {
         }
       }
     }
-    if (stamps && !sparesAny && deletion.writtenAt() > deletion.time()) {
+    if (!sparesAny && deletion.writtenAt() > deletion.time()) {
       // Beyond any load that is yet to come, and can't know of the deletion.
       times.add(deletion.writtenAt());
     }
@@ -176,8 +174,7 @@ final class Deletions {
             .flatMap(at -> LongStream.of(at, firstFree(at, ranges, loaded)))
             .distinct()
             .toArray(),
-        sparedInDoubt,
-        stamps);
+        sparedInDoubt);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */

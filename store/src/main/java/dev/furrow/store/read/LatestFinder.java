@@ -50,6 +50,8 @@ public final class LatestFinder {
   private BlockSlice candidate;
   private boolean found;
   private boolean isWalking;
+  private boolean omitsLoads;
+  private long earliest;
 
   public LatestFinder(boolean residentOnly) {
     this(residentOnly, _ -> false);
@@ -73,15 +75,24 @@ public final class LatestFinder {
   public @Nullable BlockSlice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
     visibility.reset(table, sight);
+    omitsLoads = false;
+    earliest = Times.BEGINNING;
     return find(table, entity, eventTime, onLongWork);
   }
 
-  /** The same among the stream's rows, and those of the patches that came after a time. */
+  /** The same among the rows of the stream and some patches, from one event time to another. */
   @Nullable BlockSlice findWithoutLoads(
-      Table table, EntityKey entity, long eventTime, Sight sight, long since, Runnable onLongWork) {
-    LoadIndex patches = table.loads(sight.loads()).patchesAfter(since);
+      Table table,
+      EntityKey entity,
+      long first,
+      long last,
+      LoadIndex patches,
+      Sight sight,
+      Runnable onLongWork) {
     visibility.reset(patches, sight.acceptedBy(), sight.acceptedBy());
-    return find(table, entity, eventTime, onLongWork);
+    omitsLoads = true;
+    earliest = first;
+    return find(table, entity, last, onLongWork);
   }
 
   /** Tests the rows at the time of the one that was just found, whether they are visible or not. */
@@ -124,12 +135,14 @@ public final class LatestFinder {
 
   private void search(Table table, EntityKey entity, long before) {
     found = false;
-    blocks.reset(table.dictionaries(), Times.BEGINNING, before);
-    for (Part part : table.parts(visibility)) {
+    blocks.reset(table.dictionaries(), earliest, before);
+    // The table keeps the list of visible parts for one set of loads only.
+    for (Part part : omitsLoads ? table.parts() : table.parts(visibility)) {
       if (part instanceof Run && part.maxTime() < blocks.from()) {
         break; // the runs after it are older still
       }
-      if (visibility.mayRead(part, blocks.from(), before)) {
+      if (visibility.mayRead(part, blocks.from(), before)
+          && (!omitsLoads || visibility.maySee(part))) {
         part.find(entity, blocks);
       }
     }

@@ -146,15 +146,15 @@ final class LoadComparer {
   }
 
   private boolean exists(int row) {
-    return row != Versions.NONE && !versions.rows().isRetraction(row) && !repeatsDeletion(row);
+    return row != Versions.NONE && !versions.rows().isRetraction(row) && !isDeletion(row);
   }
 
-  /** Whether these nulls only repeat the deletion of an earlier row. No load would have them. */
-  private boolean repeatsDeletion(int row) {
+  /** No load has such nulls, and none takes their effect away. */
+  private boolean isDeletion(int row) {
     Rows rows = versions.rows();
     return versions.loadId(row) == LoadState.STREAMED
         && rows.isPresent(Columns.AVAILABLE, row)
-        && Stamp.repeatsDeletion(rows.cell(Columns.AVAILABLE, row));
+        && Stamp.isDeletion(rows.cell(Columns.AVAILABLE, row));
   }
 
   private boolean sameContent(int row, int other) {

@@ -8,17 +8,20 @@ import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
+import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the row that gives a stored view's values: the latest, unless that stands for a deletion. A
- * deletion hides what came before it, and gives way to what came after, whatever its event time.
+ * deletion hides what came before it, and gives way to what came after, whatever its event time. No
+ * load hides one, but a load that ran past it has the last word on the rows in its own range.
  */
 public final class ValueFinder {
   private static final long NONE = -1;
 
   private final LatestFinder latest;
+  private final LatestFinder underLoads;
   private final LatestFinder sinceDeletion;
   private final LatestFinder beneathDeletions;
 
@@ -30,6 +33,7 @@ public final class ValueFinder {
 
   public ValueFinder(boolean residentOnly) {
     latest = new LatestFinder(residentOnly);
+    underLoads = new LatestFinder(residentOnly, slice -> !isDeletion(slice));
     sinceDeletion = new LatestFinder(residentOnly, this::noteIfDeletion);
     beneathDeletions = new LatestFinder(residentOnly, ValueFinder::isDeletion);
   }
@@ -38,28 +42,60 @@ public final class ValueFinder {
   public @Nullable Slice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
     BlockSlice top = latest.find(table, entity, eventTime, sight, onLongWork);
-    if (top == null || !isDeletion(top)) {
+    LoadIndex loads = table.loads(sight.loads());
+    BlockSlice deletion = null;
+    if (loads.withoutOwners() instanceof LoadIndex patches) {
+      long first = top == null ? Times.BEGINNING : timeOf(top) + 1;
+      deletion =
+          underLoads.findWithoutLoads(table, entity, first, eventTime, patches, sight, onLongWork);
+    }
+    if (deletion == null && top != null && isDeletion(top)) {
+      deletion = top;
+    }
+    if (deletion == null || (top != null && ranPast(loads, top, timeOf(deletion)))) {
       return top;
     }
+    BlockSlice since = rowSince(deletion, table, entity, sight, onLongWork);
+    return since != null || top == null ? since : deletion;
+  }
+
+  private static boolean ranPast(LoadIndex loads, BlockSlice row, long time) {
+    return loads.find(row.block().loadId) instanceof LoadState load
+        && load.ownsRange()
+        && load.range().to() > time;
+  }
+
+  /** The row that counts despite a deletion, if any. */
+  private @Nullable BlockSlice rowSince(
+      BlockSlice deletion, Table table, EntityKey entity, Sight sight, Runnable onLongWork) {
     deletedAt = Times.BEGINNING;
     tombstone = NONE;
     tombstoneAt = Times.BEGINNING;
     wholeEntity = false;
-    // A load that had run past the deletion would hide it. So none has a say in what came since.
+    long time = timeOf(deletion);
+    LoadIndex loads = table.loads(sight.loads());
+    LoadIndex patches = loads.patchesAfter(deletion.acceptedAt(deletion.from()));
     BlockSlice back =
         sinceDeletion.findWithoutLoads(
-            table, entity, eventTime, sight, top.acceptedAt(top.from()), onLongWork);
+            table, entity, Times.BEGINNING, time, patches, sight, onLongWork);
     if (back == null || !cameAfterDeletions(back, sight)) {
-      return top;
+      return null;
     }
     BlockSlice loaded =
-        wholeEntity ? null : beneathDeletions.find(table, entity, eventTime, sight, onLongWork);
-    return loaded != null && timeOf(loaded) > timeOf(back) ? loaded : back;
+        wholeEntity ? null : beneathDeletions.find(table, entity, time, sight, onLongWork);
+    if (loaded != null && timeOf(loaded) > timeOf(back)) {
+      return loaded;
+    }
+    long cameAt = back.acceptedAt(back.from());
+    return loads.ownsPast(timeOf(back), cameAt, sight.acceptedBy()) ? null : back;
   }
 
   /** See {@link LatestFinder#release}. */
   public long release() {
-    return latest.release() + sinceDeletion.release() + beneathDeletions.release();
+    return latest.release()
+        + underLoads.release()
+        + sinceDeletion.release()
+        + beneathDeletions.release();
   }
 
   private boolean noteIfDeletion(BlockSlice slice) {
@@ -90,16 +126,13 @@ public final class ValueFinder {
   }
 
   private boolean followsTombstone(BlockView block, int row, Sight sight) {
-    long stamp = stampOf(block, row);
-    return stamp != NONE
-        && Stamp.follows(stamp, tombstone)
+    return Stamp.follows(stampOf(block, row), tombstone)
         && block.columns().cell(Columns.ACCEPTED, row) <= sight.acceptedBy();
   }
 
   /** Of the slice's last row. */
   private static boolean isDeletion(BlockSlice slice) {
-    long stamp = stampOf(slice.block(), slice.to() - 1);
-    return stamp != NONE && Stamp.isDeletion(stamp);
+    return Stamp.isDeletion(stampOf(slice.block(), slice.to() - 1));
   }
 
   private static long stampOf(BlockView block, int row) {

@@ -20,6 +20,7 @@ public final class LoadIndex {
   private final Owners ownersNow;
   private final long lastChange;
   private final boolean hasPatches;
+  private final @Nullable LoadIndex withoutOwners;
   private final List<LoadState> sealedOwnersNow;
 
   public LoadIndex(List<LoadState> loads) {
@@ -37,6 +38,7 @@ public final class LoadIndex {
     ownersEver = Owners.ever(owners);
     ownersNow = Owners.now(owners);
     hasPatches = loads.stream().anyMatch(load -> !load.ownsRange() && isPublished(load));
+    withoutOwners = owners.isEmpty() ? null : patchesAfter(Times.BEGINNING);
     sealedOwnersNow = sealedOwnersAmong(loads, Times.NEVER - 1);
   }
 
@@ -56,6 +58,18 @@ public final class LoadIndex {
 
   public boolean hasPatches() {
     return hasPatches;
+  }
+
+  /** Only the patches; null if no load or import was ever published. */
+  public @Nullable LoadIndex withoutOwners() {
+    return withoutOwners;
+  }
+
+  /** Whether a visible load or import owns an event time, and runs past another. */
+  public boolean ownsPast(long eventTime, long past, long acceptedBy) {
+    return source.stream()
+        .filter(load -> load.ownsRange() && load.visibleAt(acceptedBy))
+        .anyMatch(load -> load.range().contains(eventTime) && load.range().to() > past);
   }
 
   /** Only the patches that were published after a time. */
