@@ -91,3 +91,8 @@ program that registers a new model and promotes version 1, on every restored clu
 The fourth tester also showed that a Kafka table whose first HTTP row came in the lost time was not marked. Nor were lost loads, patches and reverts, or rows that were dated ahead.
 A recovery now gives every table a gap of its own cause, `recovery`. It runs from the start of the table's history to `max_future` ahead, and loads from before it don't fill it.
 The cost is that every team must close one gap for each table. Scoring goes on meanwhile. `RestoreTest` has the tests, and one that entries of earlier builds apply as they did.
+
+## Decisions of the lost time
+
+A tester (a model) then had a survivor score at instants that its registry log lacked. The decisions were stored after the recovery, and `explain` replayed them without the dropped rows:
+it showed 5, unmarked, where the model had got 105. It now refuses such an instant, as a replay does. `ExplainerTest` shows the check; only the tester's script covers the whole path.

@@ -109,7 +109,7 @@ public final class Explainer {
                 (_, store, body) -> {
                   Question question = Json.read(body, Question.class);
                   return models
-                      .get(versionOf(question.decision()))
+                      .get(versionToReplay(node.catalog(), question.decision()))
                       .handle(Judge::of)
                       .thenApplyAsync(
                           judge -> Json.bytes(explainHere(store, question, judge)),
@@ -128,7 +128,7 @@ public final class Explainer {
     long now = store.readableAt();
     Catalog catalog = node.catalog();
     Decision decision = question.decision();
-    ModelSpec spec = versionOf(decision).spec();
+    ModelSpec spec = versionToReplay(catalog, decision).spec();
     Plan plan = Plan.compileWithTimes(catalog, spec.refs());
     Inputs inputs = Inputs.parse(plan, decision.inputs());
     BiFunction<Long, Long, Replay> replay =
@@ -200,9 +200,9 @@ public final class Explainer {
     return new Replay(copies, Double.isFinite(score) ? score : null, scorer.shares(values));
   }
 
-  private ModelVersion versionOf(Decision decision) {
-    return node.catalog()
-        .model(decision.model())
-        .version(Objects.requireNonNull(decision.version()));
+  /** A decision can be logged after a recovery that lost the rows and versions of its instant. */
+  static ModelVersion versionToReplay(Catalog catalog, Decision decision) {
+    catalog.cluster().requireKnown(decision.asOf());
+    return catalog.model(decision.model()).version(Objects.requireNonNull(decision.version()));
   }
 }
