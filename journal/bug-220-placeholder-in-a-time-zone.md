@@ -11,3 +11,6 @@
 **Test.** `JsonRowsTest.aDeletionDatedByDebeziumsPlaceholderIsRefusedInAnyZone`.
 
 **Cost.** A row that really has such a time must be retracted with `_deleted`.
+
+**Attempt to break it.** A tester (a model) put the time in the primary key. The placeholder was then the entity, 0, and the deletion again did nothing. A real borrower 0 must stay deletable, so such a row is refused only if it
+has values, and all are placeholders too: `DeletionsTest.aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue`. If all declared fields are nullable, the record is just what a real borrower 0 could have, and is applied.

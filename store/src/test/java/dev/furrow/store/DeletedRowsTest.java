@@ -9,6 +9,7 @@ import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,6 +130,14 @@ class DeletedRowsTest {
     expect(null);
     stream(record(10, 6, 0, 4));
     expect(6L);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that followed the old tombstone")
+  void aTombstoneThatAnEarlierReleaseStoredGivesWayToo() {
+    stream(row(10, 5), nulls(50, Times.NEVER));
+    stream(record(10, 6, 0, 3));
+    assertThat(valueAt(harness.now)).as("the row that followed the old tombstone").isEqualTo(6L);
   }
 
   @Test

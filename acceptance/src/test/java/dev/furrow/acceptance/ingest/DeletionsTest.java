@@ -246,6 +246,18 @@ class DeletionsTest {
   }
 
   @Test
+  void aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue() {
+    try (TestTopic topic = KAFKA.topic("blanked", 1);
+        Limits limits = reading(topic, "")) {
+      topic.sendKeyed("Struct{id=1}", Limits.row(7, hourAgo, "'note':'new','amount':5000"));
+      topic.sendKeyed(
+          "Struct{id=1}", Limits.row(0, hourAgo, "'note':'','amount':0,'__deleted':'true'"));
+      limits.awaitCaughtUp();
+      assertThat(limits.amount(7).degraded()).isTrue();
+    }
+  }
+
+  @Test
   void aTombstoneThatIsNotAppliedMarksTheValueUntilItsGapIsClosed() {
     try (TestTopic topic = KAFKA.topic("unkeyed", 1);
         Limits limits = reading(topic, "")) {

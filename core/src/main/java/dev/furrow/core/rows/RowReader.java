@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,6 +29,10 @@ public final class RowReader {
 
   /** The column that says when an imported row became known. */
   public static final String AVAILABLE_AT = "available_at";
+
+  /** Ends the refusal of a deletion that does not say which row it means. */
+  public static final String PLACEHOLDER =
+      "is only a placeholder; the database must log whole deleted rows (REPLICA IDENTITY FULL)";
 
   public static final int MAX_TEXT_BYTES = 64 * 1024;
 
@@ -175,9 +180,10 @@ public final class RowReader {
   private void applyDeletion() {
     // The placeholder is the start of 1970, which may have been read in any time zone.
     if (Math.abs(row.eventTime) < Times.DAY) {
-      throw RowChecks.inField(
-          schema.timeColumn(),
-          "is only a placeholder; the database must log whole deleted rows (REPLICA IDENTITY FULL)");
+      throw RowChecks.inField(schema.timeColumn(), PLACEHOLDER);
+    }
+    if (row.entity.length == 1 && row.entity.bytes[row.entity.offset] == '0' && isBlankedOut()) {
+      throw RowChecks.inField(schema.entityColumn(), PLACEHOLDER);
     }
     if (schema.hasIds()) {
       row.retraction = true;
@@ -185,6 +191,20 @@ public final class RowReader {
       // Retracting a view's row would bring back the entity's earlier values.
       Arrays.fill(row.present, false);
     }
+  }
+
+  /** Whether the row has values, but only such as Debezium makes up for a NOT NULL column. */
+  private boolean isBlankedOut() {
+    int[] given = IntStream.range(0, row.present.length).filter(i -> row.present[i]).toArray();
+    return given.length > 0 && IntStream.of(given).allMatch(this::isBlank);
+  }
+
+  private boolean isBlank(int field) {
+    return switch (schema.fields().get(field).type().kind()) {
+      case STRING -> row.texts[field].length == 0;
+      case TIMESTAMP -> Math.abs(row.values[field]) < Times.DAY;
+      case LONG, DECIMAL, DOUBLE, BOOLEAN -> row.values[field] == 0;
+    };
   }
 
   private static void require(boolean given, String column) {

@@ -111,6 +111,9 @@ final class RecordDecoder implements AutoCloseable {
       if (e.code() != ErrorCode.BAD_INPUT || !marksDeletion(value)) {
         throw e;
       }
+      if (e.getMessage().endsWith(RowReader.PLACEHOLDER)) {
+        throw FurrowException.badInput(Reject.DELETION + e.getMessage());
+      }
     }
     // A deletion needs no fields, so a bad one must not keep its row alive.
     try {
