@@ -9,6 +9,7 @@
 | Of two partitions that link to one file, only the first was loaded | Files were listed once for each real path | Once for each real path and partition | `ExactValuesTest.partitionsThatLinkToOneFileAreEachRead` |
 
 **Attempt to break it.** A tester (a model) found that a link `latest` beside its partition now doubled a training set's labels, and that CSV's `-999.00` was missed. A path is now left out if another to the same
-file has all of its partition, and CSV's numbers are compared by value. The same tests have both.
+file has all of its partition, and CSV's numbers are compared by value. The same tests have both. Another tester (a model) then doubled labels with a link `run=latest`, which is now refused,
+and found padded numbers missed. Still open: a JSON or Parquet text such as `"-999.00"` is matched only by that spelling.
 
 **Cost.** A file that really has a U+FFFD is read once more.

@@ -24,6 +24,9 @@ public record CsvOptions(
   private static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
+  /** In a number column, where a sign or padding changes nothing. */
+  private static final Pattern NUMERAL = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
+
   private static final Pattern LIKELY_NULL =
       Pattern.compile("(?i)#?n[/.]?a\\.?|<na>|\\(?null\\)?|none|nil|na[nt]|missing|\\\\N|[-–—?.]+");
 
@@ -40,7 +43,7 @@ public record CsvOptions(
     List<BigDecimal> numbers = nullNumbers();
     return text ->
         !numbers.isEmpty()
-            && NUMBER.matcher(text).matches()
+            && NUMERAL.matcher(text).matches()
             && numbers.contains(new BigDecimal(text).stripTrailingZeros());
   }
 

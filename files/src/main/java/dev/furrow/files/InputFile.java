@@ -64,6 +64,10 @@ public record InputFile(
           List<InputFile> others = namesOfFile.computeIfAbsent(real, _ -> new ArrayList<>());
           if (others.stream().noneMatch(other -> other.covers(input))) {
             others.stream().filter(input::covers).forEach(found::remove);
+            others.removeIf(input::covers);
+            for (InputFile other : others) {
+              input.refuseLinkedFolder(other);
+            }
             others.add(input);
             found.add(input);
           }
@@ -81,6 +85,16 @@ public record InputFile(
    */
   private boolean covers(InputFile other) {
     return partition.entrySet().containsAll(other.partition.entrySet());
+  }
+
+  /** It may be another name for a partition, or another partition with the same rows. */
+  private void refuseLinkedFolder(InputFile other) throws IOException {
+    if (path.getParent() instanceof Path own
+        && other.path.getParent() instanceof Path theirs
+        && Files.isSameFile(own, theirs)) {
+      throw FurrowException.badInput(
+          "%s and %s are one folder; name only the one that you mean, or copy it".formatted(theirs, own));
+    }
   }
 
   /** Spark and Hadoop keep the parts that they have yet to commit beside the finished ones. */
