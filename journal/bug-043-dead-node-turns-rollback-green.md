@@ -27,3 +27,6 @@ upgrade from 0.2.0. Reading the code showed a third way to forget: one caller wi
 `RollingRestartCallersTest` restarts each node without its file, and then kills all. `RecentCallsTest` has the caller of many ways.
 
 It costs a synced write of up to 4 MiB, usually a few KiB, every 1 to 10 s while requests come. Not measured. A caller whose only request came in the second before all copies crashed is still forgotten.
+
+**A refused request hid its caller.** A tester (a model) ended a caller's requests with one of an unknown key. It replaced the answered one, both versions refused it, and a version that needed another input was promoted with only a warning.
+The last answered request of each way is now kept beside the newest, and counts for as long as that way is used. `FailingRowsTest.aRefusedRequestDoesNotHideItsCallersAnsweredOnes` shows it. It costs a score one more look-up, and doubles these messages.

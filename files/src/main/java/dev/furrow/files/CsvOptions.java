@@ -25,7 +25,8 @@ public record CsvOptions(
       Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
   /** In a number column, where a sign or padding changes nothing. */
-  private static final Pattern NUMERAL = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
+  private static final Pattern NUMERAL =
+      Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
 
   private static final Pattern LIKELY_NULL =
       Pattern.compile("(?i)#?n[/.]?a\\.?|<na>|\\(?null\\)?|none|nil|na[nt]|missing|\\\\N|[-–—?.]+");

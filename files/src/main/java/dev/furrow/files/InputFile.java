@@ -93,7 +93,8 @@ public record InputFile(
         && other.path.getParent() instanceof Path theirs
         && Files.isSameFile(own, theirs)) {
       throw FurrowException.badInput(
-          "%s and %s are one folder; name only the one that you mean, or copy it".formatted(theirs, own));
+          "%s and %s are one folder; name only the one that you mean, or copy it"
+              .formatted(theirs, own));
     }
   }
 

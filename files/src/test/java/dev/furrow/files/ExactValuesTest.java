@@ -37,7 +37,8 @@ class ExactValuesTest {
     Path csv =
         Files.writeString(
             dir.resolve("rows.csv"),
-            "borrower_id,event_id,event_time,type,amount\n7,990,%s,fee,%s".formatted(AT, amount.replace("-", "-0")));
+            "borrower_id,event_id,event_time,type,amount\n7,990,%s,fee,%s"
+                .formatted(AT, amount.replace("-", "-0")));
     CsvOptions options = new CsvOptions(null, null, Set.of("-990", "007", "NA"));
 
     String missing = "7 990 " + AT + " fee null";
@@ -61,8 +62,10 @@ class ExactValuesTest {
 
     assertThat(Samples.read(dir.resolve("table"))).hasSize(2);
 
-    Files.createSymbolicLink(dir.resolve("table/borrower_id=9"), dir.resolve("table/borrower_id=8"));
-    assertThatThrownBy(() -> Samples.read(dir.resolve("table"))).hasMessageContaining("are one folder");
+    Files.createSymbolicLink(
+        dir.resolve("table/borrower_id=9"), dir.resolve("table/borrower_id=8"));
+    assertThatThrownBy(() -> Samples.read(dir.resolve("table")))
+        .hasMessageContaining("are one folder");
   }
 
   @Test

@@ -233,6 +233,33 @@ class FailingRowsTest {
     assertThat(owner.client().resolve("rehearsed", "champion")).isOne();
   }
 
+  @Test
+  void aRefusedRequestDoesNotHideItsCallersAnsweredOnes() {
+    String known = "features: ['spend@v1:total']\nmodel: {kind: linear, weights: [1]}";
+    owner.promote("hidden", known + "\nunknown_entity: refuse");
+    int needy = owner.registerApproved("hidden", LINEAR);
+    String score = "/v1/models/hidden/score";
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> owner.client().post(score, Map.of("entity", 1)) != null);
+
+    Request stranger = Request.post(score, Body.json(Map.of("entity", "stranger")));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                owner.client().send(stranger).status() == 409
+                    && owner
+                        .client()
+                        .get("/v1/models/hidden")
+                        .toString()
+                        .contains("check the key"));
+
+    assertThatThrownBy(() -> owner.client().promote("hidden", Promotion.of(needy)))
+        .hasMessageContaining("inputs lacks 'x'");
+  }
+
   private static String url() {
     return CLUSTER.nodes().urls().getFirst();
   }

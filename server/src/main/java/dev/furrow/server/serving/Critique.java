@@ -72,14 +72,21 @@ final class Critique {
     called = !requests.isEmpty();
     Map<String, Long> lastHeard =
         requests.stream().collect(toMap(Critique::callerOf, Take::time, Math::max));
-    Set<Stage.Way> tried = requests.stream().filter(Take::tried).map(Take::way).collect(toSet());
+    Map<Stage.Way, Long> lastUsed =
+        requests.stream().collect(toMap(Take::way, Take::time, Math::max));
+    // A request that the holder refuses can't stand for another that there was no time for.
+    Set<Stage.Way> tried =
+        requests.stream()
+            .filter(take -> take.tried() && take.holder() == null)
+            .map(Take::way)
+            .collect(toSet());
     requests.sort(Comparator.comparingLong(Take::time).reversed());
     for (Take take : requests) {
       String caller = callerOf(take);
-      if (lastHeard.getOrDefault(caller, now) - take.time() < WAY_KEPT) {
+      if (lastHeard.getOrDefault(caller, now) - lastUsed.getOrDefault(take.way(), now) < WAY_KEPT) {
         String whose = " like that of %s at %s".formatted(caller, Times.format(take.time()));
         note(take, "caller " + caller, whose, now - take.time() < WAY_KEPT);
-        if (!tried.contains(take.way())) {
+        if (!take.tried() && !tried.contains(take.way())) {
           untriedCallers.add(caller);
         }
       }

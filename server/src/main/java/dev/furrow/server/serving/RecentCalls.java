@@ -1,7 +1,11 @@
 package dev.furrow.server.serving;
 
+import static java.util.function.BinaryOperator.maxBy;
+import static java.util.stream.Collectors.toMap;
+
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,16 +28,16 @@ final class RecentCalls {
   private static final long MAX_BYTES = 4 << 20;
 
   /** A call as it goes to another node, or to disk. */
-  record Heard(Question question, long time) {}
+  record Heard(Question question, long time, boolean answered) {}
 
   record Digest(List<Heard> calls) {}
 
-  private record Way(String model, String alias, String caller, int inputNames) {
-    static Way of(Question question) {
+  private record Way(String model, String alias, String caller, int inputNames, boolean answered) {
+    static Way of(Question question, boolean answered) {
       ScoreRequest request = question.request();
       JsonNode inputs = request.inputs();
       int names = inputs == null ? 0 : inputs.propertyNames().hashCode();
-      return new Way(question.model(), request.alias(), question.caller(), names);
+      return new Way(question.model(), request.alias(), question.caller(), names, answered);
     }
   }
 
@@ -78,14 +82,23 @@ final class RecentCalls {
 
   /** Costs nearly every request one look-up. */
   void note(Question question, long time) {
+    note(question, time, false);
+  }
+
+  /** Kept beside the newest, since one that the holder refuses tells nothing about a target. */
+  void noteAnswered(Question question, long time) {
+    note(question, time, true);
+  }
+
+  private void note(Question question, long time, boolean answered) {
     if (question.request().isReplay()) {
       return;
     }
-    Way way = Way.of(question);
+    Way way = Way.of(question, answered);
     Call last = calls.get(way);
     if (last == null || time - last.sharedAt > SHARED_AFTER) {
       keep(way, new Call(question, way, time, time));
-      sharing.accept(new Heard(question, time));
+      sharing.accept(new Heard(question, time, answered));
     } else if (time - last.time > REFRESHED_AFTER) {
       keep(way, new Call(question, way, time, last.sharedAt));
     }
@@ -93,7 +106,7 @@ final class RecentCalls {
 
   /** Takes a request that another node has answered. */
   void learn(Heard heard) {
-    Way way = Way.of(heard.question());
+    Way way = Way.of(heard.question(), heard.answered());
     if (!(calls.get(way) instanceof Call last) || last.time < heard.time()) {
       keep(way, new Call(heard.question(), way, heard.time(), heard.time()));
     }
@@ -105,8 +118,13 @@ final class RecentCalls {
 
   Digest digest(Predicate<Heard> wanted) {
     return new Digest(
-        calls.values().stream()
-            .map(call -> new Heard(call.question(), call.time))
+        calls.entrySet().stream()
+            .map(
+                entry ->
+                    new Heard(
+                        entry.getValue().question(),
+                        entry.getValue().time,
+                        entry.getKey().answered()))
             .filter(wanted)
             .toList());
   }
@@ -121,6 +139,14 @@ final class RecentCalls {
         .filter(
             entry -> entry.getKey().model().equals(model) && entry.getKey().alias().equals(alias))
         .map(Map.Entry::getValue)
+        // The newest is usually the answered one too, and need not be tried twice.
+        .collect(
+            toMap(
+                call -> ByteBuffer.wrap(call.question),
+                call -> call,
+                maxBy(Comparator.comparingLong(Call::time))))
+        .values()
+        .stream()
         .toList();
   }
 

@@ -159,6 +159,7 @@ public final class Scoring {
 
   private CompletableFuture<byte[]> logged(Assessment assessment, Assessment.Answer answer) {
     CompletableFuture<Void> stored = log.record(answer.decision());
+    recentCalls.noteAnswered(assessment.question(), answer.decision().asOf());
     if (!assessment.question().request().durable()) {
       return CompletableFuture.completedFuture(answer.body());
     }
