@@ -30,3 +30,6 @@ It costs a synced write of up to 4 MiB, usually a few KiB, every 1 to 10 s while
 
 **A refused request hid its caller.** A tester (a model) ended a caller's requests with one of an unknown key. It replaced the answered one, both versions refused it, and a version that needed another input was promoted with only a warning.
 The last answered request of each way is now kept beside the newest, and counts for as long as that way is used. `FailingRowsTest.aRefusedRequestDoesNotHideItsCallersAnsweredOnes` shows it. It costs a score one more look-up, and doubles these messages.
+
+**So did a holder that was briefly stale.** A tester (a model) promoted such a version while the holder's stream lagged, since any refusal by the holder excused the target's. A refusal of inputs that the holder takes now
+always counts. `CritiqueTest` shows it. A rollback to such a version needs `--force` then too.

@@ -181,7 +181,7 @@ final class Critique {
     if (take.target() instanceof Refusal refusal
         && !(cast.feedsMissing() && isAboutFeeds(refusal))) {
       String line = "version %d would refuse requests%s".formatted(cast.target(), whose);
-      if (take.holder() == null) {
+      if (take.holder() == null || (isAboutInputs(refusal) && !isAboutInputs(take.holder()))) {
         add(refusals, subject, refusal, line);
       } else {
         add(warnings, subject, refusal, line + ", as the holder does");
@@ -194,6 +194,11 @@ final class Critique {
     if (!lines.containsKey("shards " + refusal.code())) {
       lines.putIfAbsent(subject + " " + refusal.code(), line + ": " + refusal.message());
     }
+  }
+
+  /** Inputs are judged first, so a version that refuses for another reason has taken them. */
+  private static boolean isAboutInputs(Refusal refusal) {
+    return refusal.code() == ErrorCode.BAD_INPUT;
   }
 
   private static boolean isAboutFeeds(Refusal refusal) {
