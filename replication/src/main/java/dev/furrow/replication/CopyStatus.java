@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param accepted the position of the shard's newest cut
  * @param applied the position up to which this copy can be read
- * @param cutOff whether it is a primary that can't reach a majority
+ * @param cutOff whether it is a primary that can't reach a majority, or was just replaced as one
+ *     and no write has been accepted since
  * @param late for a primary, the members that its latest writes were accepted without
  */
 public record CopyStatus(

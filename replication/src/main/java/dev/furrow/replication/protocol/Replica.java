@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every input ends in {@link #step}, which does whatever has become possible.
  */
 final class Replica {
+  /** Long enough for the next primary to be sent a write, and to fail at it too. */
+  private static final long CUT_OFF_LINGERS_MILLIS = 10_000;
+
   private final int shard;
   private final Environment environment;
   private final ShardLog log;
@@ -42,6 +45,8 @@ final class Replica {
   private Epoch epoch = new Epoch(0, "", 0, 0);
   private long primaryLogEnd;
   private long acknowledged;
+  private long cutOffAtPosition = -1;
+  private long cutOffUntil;
   private boolean released;
   private boolean deleted;
 
@@ -64,6 +69,10 @@ final class Replica {
       return;
     }
     if (newest.epoch() > epoch.epoch()) {
+      if (leadership != null && leadership.isCutOff()) {
+        cutOffAtPosition = newest.start();
+        cutOffUntil = environment.nowMillis() + CUT_OFF_LINGERS_MILLIS;
+      }
       // A process leads an epoch once, from its start, so it never reuses a position.
       epoch = newest;
       boolean mine = isMe(epoch.primary()) && epoch.processId() == environment.processId();
@@ -243,7 +252,8 @@ final class Replica {
         target.position(),
         applier.applied(),
         applier.readableAt(),
-        leadership != null && leadership.isCutOff(),
+        (leadership != null && leadership.isCutOff())
+            || (target.position() == cutOffAtPosition && environment.nowMillis() < cutOffUntil),
         leadership == null ? List.of() : leadership.lateMembers());
   }
 

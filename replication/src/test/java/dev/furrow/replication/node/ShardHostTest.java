@@ -130,6 +130,34 @@ class ShardHostTest {
   }
 
   @Test
+  void aPrimaryThatIsReplacedForLackOfAMajoritySaysSoUntilAWriteIsAccepted() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    write("a", 1);
+    cluster.disk("b").set(Fault.FULL);
+    cluster.disk("c").set(Fault.FULL);
+    ShardHost first = cluster.host("a");
+    var _ = send("a", 1);
+    await().atMost(PATIENCE).until(() -> first.status().getFirst().cutOff());
+
+    cluster.makePrimary(0, "b");
+    assertThat(
+            await()
+                .atMost(PATIENCE)
+                .until(() -> first.status().getFirst(), copy -> copy.role() == Role.FOLLOWER))
+        .matches(copy -> copy.cutOff(), "cut off");
+
+    cluster.disk("b").set(Fault.NONE);
+    cluster.disk("c").set(Fault.NONE);
+    long position = first.status().getFirst().accepted();
+    write("b", 1);
+    assertThat(
+            await()
+                .atMost(PATIENCE)
+                .until(() -> first.status().getFirst(), copy -> copy.accepted() > position))
+        .matches(copy -> !copy.cutOff(), "not cut off");
+  }
+
+  @Test
   void aFullQueueRefusesAtOnceAndStoresNothing() throws IOException {
     cluster.queuedBytes = 1;
     cluster.found(1, 1, "a");

@@ -71,7 +71,11 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
                         || (lead != null && lead.late().contains(member)))
             .sorted()
             .toList();
-    String stop = whyUnwritable(placement, live, lead);
+    // Primaries that fail are replaced, and a new one has not failed yet.
+    boolean cutOff =
+        placement.hosts().stream()
+            .anyMatch(node -> copyOn.apply(node) instanceof CopyStatus copy && copy.cutOff());
+    String stop = whyUnwritable(placement, live, lead, cutOff);
     if (stop != null) {
       return new ShardProblem(placement.shard(), Kind.UNWRITABLE, stop, lacking);
     }
@@ -83,7 +87,7 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
   }
 
   private static @Nullable String whyUnwritable(
-      ShardPlacement placement, Set<String> live, @Nullable CopyStatus lead) {
+      ShardPlacement placement, Set<String> live, @Nullable CopyStatus lead, boolean cutOff) {
     String primary = placement.primary();
     if (primary == null) {
       return "it is not placed yet";
@@ -95,7 +99,7 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
           : "most of its copies are down";
     } else if (!live.contains(primary)) {
       return "its primary is down";
-    } else if (lead != null && lead.cutOff()) {
+    } else if (cutOff) {
       return "no majority of its copies confirms writes";
     }
     return lead == null || lead.state() == State.CURRENT ? null : "its primary is not current";
