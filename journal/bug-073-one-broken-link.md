@@ -27,5 +27,19 @@ only a copy that could not catch up. That shard's entities were refused on every
 through the registry's leader if no copy answers it. Clients' calls do not, since a quick refusal sends them to another node. Handing the partitions over was rejected:
 each pair misses some shard, so only the leader could read. `PartialSplitTest` shows it. It costs one kind of message, and a second attempt before such a call fails.
 
-**Still open.** If all links fail but the leader's, a shard with no copy on the leader takes no writes until they are mended. Its copies are all live, so nothing moves,
-and replication takes no detours. Nothing is lost or wrong. `furrow status` need not list the shard meanwhile. No fix has been tried; the other test of that class is expected to fail.
+**All links but the leader's.** A tester (a model) also cut every link that does not end at the registry's leader. A shard with no copy there took no writes until they were
+mended: its copies were all live, so nothing moved, and replication takes no detours. `furrow status` could list nothing, as it asked only the current primary, and one
+that fails is replaced by one that has not failed yet.
+
+- A primary that is replaced for lack of a majority keeps saying so until a write is accepted, for 10 s at most. Status and the gauge listen to every copy.
+- `Stall` notices when two primaries have failed over 10 s with no write accepted, though the other members are healthy. The placer then moves a copy to the leader by an
+  ordinary move, so the registry's rules and the choice by zone are the same. That is a majority of three. With five copies it is not, so the leader's copy then leads.
+- Balancing would undo this at once, and nothing tells when the links are mended. So the leader keeps its copies and primaries for an hour.
+
+`PartialSplitTest` shows writes resuming, after about 14 s. Its limit was 15 s while it was expected to fail, and is now the minute that is promised for a re-formation.
+`PlacerTest` covers zones, two and five copies, and that neither failing disks nor writes that get through now and then move a copy. `ShardHostTest` and
+`ShardProblemTest` cover the status.
+
+It costs an uneven cluster for an hour, and in a large one the leader may lack the room. Disks that hang without failing look like broken links, and so do two unrelated failures
+of an idle shard's primaries: each costs one needless move. A shard that nobody writes to can be called `unwritable` for 10 s too long. Detours for replication would need no
+move, but were not tried, as they touch the path of every write.

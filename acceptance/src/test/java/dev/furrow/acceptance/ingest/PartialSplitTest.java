@@ -10,7 +10,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,11 +21,15 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Five nodes lose several links, but the registry's leader reaches them all. */
+@TestMethodOrder(OrderAnnotation.class)
 class PartialSplitTest {
   private static final List<String> NAMES = List.of("north", "south", "west", "east", "middle");
 
@@ -65,6 +68,7 @@ class PartialSplitTest {
 
   /** One pair has no copy of some shard, or only one that can't keep up. */
   @Test
+  @Order(1)
   void aTopicIsReadThoughTwoPairsHaveLostEachOther(@TempDir Path dir) throws IOException {
     List<String> pair =
         cluster.client.topology().placement().stream()
@@ -86,13 +90,14 @@ class PartialSplitTest {
     }
   }
 
+  /** Last, as it leaves the leader with a copy of every shard. */
   @Test
-  @KnownBug(failsWith = "a write to every shard")
+  @Order(2)
   void shardsTakeWritesThoughNoTwoOfTheirCopiesReachEachOther() {
     cut((_, _) -> true);
 
     await("a write to every shard")
-        .atMost(Duration.ofSeconds(15))
+        .atMost(Duration.ofMinutes(1))
         .ignoreExceptionsInstanceOf(FurrowException.class)
         .until(this::writesToEveryShard);
   }

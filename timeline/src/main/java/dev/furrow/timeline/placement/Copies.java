@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class Copies {
   private final Catalog catalog;
   private final Roster roster;
   private final Duration replaceAfter;
+  private final Predicate<String> keepsItsCopies;
   private final Tally load = new Tally();
   private final Tally incoming = new Tally();
   private final Map<Integer, List<String>> plannedMembers = new HashMap<>();
@@ -37,7 +39,8 @@ final class Copies {
   private final TreeSet<String> takers =
       new TreeSet<>(comparingInt(load::of).thenComparing(Comparator.naturalOrder()));
 
-  Copies(Catalog catalog, Roster roster, Duration replaceAfter) {
+  Copies(Catalog catalog, Roster roster, Duration replaceAfter, Predicate<String> keepsItsCopies) {
+    this.keepsItsCopies = keepsItsCopies;
     this.catalog = catalog;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
@@ -124,6 +127,15 @@ final class Copies {
     return chosen;
   }
 
+  /** Whether this very node can take a copy now. It then counts as on its way. */
+  boolean enlist(ShardPlacement placement, String node) {
+    boolean can = takers.contains(node) && !placement.hosts(node);
+    if (can) {
+      plan(placement, node);
+    }
+    return can;
+  }
+
   /** A learner with nobody to learn from would use up a node's incoming copies for good. */
   private boolean hasSource(ShardPlacement placement) {
     Epoch epoch = placement.currentEpoch();
@@ -140,7 +152,8 @@ final class Copies {
     }
     List<String> rest = placement.members().stream().filter(m -> !m.equals(out)).toList();
     int spread = Zones.sharing(catalog, out, rest) - Zones.sharing(catalog, newcomer, rest);
-    return spread > 0 || (spread == 0 && load.of(newcomer) + 1 < load.of(out));
+    boolean evens = load.of(newcomer) + 1 < load.of(out) && !keepsItsCopies.test(out);
+    return spread > 0 || (spread == 0 && evens);
   }
 
   /** The member that makes room for a newcomer, or null if the shard is short of copies. */
@@ -155,6 +168,7 @@ final class Copies {
             comparing(this::isLeaving)
                 .thenComparing(node -> isLeaving(node) && !roster.isLive(node))
                 .thenComparingInt(node -> Zones.sharing(catalog, node, all))
+                .thenComparing(node -> !keepsItsCopies.test(node))
                 .thenComparingInt(load::of))
         .orElseThrow();
   }

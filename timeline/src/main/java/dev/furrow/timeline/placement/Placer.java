@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every call repairs what stops writes. Once a second it also improves what merely could be
  * better, a step per shard: add a learner, swap it in, let the old copy go, even out the primaries.
- * A shard that has lost its majority gets a {@link Reformation} instead.
+ * A shard that has lost its majority gets a {@link Reformation} instead. One whose members have
+ * lost each other turns to the leader's node, which is the only one known to reach them all.
  */
 public final class Placer {
   private static final Duration IMPROVE_EVERY = Duration.ofSeconds(1);
@@ -42,8 +43,12 @@ public final class Placer {
   /** A shard with no majority takes no writes, so it waits only about as long as a restart. */
   private static final Duration REFORM_AFTER = Duration.ofSeconds(10);
 
+  /** Nothing tells when the links are mended, and balancing before then stops writes again. */
+  private static final Duration BRIDGE_FOR = Duration.ofHours(1);
+
   /** What is remembered of a shard between calls. */
   private static final class Watch {
+    final Stall stall = new Stall();
     int epoch = -1;
     Duration epochSince = Duration.ZERO;
     Duration patience = FIRST_PATIENCE;
@@ -53,6 +58,7 @@ public final class Placer {
     long caughtUpAt = Long.MAX_VALUE;
   }
 
+  private final String leader;
   private final Roster roster;
   private final Duration replaceAfter;
   private final Map<Integer, Watch> watches = new HashMap<>();
@@ -60,13 +66,15 @@ public final class Placer {
   private Duration improvedAt = Duration.ZERO;
   private long mostLive;
   private Duration grewAt = Duration.ZERO;
+  private Duration bridgesUntil = Duration.ZERO;
 
   /**
    * A placer for one leader's term.
    *
    * @param replaceAfter how long a node may be silent before its copies are rebuilt elsewhere
    */
-  public Placer(Roster roster, Duration replaceAfter) {
+  public Placer(String leader, Roster roster, Duration replaceAfter) {
+    this.leader = leader;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
   }
@@ -90,9 +98,10 @@ public final class Placer {
     List<PlacementStep> steps = new ArrayList<>();
     for (ShardPlacement placement : catalog.placements()) {
       Watch watch = watch(placement);
-      PlacementStep step = round.repair(placement, watch);
+      long cut = positions.applyAsLong(placement.shard());
+      PlacementStep step = round.bridge(placement, watch.stall, cut);
+      step = step != null ? step : round.repair(placement, watch);
       if (improve) {
-        long cut = positions.applyAsLong(placement.shard());
         if (!Reformation.isNeeded(placement, roster)) {
           watch.hadMajorityAt = roster.now();
           step = step != null ? step : round.improve(placement, watch);
@@ -127,6 +136,11 @@ public final class Placer {
     return since == null || roster.now().minus(since).compareTo(RECOVERY_TIME) >= 0;
   }
 
+  /** Whether shards may need this node to reach a majority, so that it keeps what it has. */
+  private boolean isBridge(String node) {
+    return node.equals(leader) && roster.now().compareTo(bridgesUntil) < 0;
+  }
+
   private Watch watch(ShardPlacement placement) {
     Watch watch = watches.computeIfAbsent(placement.shard(), _ -> new Watch());
     if (watch.epoch != placement.epochNumber()) {
@@ -157,9 +171,28 @@ public final class Placer {
 
     private Copies copies() {
       if (copies == null) {
-        copies = new Copies(catalog, roster, replaceAfter);
+        copies = new Copies(catalog, roster, replaceAfter, Placer.this::isBridge);
       }
       return copies;
+    }
+
+    /** Gives the leader a copy of a split shard by an ordinary move, or has its copy lead. */
+    @Nullable PlacementStep bridge(ShardPlacement placement, Stall stall, long cut) {
+      if (!stall.isSplitFor(REFORM_AFTER, placement, cut, roster) || stall.hasFailed(leader)) {
+        return null;
+      }
+      PlacementStep step;
+      if (placement.members().contains(leader)) {
+        step = newEpoch(placement, leader, placement.members());
+      } else if (copies().enlist(placement, leader)) {
+        List<String> learners = new ArrayList<>(placement.learners());
+        learners.add(leader);
+        step = setLearners(placement, learners);
+      } else {
+        return null;
+      }
+      bridgesUntil = roster.now().plus(BRIDGE_FOR);
+      return step;
     }
 
     @Nullable PlacementStep repair(ShardPlacement placement, Watch watch) {
@@ -269,7 +302,8 @@ public final class Placer {
     /** A handover pauses the shard's writes for a moment, so a node takes on one at a time. */
     private @Nullable PlacementStep balancePrimary(
         ShardPlacement placement, Epoch epoch, Watch watch) {
-      if (age(watch).compareTo(watch.patience.multipliedBy(4)) < 0) {
+      if (age(watch).compareTo(watch.patience.multipliedBy(4)) < 0
+          || (isBridge(epoch.primary()) && !copies().isLeaving(epoch.primary()))) {
         return null;
       }
       String lighter =

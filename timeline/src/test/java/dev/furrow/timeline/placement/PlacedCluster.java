@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 final class PlacedCluster {
   static final Duration REPLACE_AFTER = Duration.ofSeconds(30);
 
+  static final String LEADER = "n0";
+
   private static final Duration STEP = Duration.ofMillis(100);
 
   final Set<String> unhealthy = new HashSet<>();
@@ -36,9 +38,12 @@ final class PlacedCluster {
   /** Nodes whose copies have not applied what they hold, and by how many milliseconds. */
   final Map<String, Long> lags = new HashMap<>();
 
+  /** Whether every link is cut but the leader's. */
+  boolean onlyTheLeaderIsReached;
+
   private final Registry registry = new Registry();
   private Roster roster = new Roster();
-  private Placer placer = new Placer(roster, REPLACE_AFTER);
+  private Placer placer = new Placer(LEADER, roster, REPLACE_AFTER);
   private final Map<String, Long> processes = new TreeMap<>();
   private long lastProcess;
 
@@ -78,7 +83,7 @@ final class PlacedCluster {
   /** A new leader, which was told of each node's absence. */
   void elect(Function<String, Duration> absence) {
     roster = new Roster();
-    placer = new Placer(roster, REPLACE_AFTER);
+    placer = new Placer(LEADER, roster, REPLACE_AFTER);
     catalog().nodes().forEach(node -> roster.inherit(node.name(), absence.apply(node.name())));
   }
 
@@ -139,8 +144,16 @@ final class PlacedCluster {
   boolean takesWrites(ShardPlacement placement) {
     return placement.members().stream()
             .filter(node -> running().contains(node) && !unhealthy.contains(node))
+            .filter(node -> reaches(placement.primary(), node))
             .count()
         >= placement.majority();
+  }
+
+  private boolean reaches(String one, String other) {
+    return !onlyTheLeaderIsReached
+        || one.equals(other)
+        || one.equals(LEADER)
+        || other.equals(LEADER);
   }
 
   Catalog catalog() {

@@ -228,6 +228,45 @@ class PlacerTest {
     assertThat(cluster.hosted("n0") + cluster.hosted("n1")).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 0, 3", "6, 3, 3", "5, 0, 2", "5, 0, 5", "7, 0, 5"})
+  void shardsWhoseMembersHaveLostEachOtherTurnToTheLeaderAndStay(int nodes, int zones, int copies) {
+    var cluster = new PlacedCluster(nodes, zones, 2 * nodes, copies, Duration.ZERO);
+    cluster.write();
+    cluster.onlyTheLeaderIsReached = true;
+    cluster.run(ofSeconds(60));
+    for (int second = 0; second < 600; second++) {
+      assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+      cluster.write();
+      cluster.run(ofSeconds(1));
+    }
+    assertThat(cluster.isAtRest()).isTrue();
+    if (zones > 0) {
+      assertOneCopyPerZone(cluster);
+    }
+
+    cluster.onlyTheLeaderIsReached = false;
+    cluster.run(Duration.ofHours(1));
+    assertThat(spread(cluster, cluster::hosted)).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void noCopyMovesToTheLeaderWhileSomeWritesGetThroughOrForFailingDisks() {
+    var cluster = new PlacedCluster(5, 0, 10);
+    long hosted = cluster.hosted(PlacedCluster.LEADER);
+    cluster.onlyTheLeaderIsReached = true;
+    for (int round = 0; round < 20; round++) {
+      cluster.run(ofSeconds(9));
+      cluster.write();
+    }
+    assertThat(cluster.hosted(PlacedCluster.LEADER)).isEqualTo(hosted);
+
+    cluster.onlyTheLeaderIsReached = false;
+    cluster.unhealthy.addAll(List.of("n1", "n2", "n3"));
+    cluster.run(ofSeconds(60));
+    assertThat(cluster.hosted(PlacedCluster.LEADER)).isEqualTo(hosted);
+  }
+
   @Test
   void anyRunOfJoinsDrainsAndDeathsComesToRestEvenly() {
     for (int seed = 0; seed < 12; seed++) {
