@@ -12,3 +12,6 @@ Estimating the present from proofs instead was rejected: that estimate runs ahea
 **Cost.** A read of a future instant, or a future-dated row, waits one round to the registry for its refusal.
 
 **Attempt to break it.** A tester (a model) ran the script, which passes. A row dated by clocks that had leapt got 503, and 200 straight after `confirm-time`.
+
+Another tester (a model) leapt a simulated clock by two hours while a Kafka reader's links were delayed. It quarantined sound records as `max_future`, since that path asked no barrier. It now asks one for each poll that has
+such a record. `RecordDecoderTest` shows it.

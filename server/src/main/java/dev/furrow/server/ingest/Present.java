@@ -38,6 +38,11 @@ public final class Present {
     }
   }
 
+  /** The same, once the registry has said how late it is. */
+  public static long confirmed(Timeline timeline) {
+    return Math.max(Futures.await(timeline.barrier()), undisputed(timeline));
+  }
+
   /** The estimate, unless most clocks say that it is much later. */
   public static long undisputed(Timeline timeline) {
     long now = timeline.now();

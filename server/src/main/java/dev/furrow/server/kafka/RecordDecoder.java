@@ -9,6 +9,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
@@ -19,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class RecordDecoder implements AutoCloseable {
 
   private final Assignment assignment;
   private final @Nullable SchemaRegistry registry;
+  private final LongSupplier present;
   private final RecordFormat whole;
   private final RecordFormat identity;
   private final RecordFormat flags;
@@ -50,8 +53,17 @@ final class RecordDecoder implements AutoCloseable {
   /** The one that gave the last row. */
   private RecordFormat last;
 
-  /** {@code properties} are the table's, with their secrets resolved. */
-  RecordDecoder(Assignment assignment, Map<String, String> properties) {
+  /** The estimate of the present that was last confirmed, and what it turned out to be. */
+  private long estimate = Times.BEGINNING;
+
+  private long confirmed;
+
+  /**
+   * @param properties the table's, with their secrets resolved
+   * @param present is asked before a row is refused as future-dated, since time may have leapt
+   */
+  RecordDecoder(Assignment assignment, Map<String, String> properties, LongSupplier present) {
+    this.present = present;
     this.assignment = assignment;
     KafkaSettings kafka = assignment.kafka();
     registry =
@@ -203,13 +215,26 @@ final class RecordDecoder implements AutoCloseable {
     last = format;
     Row row = format.read(value);
     Table table = assignment.table();
-    RowChecks.requireNotFuture(table.schema(), row.eventTime(), now);
+    requireNotFuture(table.schema(), row.eventTime(), now);
     RowChecks.requireFromOrigin(
         table.schema(), table.origin(), row.eventTime(), row.isRetraction());
     if (!deletes(row)) {
       names().checkRequired();
     }
     return row;
+  }
+
+  /** A poll's records share an estimate, so a flood of such rows asks once for each poll. */
+  private void requireNotFuture(TableSchema schema, long eventTime, long now) {
+    try {
+      RowChecks.requireNotFuture(schema, eventTime, now);
+    } catch (FurrowException perhapsEarly) {
+      if (estimate != now) {
+        confirmed = present.getAsLong();
+        estimate = now;
+      }
+      RowChecks.requireNotFuture(schema, eventTime, confirmed);
+    }
   }
 
   Set<String> undeclared() {

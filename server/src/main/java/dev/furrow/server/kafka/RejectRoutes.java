@@ -115,7 +115,7 @@ final class RejectRoutes {
         Secrets.ofNode(node.dataFolder()).resolve(table.team(), stream.kafka().properties());
     Assignment definition =
         new Assignment(table, stream.kafka(), stream.watermark(), List.of(), false);
-    try (RecordDecoder decoder = new RecordDecoder(definition, properties)) {
+    try (RecordDecoder decoder = new RecordDecoder(definition, properties, node.timeline()::now)) {
       RejectReplay.Outcome outcome =
           replay.run(
               table,

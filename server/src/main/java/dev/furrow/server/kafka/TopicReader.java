@@ -7,6 +7,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.Heartbeat;
+import dev.furrow.server.ingest.Present;
 import dev.furrow.server.node.NodeContext;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -96,7 +97,8 @@ final class TopicReader {
           !stopped && next != null && next.table().equals(first.table());
           next = Assignment.of(node, tableId)) {
         try (TopicWatch watch = new TopicWatch(next, clients, brokers, node.timeline(), status);
-            RecordDecoder decoder = new RecordDecoder(next, properties);
+            RecordDecoder decoder =
+                new RecordDecoder(next, properties, () -> Present.confirmed(node.timeline()));
             LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
           read(next, clients, watch, decoder, sampler);
         }
