@@ -106,6 +106,28 @@ def test_so_it_is_by_an_encoder_that_found_no_rare_category(client: furrow.Clien
     assert_served_as_its_own(client, make_pipeline(encoder, LogisticRegression()), sample, rows)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue in the README")
+def test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category(
+    client: furrow.Client,
+) -> None:
+    sample = pd.DataFrame({"months": 0.0, "debt": 1.0 * LABELS})
+    rows = pd.DataFrame({"months": 0.0, "debt": [1.0, 0.5]}, index=[4_000, 4_001])
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+    assert_served_as_its_own(client, make_pipeline(OneHotEncoder(), LogisticRegression()), sample, rows[:1])
+
+    with pytest.raises(furrow.FurrowError):
+        client.score("served", 4_001)
+
+
+def test_large_categories_inside_an_ensemble_are_refused(client: furrow.Client) -> None:
+    sample = SAMPLE.assign(months=0.0, debt=2.0**25 * LABELS)
+    card = make_pipeline(OneHotEncoder(handle_unknown="ignore"), LogisticRegression())
+    model = VotingClassifier([("card", card)], voting="soft", flatten_transform=False)
+
+    with pytest.raises(ValueError, match="large categories"):
+        register(client, model.fit(sample, LABELS), sample)
+
+
 def test_xgboost_keeps_its_thresholds_between_whole_numbers(client: furrow.Client) -> None:
     sample = pd.DataFrame({"months": 0, "debt": 7 + LABELS})
     rows = pd.DataFrame({"months": 0.0, "debt": [7.25, 7.5, 7.75]}, index=range(3_000, 3_003))

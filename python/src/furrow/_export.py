@@ -81,6 +81,11 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
     _require_order(getattr(model, "feature_names_in_", None), columns)
     *before, last = _steps(model)
     require_faithful(model, last)
+    if has_fine_categories(last):
+        raise ValueError(
+            f"a {type(last).__name__} that encodes large categories itself would be served with other scores;"
+            " put the encoder first in a Pipeline"
+        )
     graph = _convert(model, len(columns), np.float32)
     bins = hasattr(last, "_predictors")
     _require_no_categories(getattr(last, "is_categorical_", None) is not None)

@@ -34,7 +34,9 @@ def has_fine_categories(model: Any) -> bool:
 def require_doubles(model: Any) -> None:
     """In doubles, a Normalizer's converter divides a row of zeros by zero."""
     if any(type(part).__name__ == "Normalizer" for part in _parts(model)):
-        raise ValueError("with trees or bins, a Normalizer would be served with other scores; leave it out")
+        raise ValueError(
+            "with trees, bins or large categories, a Normalizer would be served with other scores"
+        )
 
 
 def require_faithful(model: Any, last: Any) -> None:

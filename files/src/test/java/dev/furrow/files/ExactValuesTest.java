@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.Json;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,18 @@ class ExactValuesTest {
         .containsExactly(missing, "7 99 " + AT + " fee -99.00");
     assertThat(Samples.read(json, options)).containsExactly(missing);
     assertThat(Samples.read(csv, options)).containsExactly(missing);
+  }
+
+  @Test
+  @KnownBug(failsWith = "a number for null in a text")
+  void soItMayInAJsonText() throws IOException {
+    String row =
+        "{\"borrower_id\": 7, \"event_id\": 1, \"event_time\": \"%s\", \"type\": \"fee\", \"amount\": \"-990.00\"}";
+    Path json = Files.writeString(dir.resolve("rows.jsonl"), row.formatted(AT));
+
+    assertThat(Samples.read(json, new CsvOptions(null, null, Set.of("-990"))))
+        .as("a number for null in a text")
+        .containsExactly("7 1 " + AT + " fee null");
   }
 
   @Test
