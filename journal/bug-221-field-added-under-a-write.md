@@ -12,9 +12,9 @@ And the newest event is asked for before the apply, so rows that are dated ahead
 
 - A streamed write says how many fields its reader knew, and no copy stores it once a further one is whole. HTTP then answers `outcome_unknown`, which clients retry. A topic is read again.
 - So a streamed null is in doubt if it was accepted before then, whatever its event time.
-- If the newest event is up to a minute ahead, the field is whole only a second after it.
+- If the newest event is dated ahead, the field is whole only a second after it. At first that held only up to a minute ahead, which the tester broke with two.
 
-**Test.** `AddedFieldTest` holds a write on its way. The tester's script shows the clock that is ahead.
+**Test.** `AddedFieldTest` holds a write on its way. `HttpIngestTest.aNewFieldIsNotAvailableWhereAnEarlyEventLostIt` shows the second.
 
 **Cost.** A new version of the shard log's entries, one byte longer.
 

@@ -143,7 +143,7 @@ public final class DefinitionRoutes {
         long now = Futures.await(node.timeline().barrier());
         long stored = Collections.max(newestEvent.onAll(now, table.id()));
         // A producer whose clock is ahead goes on writing while nodes learn of the field.
-        boolean isClockAhead = stored > now && stored < now + Times.MINUTE;
+        boolean isClockAhead = stored > now;
         newest.put(table.id(), stored + (isClockAhead ? Times.of(Currency.CURRENT) : 0));
       }
     }
