@@ -90,6 +90,19 @@ class DeletedRowsTest {
   }
 
   @Test
+  void theDeletionOfARowSparesALaterOneThatAnotherReaderStoredJustBefore() {
+    stream(row(10, 5));
+    stream(row(40, 6));
+    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    expect(6L);
+    batch(Kind.LOAD, new TimeRange(0, 45), row(10, 5), row(40, 6));
+    expect(6L);
+    stream(nulls(40, Times.NEVER), nulls(51, Stamp.ROW_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(52, Stamp.ROW_DELETED));
+    expect(null);
+  }
+
+  @Test
   void aRowThatALoadRemovedDoesNotComeBackWithADeletion() {
     stream(row(15, 4));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));

@@ -163,8 +163,9 @@ final class Deletions {
       }
     }
     if (!sparesAny && deletion.writtenAt() > deletion.time()) {
-      // Beyond any load that is yet to come, and can't know of the deletion.
-      times.add(deletion.writtenAt());
+      // Beyond any load that is yet to come, and can't know of the deletion. A producer's row may
+      // well have the record's own millisecond.
+      times.add(deletion.writtenAt() + 1);
     }
     List<TimeRange> ranges = owned.ranges();
     // Each row is also nulled at its own time, for when its load is reverted.

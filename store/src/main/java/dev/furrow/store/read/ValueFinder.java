@@ -8,8 +8,11 @@ import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.Part;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +81,17 @@ public final class ValueFinder {
     BlockSlice back =
         sinceDeletion.findWithoutLoads(
             table, entity, Times.BEGINNING, time, patches, sight, onLongWork);
-    if (back == null || !cameAfterDeletions(back, sight)) {
+    if (back == null) {
       return null;
     }
     BlockSlice loaded =
         wholeEntity ? null : beneathDeletions.find(table, entity, time, sight, onLongWork);
+    if (!cameAfterDeletions(back, sight)) {
+      // A deleted row is null at its own time. This is a later one, so the usual rules hold.
+      return loaded != null && timeOf(loaded) >= timeOf(back) && hasValues(table, back)
+          ? loaded
+          : null;
+    }
     if (loaded != null && timeOf(loaded) > timeOf(back)) {
       return loaded;
     }
@@ -139,6 +148,11 @@ public final class ValueFinder {
     return block.loadId == LoadState.STREAMED && block.columns().isPresent(Columns.AVAILABLE, row)
         ? block.columns().cell(Columns.AVAILABLE, row)
         : NONE;
+  }
+
+  private static boolean hasValues(Table table, Slice row) {
+    int fields = Part.widest(List.of(table.parts())) - Columns.FIRST_FIELD;
+    return IntStream.range(0, fields).anyMatch(field -> !row.block().isNull(field, row.from()));
   }
 
   private static long timeOf(Slice row) {
