@@ -47,6 +47,9 @@ shows it. The cost: in a view with both loads and a stream, each read also probe
 **Fourth attempt.** A tester (a model) replaced rows by a deletion and a newer insertion, in different partitions. The stamps had brought a race: a tenth of the entities stayed null, since the new row
 was stored between the reader's question and its nulls. The deletion of one row now spares any later row, whenever that came: `DeletedRowsTest.theDeletionOfARowSparesALaterOneThatAnotherReaderStoredJustBefore`.
 
+The tester also found that the stamps kept later batches from their work. A load could not correct a row that had come back, and a reload or patch nulled a row whose deletion a load had overruled. Now a load that is
+published after a row's return decides as usual, and an overruled deletion stays so. `DeletedRowsTest` has both.
+
 **Still open for old deletions.** A tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row, both unmarked.
 Those nulls have no stamp, and are the same bytes as a real row of nulls, for which both answers are right. So no rule can give the right value. Marking both cases would take a look-up for every row that a view's reader or a
 load brings, and was not built. Sending a `__deleted` record again stamps it, and a row with the present time passes an old tombstone. `DeletedRowsTest.aTombstoneThatAnEarlierReleaseStoredGivesWayToo` is expected to fail.

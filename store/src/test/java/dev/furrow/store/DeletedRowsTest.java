@@ -103,6 +103,25 @@ class DeletedRowsTest {
   }
 
   @Test
+  void aLoadCorrectsOrRemovesARowThatCameBackBeforeItWasPublished() {
+    stream(nulls(50, Stamp.tombstone(0, 2)), record(10, 5, 0, 3));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 6));
+    expect(6L);
+    batch(Kind.LOAD, new TimeRange(0, 20));
+    expect(null);
+  }
+
+  @Test
+  void aDeletionThatALoadOverruledStaysSoUnderLaterBatches() {
+    stream(row(10, 5), nulls(50, Stamp.tombstone(0, 2)));
+    batch(Kind.LOAD, new TimeRange(0, 60), row(10, 5));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 6));
+    expect(6L);
+    batch(Kind.PATCH, TimeRange.ALL, row(10, 7));
+    expect(7L);
+  }
+
+  @Test
   void aRowThatALoadRemovedDoesNotComeBackWithADeletion() {
     stream(row(15, 4));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));

@@ -13,6 +13,7 @@ import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,17 +56,19 @@ public final class ValueFinder {
     if (deletion == null && top != null && isDeletion(top)) {
       deletion = top;
     }
-    if (deletion == null || (top != null && ranPast(loads, top, timeOf(deletion)))) {
+    if (deletion == null || (top != null && ranPast(loads, top, timeOf(deletion), sight))) {
       return top;
     }
     BlockSlice since = rowSince(deletion, table, entity, sight, onLongWork);
     return since != null || top == null ? since : deletion;
   }
 
-  private static boolean ranPast(LoadIndex loads, BlockSlice row, long time) {
-    return loads.find(row.block().loadId) instanceof LoadState load
-        && load.ownsRange()
-        && load.range().to() > time;
+  /** Whether the row is from a load that ran past a time, or from a batch on top of one. */
+  private static boolean ranPast(LoadIndex loads, BlockSlice row, long time, Sight sight) {
+    return Stream.concat(
+            Stream.ofNullable(loads.find(row.block().loadId)),
+            loads.ownersOf(timeOf(row), sight.acceptedBy()))
+        .anyMatch(load -> load.ownsRange() && load.range().to() > time);
   }
 
   /** The row that counts despite a deletion, if any. */
@@ -84,19 +87,31 @@ public final class ValueFinder {
     if (back == null) {
       return null;
     }
-    BlockSlice loaded =
-        wholeEntity ? null : beneathDeletions.find(table, entity, time, sight, onLongWork);
+    BlockSlice usual = beneathDeletions.find(table, entity, time, sight, onLongWork);
     if (!cameAfterDeletions(back, sight)) {
-      // A deleted row is null at its own time. This is a later one, so the usual rules hold.
-      return loaded != null && timeOf(loaded) >= timeOf(back) && hasValues(table, back)
-          ? loaded
+      // A deleted row is null at its own time, so one with values is a later one.
+      return !wholeEntity && standsFor(usual, back, table) ? usual : null;
+    }
+    if (!wholeEntity && usual != null && timeOf(usual) > timeOf(back)) {
+      return usual;
+    }
+    // The entity is back, so a load that is published afterwards corrects it like any other.
+    long cameAt = back.acceptedAt(back.from());
+    if (loads
+        .ownersOf(timeOf(back), sight.acceptedBy())
+        .anyMatch(load -> load.publishedAt() > cameAt)) {
+      return usual != null
+              && usual.acceptedAt(usual.from()) > cameAt
+              && standsFor(usual, back, table)
+          ? usual
           : null;
     }
-    if (loaded != null && timeOf(loaded) > timeOf(back)) {
-      return loaded;
-    }
-    long cameAt = back.acceptedAt(back.from());
-    return loads.ownsPast(timeOf(back), cameAt, sight.acceptedBy()) ? null : back;
+    return back;
+  }
+
+  /** Whether the row that the usual rules give is a live row, or has replaced it. */
+  private static boolean standsFor(@Nullable BlockSlice usual, BlockSlice row, Table table) {
+    return usual != null && timeOf(usual) >= timeOf(row) && hasValues(table, row);
   }
 
   /** See {@link LatestFinder#release}. */

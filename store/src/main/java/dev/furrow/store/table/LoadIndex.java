@@ -6,6 +6,7 @@ import dev.furrow.core.Times;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's loads, arranged to be found by id and by the event times that they own. */
@@ -65,11 +66,11 @@ public final class LoadIndex {
     return withoutOwners;
   }
 
-  /** Whether a visible load or import owns an event time, and runs past another. */
-  public boolean ownsPast(long eventTime, long past, long acceptedBy) {
+  /** The visible loads and imports that have an event time in their range. */
+  public Stream<LoadState> ownersOf(long eventTime, long acceptedBy) {
     return source.stream()
         .filter(load -> load.ownsRange() && load.visibleAt(acceptedBy))
-        .anyMatch(load -> load.range().contains(eventTime) && load.range().to() > past);
+        .filter(load -> load.range().contains(eventTime));
   }
 
   /** Only the patches that were published after a time. */
