@@ -53,3 +53,6 @@ published after a row's return decides as usual, and an overruled deletion stays
 **Still open for old deletions.** A tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row, both unmarked.
 Those nulls have no stamp, and are the same bytes as a real row of nulls, for which both answers are right. So no rule can give the right value. Marking both cases would take a look-up for every row that a view's reader or a
 load brings, and was not built. Sending a `__deleted` record again stamps it, and a row with the present time passes an old tombstone. `DeletedRowsTest.aTombstoneThatAnEarlierReleaseStoredGivesWayToo` is expected to fail.
+
+**Also open.** A row that comes back dated before the deleted one stays null, as it would stay hidden with no deletion. Finding it takes a walk past all the entity's earlier rows at each read of a deleted entity, which was not tried.
+`DeletedRowsTest.aRowThatComesBackDatedBeforeTheDeletedOneCounts` is expected to fail.

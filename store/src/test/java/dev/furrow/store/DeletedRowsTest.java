@@ -173,6 +173,16 @@ class DeletedRowsTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the row that came back with an earlier time")
+  void aRowThatComesBackDatedBeforeTheDeletedOneCounts() {
+    stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+    stream(record(9, 6, 0, 3));
+    assertThat(valueAt(harness.now))
+        .as("the row that came back with an earlier time")
+        .isEqualTo(6L);
+  }
+
+  @Test
   void aPatchTakesADeletionBack() {
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
     stream(nulls(50, Stamp.tombstone(0, 2)));
