@@ -10,6 +10,8 @@
 
 **Attempt to break it.** A tester (a model) found that a link `latest` beside its partition now doubled a training set's labels, and that CSV's `-999.00` was missed. A path is now left out if another to the same
 file has all of its partition, and CSV's numbers are compared by value. The same tests have both. Another tester (a model) then doubled labels with a link `run=latest`, which is now refused,
-and found padded numbers missed. Still open: a JSON or Parquet text such as `"-999.00"` is matched only by that spelling.
+and found padded numbers missed. It also found that a JSON or Parquet text `"-999.00"` was stored as that number, and that a DECIMAL(2,2) kept its `-0.99`, which DuckDB spells `-.99`.
+Each format had a rule of its own. `Nulls` is now the only one, and parses a text as the cell would; Parquet's numbers are compared in their own type. So the text `"NaN"`, as Spark writes it, is null
+in a number field too, where it was refused. `ExactValuesTest.soItMayInATextThatIsReadAsANumber` and `aParquetNumberIsComparedByItsValue` failed before.
 
 **Cost.** A file that really has a U+FFFD is read once more.

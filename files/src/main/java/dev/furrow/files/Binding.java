@@ -4,7 +4,6 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.RowReader;
-import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,18 +63,7 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
   }
 
   /** The positions of the columns that are declared as numbers. */
-  List<Integer> numbers(TableSchema schema) {
-    return columns.stream()
-        .filter(column -> isNumeric(schema, column.cell.name()))
-        .map(Column::index)
-        .toList();
-  }
-
-  private static boolean isNumeric(TableSchema schema, String name) {
-    if (name.equals(schema.entityColumn()) || name.equals(schema.idColumn())) {
-      return false;
-    }
-    int field = schema.indexOf(name);
-    return field >= 0 && schema.fields().get(field).type().numeric();
+  List<Integer> numbers() {
+    return columns.stream().filter(column -> column.cell.holdsNumber()).map(Column::index).toList();
   }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,21 +29,21 @@ final class CsvColumns implements UntypedColumns {
   private final CsvLayout layout;
   private final int[] named;
   private final int key;
-  private final Predicate<String> isNullNumeral;
+  private final Nulls nulls;
   private final List<DecimalMark> marks = new ArrayList<>();
   private final SequencedMap<String, ValueKind> own = new LinkedHashMap<>();
 
   CsvColumns(InputFile file, RowReader reader, CsvOptions options) {
     this.file = file;
     this.options = options;
-    isNullNumeral = options.nullNumerals();
+    nulls = options.nulls();
     TableSchema schema = reader.schema();
     Binding binding;
     DecimalMark stated;
     try {
       layout = CsvLayout.find(file, options, Binding.required(file, reader));
       binding = Binding.of(layout.header(), file, reader);
-      stated = layout.decimalMark(file, options, binding.numbers(schema));
+      stated = layout.decimalMark(file, options, binding.numbers());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -121,25 +120,24 @@ final class CsvColumns implements UntypedColumns {
     return table;
   }
 
-  private boolean isMissing(String number, DecimalMark mark) {
-    return Numerals.isNaN(number)
-        || isNullNumeral.test(Objects.requireNonNullElse(mark.normalize(number), number));
-  }
-
   private String name(int column) {
     return layout.header().get(named[column]);
   }
 
   private void write(TableWriter rows, FieldType type, DecimalMark mark, @Nullable String text) {
-    if (text == null || (type.numeric() && isMissing(text, mark))) {
+    String value =
+        text != null && type.numeric() && mark.normalize(text) instanceof String number
+            ? number
+            : text;
+    if (value == null || nulls.has(value, type.numeric())) {
       rows.addNull();
       return;
     }
     switch (type.kind()) {
-      case LONG -> rows.add(Long.parseLong(Objects.requireNonNull(mark.normalize(text))));
-      case DOUBLE -> rows.add(Double.parseDouble(Objects.requireNonNull(mark.normalize(text))));
-      case BOOLEAN -> rows.add(Boolean.parseBoolean(text) ? 1L : 0L);
-      default -> rows.add(text);
+      case LONG -> rows.add(Long.parseLong(value));
+      case DOUBLE -> rows.add(Double.parseDouble(value));
+      case BOOLEAN -> rows.add(Boolean.parseBoolean(value) ? 1L : 0L);
+      default -> rows.add(value);
     }
   }
 
@@ -153,7 +151,7 @@ final class CsvColumns implements UntypedColumns {
         for (CsvRecord record; (record = records.next()) != null; ) {
           for (int column = 0; column < named.length; column++) {
             String text = records.requireDecoded(record.getField(named[column]));
-            if (options.isNull(text)) {
+            if (text.isEmpty() || nulls.hasText(text)) {
               action.accept(column, null);
             } else {
               action.accept(column, named[column] == key ? EntityKey.of(text).text() : text);

@@ -30,40 +30,48 @@ final class JsonObjects implements AutoCloseable {
 
   /** Shows NaN, and the options' spellings of null, as nulls. */
   private static final class WithNulls extends JsonParserDelegate {
-    private final CsvOptions options;
-    private final Predicate<String> isNullNumeral;
+    private final Nulls nulls;
+    private final Predicate<String> isNumberColumn;
 
-    WithNulls(JsonParser parser, CsvOptions options) {
+    WithNulls(JsonParser parser, Nulls nulls, Predicate<String> isNumberColumn) {
       super(parser);
-      this.options = options;
-      isNullNumeral = options.nullNumerals();
+      this.nulls = nulls;
+      this.isNumberColumn = isNumberColumn;
     }
 
     @Override
     public JsonToken nextToken() {
       JsonToken token = super.nextToken();
-      boolean missing =
-          token == JsonToken.VALUE_STRING
-              ? !options.nullTexts().isEmpty() && options.standsForNull(getString())
-              : token != null && token.isNumeric() && isMissingNumber();
-      return missing ? JsonToken.VALUE_NULL : token;
+      return token != null && standsForNull(token) ? JsonToken.VALUE_NULL : token;
     }
 
-    private boolean isMissingNumber() {
-      return isNaN()
-          ? Numerals.isNaN(getString())
-          : !options.nullTexts().isEmpty() && isNullNumeral.test(getString());
+    /** It makes a string of the token only if that could matter. */
+    private boolean standsForNull(JsonToken token) {
+      if (token.isNumeric()) {
+        return (isNaN() || !nulls.numbers().isEmpty()) && nulls.hasNumber(getString());
+      }
+      if (token != JsonToken.VALUE_STRING) {
+        return false;
+      }
+      boolean isNumber = isNumberColumn.test(currentName());
+      return (isNumber || !nulls.texts().isEmpty()) && nulls.has(getString(), isNumber);
     }
   }
 
   private final TextInput input;
   private final JsonParser parser;
 
-  JsonObjects(InputFile file, CsvOptions options) throws IOException {
+  /**
+   * @param isNumberColumn tells the members whose texts are read as numbers
+   */
+  JsonObjects(InputFile file, Nulls nulls, Predicate<String> isNumberColumn) throws IOException {
     input = TextInput.open(file);
     try {
       parser =
-          new WithNulls(FACTORY.createParser(ObjectReadContext.empty(), input.bytes()), options);
+          new WithNulls(
+              FACTORY.createParser(ObjectReadContext.empty(), input.bytes()),
+              nulls,
+              isNumberColumn);
     } catch (JacksonException e) {
       input.bytes().close();
       throw explain(e);

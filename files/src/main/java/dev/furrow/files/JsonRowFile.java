@@ -1,6 +1,7 @@
 package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.Row;
@@ -34,13 +35,18 @@ final class JsonRowFile extends RowFile {
     useFoldersWhereAbsent(name -> neverNamed(List.of(name), null).isEmpty());
     rows = new JsonRows(reader);
     flags = new RowReader(reader.schema(), RowReader.Scope.FLAGS);
-    objects = new JsonObjects(file, options);
+    objects = open();
+  }
+
+  private JsonObjects open() throws IOException {
+    return new JsonObjects(
+        file, nulls, name -> reader.cell(name) instanceof Cell cell && cell.holdsNumber());
   }
 
   /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */
   private List<String> neverNamed(List<String> columns, @Nullable RowReader flags) {
     Set<String> left = new LinkedHashSet<>(columns);
-    try (JsonObjects all = new JsonObjects(file, options)) {
+    try (JsonObjects all = open()) {
       all.strikeNamed(left, flags);
     } catch (JacksonException | FurrowException e) {
       return List.of(); // The reading itself gets there, and names the line.
@@ -60,7 +66,7 @@ final class JsonRowFile extends RowFile {
       throw JsonObjects.explain(e);
     } catch (FurrowException e) {
       throw parser.hasToken(JsonToken.VALUE_STRING) && parser.hasStringCharacters()
-          ? CsvOptions.withAdvice(e, parser.getString())
+          ? Nulls.withAdvice(e, parser.getString())
           : e;
     }
   }

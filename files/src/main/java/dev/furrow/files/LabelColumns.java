@@ -25,6 +25,7 @@ final class LabelColumns {
   private final Duck duck;
   private final TableSchema schema;
   private final CsvOptions options;
+  private final Nulls nulls;
 
   /** The first spelling of each declared column. */
   private final Map<String, String> spellings = new HashMap<>();
@@ -33,6 +34,7 @@ final class LabelColumns {
     this.duck = duck;
     this.schema = schema;
     this.options = options;
+    nulls = options.nulls();
   }
 
   /** Creates a table of all rows, in order. Its time column is left null. */
@@ -110,7 +112,7 @@ final class LabelColumns {
                 values.put(
                     column.name(),
                     file.format() == Format.PARQUET
-                        ? ParquetColumn.values(column, options)
+                        ? ParquetColumn.values(column, nulls)
                         : Duck.identifier(column.name())));
     List<String> own = List.copyOf(values.keySet());
     file.partition()
@@ -152,7 +154,7 @@ final class LabelColumns {
   }
 
   private String textOrNull(@Nullable String value) {
-    return value == null || options.standsForNull(value) ? "NULL::VARCHAR" : Duck.literal(value);
+    return value == null || nulls.hasText(value) ? "NULL::VARCHAR" : Duck.literal(value);
   }
 
   private static <V> V at(Map<String, V> map, String key) {

@@ -4,11 +4,14 @@ import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBReadableVector;
@@ -20,15 +23,16 @@ import org.duckdb.DuckDBReadableVector;
  */
 record ParquetColumn(String expression, Cell cell, Transfer transfer) {
   private static final long INFINITE = Long.MAX_VALUE;
-  private static final Pattern EXACT = Pattern.compile("[A-Z]*INT(EGER)?|DECIMAL\\(.*\\)");
+  private static final Pattern EXACT =
+      Pattern.compile("[A-Z]*INT(?:EGER)?|DECIMAL\\(\\d+, ?(\\d+)\\)");
 
   /** Hands one value, which is not null, to a cell. */
   interface Transfer {
     void move(DuckDBReadableVector from, long row, Cell to);
   }
 
-  static ParquetColumn of(Duck.Column column, boolean isHalf, Cell cell, CsvOptions options) {
-    String name = values(column, options);
+  static ParquetColumn of(Duck.Column column, boolean isHalf, Cell cell, Nulls nulls) {
+    String name = values(column, nulls);
     String type = column.type();
     if (type.endsWith("]") || type.startsWith("STRUCT") || type.startsWith("MAP")) {
       throw cell.refusal("holds lists or structures, not single values");
@@ -69,34 +73,35 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
           new ParquetColumn(
               type.equals("BLOB") ? "decode(" + name + ")" : name + "::VARCHAR",
               cell,
-              (from, row, to) -> options.fill(to, from.getString(row)));
+              (from, row, to) -> nulls.fill(to, from.getString(row)));
     };
   }
 
   /** Selects a column, with nulls for the texts and numbers that stand for them. */
-  static String values(Duck.Column column, CsvOptions options) {
+  static String values(Duck.Column column, Nulls nulls) {
     String name = Duck.identifier(column.name());
     String type = column.type();
-    Stream<String> numbers =
-        options.nullNumbers().stream().map(number -> Duck.literal(number.toPlainString()));
-    if (type.equals("VARCHAR")) {
-      return without(name, name, options.nullTexts().stream().map(Duck::literal));
-    }
-    if (type.equals("FLOAT") || type.equals("DOUBLE")) {
-      return without(
-          name, name, numbers.map(number -> "TRY_CAST(%s AS %s)".formatted(number, type)));
-    }
-    // By their digits, since a cast would round.
-    String digits =
-        "regexp_replace(%s::VARCHAR, '(\\.\\d*[1-9])0+$|\\.0+$', '\\1')".formatted(name);
-    return EXACT.matcher(type).matches() ? without(name, digits, numbers) : name;
-  }
-
-  private static String without(String name, String compared, Stream<String> unwanted) {
-    String list = unwanted.collect(joining(", "));
+    Stream<String> spellings =
+        type.equals("VARCHAR")
+            ? nulls.texts().stream()
+            : nulls.numbers().stream()
+                .filter(number -> fits(number, type))
+                .map(BigDecimal::toPlainString);
+    String list =
+        spellings
+            .map(text -> "TRY_CAST(%s AS %s)".formatted(Duck.literal(text), type))
+            .collect(joining(", "));
     return list.isEmpty()
         ? name
-        : "(CASE WHEN %s IN (%s) THEN NULL ELSE %s END)".formatted(compared, list, name);
+        : "(CASE WHEN %1$s IN (%2$s) THEN NULL ELSE %1$s END)".formatted(name, list);
+  }
+
+  /** A cast would round -999.5 to -1000, which does not stand for null. */
+  private static boolean fits(BigDecimal number, String type) {
+    Matcher exact = EXACT.matcher(type);
+    return exact.matches()
+        ? number.scale() <= Integer.parseInt(Objects.requireNonNullElse(exact.group(1), "0"))
+        : type.equals("FLOAT") || type.equals("DOUBLE");
   }
 
   /** Spark and Arrow keep NumPy's NaN for a missing number. */

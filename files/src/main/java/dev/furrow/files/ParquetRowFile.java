@@ -37,8 +37,7 @@ final class ParquetRowFile extends RowFile {
           binding.columns().stream()
               .map(
                   column ->
-                      source.bind(
-                          column.index(), header.get(column.index()), column.cell(), options))
+                      source.bind(column.index(), header.get(column.index()), column.cell(), nulls))
               .toArray(ParquetColumn[]::new);
       vectors = new DuckDBReadableVector[columns.length];
       totalRows = duck.count(relation);

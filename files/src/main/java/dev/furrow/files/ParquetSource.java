@@ -95,13 +95,13 @@ final class ParquetSource {
             .collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + read + ")"));
   }
 
-  ParquetColumn bind(int index, Duck.Column column, Cell cell, CsvOptions options) {
+  ParquetColumn bind(int index, Duck.Column column, Cell cell, Nulls nulls) {
     requirePlain(stored.get(index));
     boolean isHalf =
         arrowFields.get(stored.get(index).name()) instanceof Field field
             && field.getType() instanceof ArrowType.FloatingPoint type
             && type.getPrecision() == FloatingPointPrecision.HALF;
-    return ParquetColumn.of(column, isHalf, cell, options);
+    return ParquetColumn.of(column, isHalf, cell, nulls);
   }
 
   /** As {@link #relation}, for a caller that keeps every column. */

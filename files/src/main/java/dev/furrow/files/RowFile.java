@@ -25,13 +25,13 @@ public abstract sealed class RowFile implements AutoCloseable
     permits CsvRowFile, JsonRowFile, ParquetRowFile {
   final InputFile file;
   final RowReader reader;
-  final CsvOptions options;
+  final Nulls nulls;
   private final List<Map.Entry<Cell, String>> partition = new ArrayList<>();
 
   RowFile(InputFile file, RowReader reader, CsvOptions options) {
     this.file = file;
     this.reader = reader;
-    this.options = options;
+    nulls = options.nulls();
   }
 
   /** A folder gives only a column that the file lacks, and never fills the file's own nulls. */
@@ -108,7 +108,7 @@ public abstract sealed class RowFile implements AutoCloseable
 
   final void fillFromPartition() {
     for (int i = 0; i < partition.size(); i++) {
-      options.fill(partition.get(i).getKey(), partition.get(i).getValue());
+      nulls.fill(partition.get(i).getKey(), partition.get(i).getValue());
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.Json;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -49,16 +49,45 @@ class ExactValuesTest {
     assertThat(Samples.read(csv, options)).containsExactly(missing);
   }
 
-  @Test
-  @KnownBug(failsWith = "a number for null in a text")
-  void soItMayInAJsonText() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"-990.00", "-9.9e2", " -0990 ", "−990", "NaN"})
+  void soItMayInATextThatIsReadAsANumber(String text) throws IOException {
     String row =
-        "{\"borrower_id\": 7, \"event_id\": 1, \"event_time\": \"%s\", \"type\": \"fee\", \"amount\": \"-990.00\"}";
-    Path json = Files.writeString(dir.resolve("rows.jsonl"), row.formatted(AT));
+        "{\"borrower_id\": 7, \"event_id\": 1, \"event_time\": \"%s\", \"type\": \"-990.0\", \"amount\": \"%s\"}";
+    String select =
+        "SELECT 7 borrower_id, 1 event_id, '%s' event_time, '-990.0' AS type, '%s' amount";
+    String lines = "borrower_id,event_id,event_time,type,amount\n7,1,%s,-990.0,%s";
 
-    assertThat(Samples.read(json, new CsvOptions(null, null, Set.of("-990"))))
-        .as("a number for null in a text")
-        .containsExactly("7 1 " + AT + " fee null");
+    for (Path file :
+        List.of(
+            Files.writeString(dir.resolve("rows.jsonl"), row.formatted(AT, text)),
+            Samples.parquet(dir.resolve("rows.parquet"), select.formatted(AT, text)),
+            Files.writeString(dir.resolve("rows.csv"), lines.formatted(AT, text)))) {
+      assertThat(Samples.read(file, new CsvOptions(null, null, Set.of("-990"))))
+          .as("%s", file)
+          .containsExactly("7 1 " + AT + " -990.0 null");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          -0.99  | DECIMAL(2, 2) | -0.99 | null
+          -0.994 | DECIMAL(2, 2) | -0.99 | -0.99
+          -999   | DECIMAL(2, 2) | -0.99 | -0.99
+          -0.99  | INTEGER       | -1    | -1.00
+          -999   | UTINYINT      | 25    | 25.00
+          """)
+  void aParquetNumberIsComparedByItsValue(String missing, String type, String value, String read)
+      throws IOException {
+    String select =
+        "SELECT 7 borrower_id, 1 event_id, '%s' event_time, 'fee' AS type, '%s'::%s amount";
+    Path file = Samples.parquet(dir.resolve("rows.parquet"), select.formatted(AT, value, type));
+
+    assertThat(Samples.read(file, new CsvOptions(null, null, Set.of(missing))))
+        .containsExactly("7 1 " + AT + " fee " + read);
   }
 
   @Test

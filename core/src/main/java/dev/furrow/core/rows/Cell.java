@@ -43,6 +43,12 @@ public final class Cell {
     return converter instanceof Converter.Time || (twin != null && twin.holdsTime());
   }
 
+  /** Whether it fills a long, a decimal or a double, and is no key besides. */
+  public boolean holdsNumber() {
+    return (converter instanceof Converter.Exact || converter instanceof Converter.Real)
+        && twin == null;
+  }
+
   Cell named(String other) {
     return new Cell(other, converter, twin);
   }

@@ -4,7 +4,7 @@ import dev.furrow.core.FurrowException;
 import java.math.BigDecimal;
 
 /** Reads numbers exactly: a value that would have to be rounded is refused. */
-final class Decimals {
+public final class Decimals {
   /** What {@link #plain} gives for text that needs the general path. No 18 digits spell it. */
   static final long NOT_PLAIN = Long.MIN_VALUE;
 
@@ -42,7 +42,7 @@ final class Decimals {
     return negative ? -value : value;
   }
 
-  static BigDecimal parse(String text) {
+  public static BigDecimal parse(String text) {
     try {
       if (text.length() <= MAX_CHARS) {
         return bounded(new BigDecimal(text.replace('\u2212', '-'))); // The typeset minus sign.

@@ -1,0 +1,85 @@
+package dev.furrow.files;
+
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.Decimals;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What stands for null, in every format: a text by its spelling, and a number by its value. */
+final class Nulls {
+  /** Such as 007, which does not stand for 7. */
+  private static final Pattern CODE = Pattern.compile("[-+]?0\\d.*");
+
+  private static final Pattern LIKELY_NULL =
+      Pattern.compile("(?i)#?n[/.]?a\\.?|<na>|\\(?null\\)?|none|nil|na[nt]|missing|\\\\N|[-–—?.]+");
+
+  private final Set<String> texts;
+  private final List<BigDecimal> numbers;
+
+  Nulls(Set<String> texts) {
+    this.texts = texts;
+    numbers =
+        texts.stream()
+            .filter(CODE.asMatchPredicate().negate())
+            .flatMap(text -> Stream.ofNullable(valueOf(text)))
+            .toList();
+  }
+
+  Set<String> texts() {
+    return texts;
+  }
+
+  /** Without trailing zeros. */
+  List<BigDecimal> numbers() {
+    return numbers;
+  }
+
+  boolean hasText(String text) {
+    return !texts.isEmpty() && texts.contains(text);
+  }
+
+  /** For a text that is read as a number, with a point as its decimal mark. */
+  boolean hasNumber(String numeral) {
+    return Numerals.isNaN(numeral)
+        || (!numbers.isEmpty()
+            && valueOf(numeral) instanceof BigDecimal value
+            && numbers.contains(value));
+  }
+
+  boolean has(String text, boolean isNumber) {
+    return hasText(text) || (isNumber && hasNumber(text));
+  }
+
+  /** Gives a cell its text, unless that stands for null there. */
+  void fill(Cell cell, String text) {
+    try {
+      if (!has(text, cell.holdsNumber())) {
+        cell.text(text);
+      }
+    } catch (FurrowException e) {
+      throw withAdvice(e, text);
+    }
+  }
+
+  static FurrowException withAdvice(FurrowException refusal, String text) {
+    return LIKELY_NULL.matcher(text).matches()
+        ? FurrowException.badInput(
+            "%s; if it stands for a missing value, add --null '%s'"
+                .formatted(refusal.getMessage(), text))
+        : refusal;
+  }
+
+  /** As a cell reads it, so that no spelling gets past. */
+  private static @Nullable BigDecimal valueOf(String text) {
+    try {
+      return Decimals.parse(text.strip()).stripTrailingZeros();
+    } catch (FurrowException noNumber) {
+      return null;
+    }
+  }
+}
