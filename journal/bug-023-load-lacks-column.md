@@ -17,7 +17,7 @@ field first came after 4 MB. A file now lacks a column only if it has rows that 
 
 **Second attempt.** A tester (a model) renamed `grade` half-way through a JSON file. `load` and `patch` succeeded with a note, and half of the stored values became `missing`,
 unmarked, since staging refused only a field that no row named. Refusing any left-out field beside an undeclared name would also refuse a sparse field beside an extra one. What tells
-them apart is that no row has both a field's old name and its new one (`StandIns`). Such a file or call is now refused. `FreshOrMarkedTest.norMayItsLaterRowsRenameOne` and
+them apart is that no row has both a field's old name and its new one (`StandIns`). Such a file or call is now refused, if five rows have the new name, or most that lack the old. One row was enough at first, and a tester (a model) had a sound export refused by chance. `FreshOrMarkedTest.norMayItsLaterRowsRenameOne` and
 `SavedFilesTest.aBatchTakesNoJsonFileThatRenamesAFieldHalfWayUnlessNullIsRight` show it. The cost: sound JSON with kinds of rows, in which an undeclared name never meets a declared one, needs
 `--null-column`, or a `null` in one such row.
 

@@ -131,7 +131,7 @@ final class RowInput {
           ignoredColumns.addAll(rows.ignoredColumns());
           if (current != null) {
             lackedFields.forEach((how, fields) -> fields.addAll(rows.lacked(how)));
-            rows.standIns().forEach(standIn -> check(standIn, file));
+            rows.renames().forEach(standIn -> check(standIn, file));
           }
           current = null;
         }

@@ -9,7 +9,6 @@ import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.StandIns.StandIn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -106,11 +105,8 @@ final class JsonRowFile extends RowFile {
   }
 
   @Override
-  public List<StandIn> standIns() {
-    List<String> partly = new ArrayList<>(lacked(Lack.LEFT_OUT));
-    partly.removeAll(absentFields());
-    return rows.standIns()
-        .find(1, field -> partly.contains(reader.schema().fields().get(field).name()));
+  public List<StandIn> renames() {
+    return rows.renames();
   }
 
   private List<String> notInFolders(List<String> fields) {

@@ -94,8 +94,8 @@ public abstract sealed class RowFile implements AutoCloseable
     return how == Lack.ABSENT ? absentFields() : List.of();
   }
 
-  /** The undeclared names that any rows so far have had in place of a field. */
-  public List<StandIn> standIns() {
+  /** The undeclared names that the rows so far have had in place of a field. */
+  public List<StandIn> renames() {
     return List.of();
   }
 

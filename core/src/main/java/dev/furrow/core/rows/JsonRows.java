@@ -62,6 +62,10 @@ public final class JsonRows {
 
   private final List<String> undeclaredInRow = new ArrayList<>();
   private final StandIns standIns;
+
+  /** By field, how many rows have left it out. */
+  private final long[] omissions;
+
   private long rowsBegun;
 
   public JsonRows(RowReader reader) {
@@ -80,6 +84,7 @@ public final class JsonRows {
     fields.forEach(field -> places.put(field.name(), places.size()));
     fieldOfCell = Stream.of(cells).mapToInt(cell -> places.getOrDefault(cell.name(), -1)).toArray();
     standIns = new StandIns(fields.size());
+    omissions = new long[fields.size()];
     List<Named> names = reader.cells().stream().map(cell -> Named.fromString(cell.name())).toList();
     matcher = FACTORY.constructNameMatcher(names, false);
     flat = new FlatJson(reader.cells().stream().map(Cell::name).toList());
@@ -193,6 +198,14 @@ public final class JsonRows {
     return standIns;
   }
 
+  /** Those that chance does not explain: in several rows, or in most that lack the field. */
+  public List<StandIn> renames() {
+    return standIns.find(1, named::get).stream()
+        .filter(
+            one -> one.rows() >= StandIns.BEYOND_CHANCE || 2 * one.rows() > omissions[one.field()])
+        .toList();
+  }
+
   private Row noteNames(Row row) {
     namedByRow.clear();
     for (int index = 0; index < cells.length && !reader.isRetraction(); index++) {
@@ -204,6 +217,7 @@ public final class JsonRows {
         }
       } else if (field >= 0 && !reader.isDeletion()) {
         leftOut.set(field);
+        omissions[field]++;
       }
     }
     named.or(namedByRow);

@@ -25,7 +25,7 @@ public final class StandIns {
    *
    * @param times those of the rows that have the name
    */
-  public record StandIn(String name, int field, TimeRange times) {
+  public record StandIn(String name, int field, long rows, TimeRange times) {
     /** Why a load, import or patch does not take those rows. */
     public String refusal(TableSchema schema) {
       return ("some rows have '%1$s' in place of %2$s, so they would erase its values. Name the"
@@ -83,7 +83,7 @@ public final class StandIns {
               field = seen.beside.nextClearBit(field + 1)) {
             if (among.test(field)) {
               TimeRange times = new TimeRange(seen.times.getMin(), seen.times.getMax() + 1);
-              found.add(new StandIn(name, field, times));
+              found.add(new StandIn(name, field, seen.rows, times));
             }
           }
         });

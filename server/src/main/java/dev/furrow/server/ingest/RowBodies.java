@@ -8,6 +8,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.StandIns;
+import dev.furrow.core.rows.StandIns.StandIn;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.http.Request;
 import java.util.BitSet;
@@ -40,7 +41,8 @@ public final class RowBodies {
       List<String> absent,
       List<String> leftOut,
       List<String> mixed,
-      StandIns standIns) {
+      StandIns standIns,
+      List<StandIn> renames) {
     public static Rows of(RowReader reader, Function<JsonRows, RowBatch> read) {
       JsonRows rows = new JsonRows(reader);
       return new Rows(
@@ -49,7 +51,8 @@ public final class RowBodies {
           rows.lacked(Lack.ABSENT),
           rows.lacked(Lack.LEFT_OUT),
           rows.lacked(Lack.MIXED),
-          rows.standIns());
+          rows.standIns(),
+          rows.renames());
     }
   }
 
@@ -83,7 +86,8 @@ public final class RowBodies {
           lacking(batch, schema, listed(request, Lack.ABSENT)),
           lacking(batch, schema, listed(request, Lack.ABSENT, Lack.LEFT_OUT)),
           lacking(batch, schema, listed(request, Lack.MIXED)),
-          standIns(batch, schema, listed(request, Lack.REPLACED)));
+          standIns(batch, schema, listed(request, Lack.REPLACED)),
+          List.of());
     }
     return Rows.of(reader, json -> json.readAll(request.body()));
   }

@@ -136,7 +136,8 @@ final class Stager {
                   + " (for a file, --null-column %s)")
               .formatted(String.join(" or ", absent), String.join(",", absent)));
     }
-    List<StandIn> renames = rows.standIns().find(1, field -> !load.lacks(field));
+    List<StandIn> renames =
+        rows.renames().stream().filter(one -> !load.lacks(one.field())).toList();
     if (!renames.isEmpty()) {
       throw FurrowException.refused(renames.getFirst().refusal(schema));
     }
