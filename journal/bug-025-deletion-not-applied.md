@@ -48,7 +48,8 @@ shows it. The cost: in a view with both loads and a stream, each read also probe
 was stored between the reader's question and its nulls. The deletion of one row now spares any later row, whenever that came: `DeletedRowsTest.theDeletionOfARowSparesALaterOneThatAnotherReaderStoredJustBefore`.
 
 The tester also found that the stamps kept later batches from their work. A load could not correct a row that had come back, and a reload or patch nulled a row whose deletion a load had overruled. Now a load that is
-published after a row's return decides as usual, and an overruled deletion stays so. `DeletedRowsTest` has both.
+published after a row's return decides as usual, and an overruled deletion stays so. `DeletedRowsTest` has both. The price: a snapshot that is taken before a deletion and a return with the old time, but published after them,
+shows its own value, as it does over any streamed correction. It is the same bytes as a correcting load. A check of random histories that wants the topic's value there fails for 7 of 120 entities, all of that kind.
 
 **Still open for old deletions.** A tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row, both unmarked.
 Those nulls have no stamp, and are the same bytes as a real row of nulls, for which both answers are right. So no rule can give the right value. Marking both cases would take a look-up for every row that a view's reader or a
