@@ -11,7 +11,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
- * Hands a leader's entries to Ratis so that it goes by the newest membership in its log. Ratis 3.3
+ * Hands a leader's entries to Ratis so that it confirms only what it has synced, and goes by the newest membership in its log. Ratis 3.3
  * forgets the memberships in an append that overwrites entries, and those after a repeated append.
  */
 final class Appends {
@@ -19,6 +19,27 @@ final class Appends {
 
   static AppendEntriesReplyProto give(RaftServer.Division member, AppendEntriesRequestProto request)
       throws IOException {
+    AppendEntriesReplyProto reply = append(member, request);
+    // Ratis confirms whatever is in its cache, which an entry reaches before it is written.
+    if (reply.getResult() == AppendResult.SUCCESS
+        && lastIndexOf(request) > member.getRaftLog().getFlushIndex()) {
+      throw new IOException("this member has not synced those entries");
+    }
+    return reply;
+  }
+
+  /** A heartbeat's answer vouches for the entry before it. */
+  private static long lastIndexOf(AppendEntriesRequestProto request) {
+    if (request.getEntriesCount() > 0) {
+      return request.getEntriesList().getLast().getIndex();
+    }
+    return request.hasPreviousLog()
+        ? request.getPreviousLog().getIndex()
+        : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  private static AppendEntriesReplyProto append(
+      RaftServer.Division member, AppendEntriesRequestProto request) throws IOException {
     RaftServer server = member.getRaftServer();
     RaftLog log = member.getRaftLog();
     List<LogEntryProto> entries = request.getEntriesList();

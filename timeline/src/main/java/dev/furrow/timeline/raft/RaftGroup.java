@@ -166,7 +166,12 @@ public final class RaftGroup implements Closeable {
 
   /** Answers another member's message. Blocks while the log syncs. */
   public byte[] receive(byte[] message) throws IOException {
-    return rpc.receive(division, () -> standing().last(), message);
+    byte[] reply = rpc.receive(division, () -> standing().last(), message);
+    // Once a write has failed, Ratis takes the overwriting of earlier entries for done.
+    if (machine.logFailed()) {
+      throw new IOException("this member can't write its log");
+    }
+    return reply;
   }
 
   /** Completes once the entry is applied here. After a failure it may be committed all the same. */

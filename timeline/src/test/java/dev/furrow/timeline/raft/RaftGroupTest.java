@@ -1,6 +1,7 @@
 package dev.furrow.timeline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.FurrowException;
@@ -8,6 +9,7 @@ import dev.furrow.timeline.gate.LogPosition;
 import dev.furrow.timeline.gate.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +89,22 @@ class RaftGroupTest {
 
       assertThat(append(follower, SUCCESSOR, null, -1, first).getNextIndex()).isEqualTo(1);
       assertThat(follower.voters()).containsExactlyInAnyOrder(FOLLOWER, SUCCESSOR);
+    }
+  }
+
+  @Test
+  void aFollowerNeverConfirmsAnEntryThatItFailedToWrite(@TempDir Path folder) throws IOException {
+    try (RaftGroup follower = follower(folder)) {
+      // This only saves the term, so the first entry has yet to open the log's file.
+      assertThat(append(follower, SUCCESSOR, TermIndex.valueOf(1, 5), new LogPosition(1, 6), 1))
+          .isEqualTo(AppendResult.INCONSISTENCY);
+      Files.move(folder.resolve(new UUID(0, HISTORY).toString()), folder.resolve("away"));
+      LogEntryProto entry = change(new LogPosition(1, 0), 1);
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> append(follower, SUCCESSOR, null, -1, entry))
+            .hasRootCauseInstanceOf(IOException.class);
+      }
     }
   }
 
