@@ -48,6 +48,12 @@ One new kind of registry entry.
 Besides the find above, five members lost three disks under writers and came back with every row. `furrow backup` failed after 61 s
 meanwhile. [An old membership](bug-122-disk-older-than-all-members.md) could pass for a lost majority. The script passes.
 
+## A seat that moved meanwhile
+
+A tester (a model) moved a seat while the survivor was down, and the recovery never began. The survivor first asked only the voters in its own log. Their answers named a later
+one, which had not been asked and so counted as silent. A member without a working registry now asks every node, once a second.
+`LostDisksTest.theLastDiskCarriesOnThoughASeatMovedWhileItWasDown` shows it.
+
 ## Copies that were ahead
 
 Another tester (a model) stalled the survivor for half a second before the others died, and separately brought an old disk back whose saved

@@ -119,6 +119,33 @@ class LostDisksTest {
   }
 
   @Test
+  void theLastDiskCarriesOnThoughASeatMovedWhileItWasDown() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.start("n4").awaitCurrent();
+      cluster.node("n3").noteInTheEnd("n3 knows of n4");
+      cluster.stop("n3");
+      cluster.node("n1").drain("n2");
+      cluster.awaitVoters("n1", "n3", "n4");
+      List<String> lost = List.of("n1", "n4");
+      for (String name : lost) {
+        cluster.stop(name);
+      }
+      for (String name : lost) {
+        cluster.wipe(name);
+      }
+      TestNode survivor = cluster.start("n3");
+      lost.forEach(cluster::start);
+      await().atMost(PATIENCE).until(() -> !survivor.timeline.voters().isEmpty());
+      TestCluster.assertNoneLeads(cluster.nodes());
+
+      Files.writeString(cluster.folder("n3").resolve("disk-is-intact"), "two burned down");
+
+      assertThat(survivor.awaitCurrent().audit("recover_registry")).hasSize(1);
+    }
+  }
+
+  @Test
   void aSurvivorThatSawMoreThanItsLogHoldsCarriesOnAfterARestart() throws Exception {
     try (var cluster = new TestCluster(root, 3).startAll()) {
       cluster.awaitOpenGates();

@@ -343,12 +343,8 @@ public final class Member implements AutoCloseable {
 
   /** Returns whether the majority is lost. */
   private boolean outliveLostMajority(RaftGroup group) throws IOException {
-    LostMajority loss =
-        LostMajority.among(inquiries.ask(nodesOf(group.voters()), null), group.history());
-    if (loss != null) {
-      // This log may be old, and the seats may have moved to other nodes since.
-      loss = LostMajority.among(inquiries.ask(everyNode(), null), group.history());
-    }
+    // This log may be old, and the seats may have moved to other nodes since.
+    LostMajority loss = LostMajority.among(inquiries.ask(everyNode(), null), group.history());
     if (loss == null) {
       return false;
     }
