@@ -86,6 +86,9 @@ survivor had logged, but not seen cut, passed for the new epoch's entry at that 
 All four now go on from one number, which a recovery or restore raises by a million and by the seconds that were lost. The seconds keep two restores of one backup
 apart, unless the first gave out more numbers than there were seconds between them. Table ids and gate versions don't skip: no caller holds one, and rows that name a lost table are dropped.
 
+A fifth tester (a model) changed a gate after a restore, and its model then started at 1 again, because the gate's last change was taken for its age. The restore now notes
+which models have gates (`RestoreTest.aGateThatIsChangedAfterARestoreStillKeepsItsModelOffLostNumbers`).
+
 **Cost.** Versions such as 1000124. After a recovery, even a new model starts there. A program must take numbers from the answers, as `BackupTest` now does.
 
 **Still open.** After a restore, a model of which the backup has neither a version nor a gate starts at 1, and the original may have had such a model. Skipping there would break every

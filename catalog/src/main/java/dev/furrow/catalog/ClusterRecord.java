@@ -41,8 +41,8 @@ public record ClusterRecord(
   }
 
   /** Gives up every number that the lost times may have used. */
-  public ClusterRecord withoutLostNumbers(boolean ofNewModels) {
-    LostNumbers numbers = LostNumbers.in(lost, ofNewModels);
+  public ClusterRecord withoutLostNumbers(boolean ofNewModels, List<String> gated) {
+    LostNumbers numbers = LostNumbers.in(lost, ofNewModels, gated);
     return new ClusterRecord(id, shards, copies, createdAt, lost, clock, upgradedAt, numbers);
   }
 

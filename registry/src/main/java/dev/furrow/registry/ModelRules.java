@@ -4,7 +4,6 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.LostNumbers;
 import dev.furrow.catalog.access.Role;
-import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
@@ -59,7 +58,7 @@ final class ModelRules {
     return lost.ofNewModels()
         || (catalog.findModel(name) instanceof Model model
             ? model.latest().registeredAt() < lostUntil
-            : catalog.findGate(name) instanceof Gate gate && gate.changedAt() < lostUntil);
+            : lost.gated().contains(name));
   }
 
   private static List<String> manifestProblems(Catalog catalog, ModelSpec spec) {

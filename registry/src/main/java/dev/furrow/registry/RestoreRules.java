@@ -65,7 +65,9 @@ final class RestoreRules {
             null);
     if (command.thorough()) {
       // Programs count on a restored cluster's new models to start at version 1.
-      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ false);
+      List<String> gated =
+          decision.catalog.gates().stream().map(gate -> gate.definition().model()).toList();
+      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ false, gated);
     }
     ClusterRules.found(decision, create, cluster, unusedAdministratorName(decision));
     // Their writers may have been told of chunks that the backup does not have.
@@ -96,7 +98,7 @@ final class RestoreRules {
     TimeRange lost = new TimeRange(command.after() + 1, decision.time);
     ClusterRecord cluster = decision.catalog.cluster().without(lost);
     if (command.thorough()) {
-      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true);
+      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
       endEpochs(decision, ledger, cluster, lost);
     }
     decision.change(new Change.PutCluster(cluster));

@@ -143,6 +143,17 @@ class RestoreTest {
   }
 
   @Test
+  void aGateThatIsChangedAfterARestoreStillKeepsItsModelOffLostNumbers() {
+    origin.apply(Harness.gate("recorded: [review]"));
+    Registry restored = restore(origin.catalog(), origin.now());
+    Command tighten = Harness.applying(Harness.gate("recorded: [review, fairness]"));
+    assertThat(run(restored, tighten).result())
+        .isNotInstanceOf(Result.Refused.class);
+
+    assertThat(register(restored)).isGreaterThan(1_000_000);
+  }
+
+  @Test
   @KnownBug(failsWith = "the first version of a model that the backup never heard of")
   void noNewModelTakesTheNumberOfOneThatARestoreLost() {
     Registry restored = restore(origin.catalog(), origin.now());
