@@ -37,6 +37,7 @@ that fails is replaced by one that has not failed yet.
 - Balancing would undo this at once, and nothing tells when the links are mended. So the leader keeps its copies and primaries for an hour.
 
 `PartialSplitTest` shows writes resuming, after about 14 s. Its limit was 15 s while it was expected to fail, and is now the minute that is promised for a re-formation.
+A reviewer (a model) accepted that looser limit, as no promise had set the first.
 `PlacerTest` covers zones, two and five copies, and that neither failing disks nor writes that get through now and then move a copy. `ShardHostTest` and
 `ShardProblemTest` cover the status.
 

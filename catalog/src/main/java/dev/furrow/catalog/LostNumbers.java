@@ -12,7 +12,10 @@ import java.util.List;
  * @param ofNewModels whether they include versions of models that the catalog had never heard of
  * @param gated the models that had a gate at the time, whose versions they include in any case
  */
-public record LostNumbers(int through, boolean ofNewModels, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> gated) {
+public record LostNumbers(
+    int through,
+    boolean ofNewModels,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> gated) {
   private static final long PER_LOSS = 1_000_000;
 
   public LostNumbers {

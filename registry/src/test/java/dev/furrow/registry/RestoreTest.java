@@ -147,8 +147,7 @@ class RestoreTest {
     origin.apply(Harness.gate("recorded: [review]"));
     Registry restored = restore(origin.catalog(), origin.now());
     Command tighten = Harness.applying(Harness.gate("recorded: [review, fairness]"));
-    assertThat(run(restored, tighten).result())
-        .isNotInstanceOf(Result.Refused.class);
+    assertThat(run(restored, tighten).result()).isNotInstanceOf(Result.Refused.class);
 
     assertThat(register(restored)).isGreaterThan(1_000_000);
   }

@@ -11,8 +11,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
- * Hands a leader's entries to Ratis so that it confirms only what it has synced, and goes by the newest membership in its log. Ratis 3.3
- * forgets the memberships in an append that overwrites entries, and those after a repeated append.
+ * Hands a leader's entries to Ratis so that it confirms only what it has synced, and goes by the
+ * newest membership in its log. Ratis 3.3 forgets the memberships in an append that overwrites
+ * entries, and those after a repeated append.
  */
 final class Appends {
   private Appends() {}
