@@ -144,7 +144,9 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
  * @param {string} [chosen] absent for the champion, or else the newest
  */
 function versionOf(model, chosen) {
-  const number = chosen ? Number(chosen) : (model.aliases.champion ?? model.versions.at(-1)?.version);
+  const number = chosen
+    ? Number(chosen)
+    : (model.aliases.champion ?? model.versions.at(-1)?.version);
   const version = model.versions.find((candidate) => candidate.version === number);
   if (!version) {
     throw new Error(`${model.name} has no version ${chosen}`);
