@@ -7,8 +7,11 @@
 **Cause.** A frozen node still takes connections, and the client gave it the call's whole wait.
 
 **Fix.** Unless it is a score, a call first asks a node that has been quiet for a second for `/health`, and moves on after 1 s. That patience grows to 5 s in later rounds. Shorter waits for the calls themselves would
-have ended slow publishes and gate runs. A node that freezes during a call still holds it, since watching it would take a thread for each call.
+have ended slow publishes and gate runs.
 
 **Test.** `test_a_frozen_node_is_given_no_call`.
 
-**Cost.** One more round trip for a call that follows a pause.
+**Attempt to break it.** A tester (a model) noted that a node which froze during a call still held it: a rollback for a minute, a training set for an hour. With several URLs, such a call now runs in a thread, while its
+caller probes the node every second. After 3 s of silence the attempt counts as timed out, and the next node gets it under the same key. `test_a_node_that_freezes_during_a_call_is_left` failed before.
+
+**Cost.** One more round trip for a call that follows a pause, and a thread for each call that is no score.

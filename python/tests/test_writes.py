@@ -2,6 +2,8 @@ import signal
 import socket
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -113,6 +115,25 @@ def test_a_frozen_node_is_given_no_call(node: Node) -> None:
 
         with frozen.accept()[0] as first:
             assert first.recv(100).startswith(b"GET /health ")
+
+
+def test_a_node_that_freezes_during_a_call_is_left(node: Node) -> None:
+    def next_request(answer: bytes = b"") -> bytes:
+        connection = held.enter_context(freezing.accept()[0])
+        request = connection.recv(10_000)
+        connection.sendall(answer)
+        return request
+
+    with socket.create_server(("127.0.0.1", 0)) as freezing, ExitStack() as held:
+        freezing.settimeout(30)
+        urls = f"http://127.0.0.1:{freezing.getsockname()[1]},{node.url}"
+        with furrow.Client(urls, node.token) as caller, ThreadPoolExecutor() as pool:
+            read = pool.submit(caller.read, 1, ["limits@v1:amount"])
+            next_request(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+
+            assert next_request().startswith(b"POST /v1/read ")
+            assert next_request().startswith(b"GET /health ")
+            assert "limits@v1:amount" in read.result(timeout=30)
 
 
 def test_rows_that_a_load_hides_are_reported(client: furrow.Client) -> None:

@@ -3,9 +3,11 @@
 import os
 import random
 import ssl
+import threading
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent import futures
 from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial
@@ -25,6 +27,7 @@ _PASSING = {"expired", "overloaded", "unavailable", "outcome_unknown"}
 _TELLING = {"unavailable": 0, "outcome_unknown": 2}
 _CONNECT_SECONDS = 2.0
 _PROBE_SECONDS = 1.0
+_BUSY_PROBE_SECONDS = 3.0
 _PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 0.5
 _WRITE_SECONDS = 2.0
@@ -60,6 +63,25 @@ class _PerProcess:
             except httpx.TransportError as error:
                 return isinstance(error, httpx.ReadTimeout | httpx.ConnectTimeout)
         return False
+
+    def watch(self, url: str, call: Callable[[], httpx.Response]) -> httpx.Response:
+        """Gives a call up if its node freezes. A call may rightly take an hour, so only a probe can tell."""
+        if len(self.nodes.in_order()) == 1:
+            return call()
+        answer: futures.Future[httpx.Response] = futures.Future()
+
+        def run() -> None:
+            try:
+                answer.set_result(call())
+            except BaseException as error:
+                answer.set_exception(error)
+
+        # A pool's thread would keep the program from ending while the node holds it.
+        threading.Thread(target=run, daemon=True).start()
+        while not futures.wait([answer], _PROBE_SECONDS).done:
+            if self.is_frozen(url, _BUSY_PROBE_SECONDS) and not answer.done():
+                raise httpx.ReadTimeout("it stopped answering probes")
+        return answer.result()
 
 
 class Connection:
@@ -186,10 +208,11 @@ class Connection:
                         break
                     retries_paid += 1
                 began = time.monotonic()
+                call = partial(
+                    own.http.request, method, url + target, content=content, headers=headers, timeout=timeout
+                )
                 try:
-                    response = own.http.request(
-                        method, url + target, content=content, headers=headers, timeout=timeout
-                    )
+                    response = call() if lookup else own.watch(url, call)
                 except httpx.TransportError as error:
                     failures.append(_silence(url, error, untrusted))
                     own.nodes.leave(url)
