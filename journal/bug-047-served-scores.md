@@ -35,5 +35,6 @@ read a row in 32 bits before a linear model, so that the unknown category 335544
 **Three more.** A tester (a model) tried 73 models on kinds of value that training lacked. XGBoost's dump rounds the thresholds of integer columns, so 2.5 scored 0.629 for 0.382; the copy that is converted now has no types.
 A `OneHotEncoder` with `min_frequency` and no rare category went to skl2onnx's converter, which truncates; it now goes to ours. `Normalizer("max")` takes no absolute value in ONNX, and is refused. Each has a case in `test_served_scores.py`.
 
-**Still open.** A tester (a model) found that an ensemble still read its own encoders' large categories in 32 bits, which is now refused. Also, the default `OneHotEncoder` raises for 2.5, where its graph scores the category 2.
-No fix was tried: a NaN would refuse the row before a linear model, but trees would route it as a null. `test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category` is a strict expected failure.
+**Fractions.** A tester (a model) found that an ensemble still read its own encoders' large categories in 32 bits, which is now refused. Also, the default `OneHotEncoder` raises for 2.5, where its graph scored the category 2.
+A NaN would refuse the row before a linear model, but trees would route it as a null. ONNX's encoder already fails on an unknown whole number, so `refuse_fractions` turns a fraction into one.
+`test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category` failed before. An encoder that pools rare categories, which skl2onnx never converted, is now refused with advice.

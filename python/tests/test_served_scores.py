@@ -106,17 +106,40 @@ def test_so_it_is_by_an_encoder_that_found_no_rare_category(client: furrow.Clien
     assert_served_as_its_own(client, make_pipeline(encoder, LogisticRegression()), sample, rows)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue in the README")
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [OneHotEncoder(), LogisticRegression()],
+        [OneHotEncoder(), DecisionTreeClassifier()],
+        [OneHotEncoder(sparse_output=False), StandardScaler(), DecisionTreeClassifier()],
+        [
+            VotingClassifier(
+                [("card", make_pipeline(OneHotEncoder(), DecisionTreeClassifier()))],
+                voting="soft",
+                flatten_transform=False,
+            )
+        ],
+    ],
+    ids=["linear", "tree", "in doubles", "ensemble"],
+)
 def test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category(
-    client: furrow.Client,
+    client: furrow.Client, steps: list[Any]
 ) -> None:
     sample = pd.DataFrame({"months": 0.0, "debt": 1.0 * LABELS})
-    rows = pd.DataFrame({"months": 0.0, "debt": [1.0, 0.5]}, index=[4_000, 4_001])
+    rows = pd.DataFrame({"months": 0.0, "debt": [1.0, 0.5, -0.5, 2.0]}, index=range(4_000, 4_004))
     client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
-    assert_served_as_its_own(client, make_pipeline(OneHotEncoder(), LogisticRegression()), sample, rows[:1])
+    assert_served_as_its_own(client, make_pipeline(*steps), sample, rows[:1])
 
-    with pytest.raises(furrow.FurrowError):
-        client.score("served", 4_001)
+    for applicant in rows.index[1:].tolist():
+        with pytest.raises(furrow.FurrowError, match="Unknown Category"):
+            client.score("served", applicant)
+
+
+def test_an_encoder_that_pools_rare_categories_is_refused(client: furrow.Client) -> None:
+    model = make_pipeline(OneHotEncoder(max_categories=3), LogisticRegression())
+
+    with pytest.raises(ValueError, match="rare categories"):
+        register(client, model.fit(SAMPLE, LABELS))
 
 
 def test_large_categories_inside_an_ensemble_are_refused(client: furrow.Client) -> None:
@@ -168,7 +191,7 @@ def assert_served_as_its_own(
 ) -> None:
     version = register(client, model.fit(sample, LABELS, **options), sample)
     client.record("served", version, "review", passed=True)
-    client.promote("served", version)
+    client.promote("served", version, accept_refusals=True, reason="each test has rows of its own")
 
     answer = client.post(
         "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(rows.index)}]}

@@ -41,8 +41,7 @@ def _one_hot(scope: Any, operator: Any, container: Any) -> None:
     from skl2onnx.operator_converters.one_hot_encoder import convert_sklearn_one_hot_encoder
 
     encoder = operator.raw_operator
-    pools = any(rare is not None for rare in getattr(encoder, "infrequent_categories_", ()))
-    if encoder.handle_unknown == "error" or pools:
+    if encoder.handle_unknown == "error":
         convert_sklearn_one_hot_encoder(scope, operator, container)
         return
     ranges = [

@@ -19,6 +19,7 @@ from furrow._precision import (
     histogram_splits,
     impute_doubles,
     lightgbm_splits,
+    refuse_fractions,
     truncate_categories,
 )
 
@@ -103,6 +104,7 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
         if bins:
             compare_in_doubles(graph, histogram_splits(last))
     route_nulls(graph, last)
+    refuse_fractions(graph)
     return _exported(graph, lambda rows: _estimate(model, rows))
 
 

@@ -31,6 +31,10 @@ def has_fine_categories(model: Any) -> bool:
     )
 
 
+def _pools(encoder: Any) -> bool:
+    return any(rare is not None for rare in getattr(encoder, "infrequent_categories_", ()))
+
+
 def require_doubles(model: Any) -> None:
     """In doubles, a Normalizer's converter divides a row of zeros by zero."""
     if any(type(part).__name__ == "Normalizer" for part in _parts(model)):
@@ -49,6 +53,8 @@ def require_faithful(model: Any, last: Any) -> None:
             advice = "use a MinMaxScaler to clip"
         elif name == "Normalizer" and part.norm == "max":
             advice = 'use norm="l1" or "l2"'
+        elif name == "OneHotEncoder" and _pools(part):
+            advice = "merge the rare categories in a derived feature"
         elif name == "OrdinalEncoder":
             advice = "use a OneHotEncoder, or the numbers themselves"
         elif name == "IsotonicRegression":

@@ -115,6 +115,31 @@ def truncate_categories(graph: Any) -> None:
     require_opset(graph, _OPSET_WITH_WHERE)
 
 
+def refuse_fractions(graph: Any) -> None:
+    """Makes 2.5 an unknown category for ONNX's encoder, which is given it cast to 2."""
+    from onnx import TensorProto, helper, numpy_helper
+
+    nodes = graph.graph.node
+    uncast = {node.output[0]: node.input[0] for node in nodes if node.op_type == "Cast"}
+    for place, encoder in reversed(list(enumerate(nodes))):
+        if encoder.op_type != "OneHotEncoder" or encoder.input[0] not in uncast:
+            continue
+        value, floor, is_fraction, unknown, category = (
+            f"furrow_{name}_{place}" for name in ("value", "floor", "is_fraction", "unknown", "category")
+        )
+        graph.graph.initializer.append(numpy_helper.from_array(np.array([np.iinfo(np.int64).min]), unknown))
+        whole = encoder.input[0]
+        encoder.input[0] = category
+        for node in [
+            helper.make_node("Where", [is_fraction, unknown, whole], [category]),
+            helper.make_node("Less", [floor, value], [is_fraction]),
+            helper.make_node("Floor", [value], [floor]),
+            helper.make_node("Cast", [uncast[whole]], [value], to=TensorProto.DOUBLE),
+        ]:
+            nodes.insert(place, node)
+        require_opset(graph, _OPSET_WITH_WHERE)
+
+
 def require_opset(graph: Any, version: int) -> None:
     """Raises the version of the standard operators to at least this one."""
     standard = [opset for opset in graph.opset_import if opset.domain == ""]
