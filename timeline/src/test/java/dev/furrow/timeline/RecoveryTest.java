@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -338,9 +337,8 @@ class RecoveryTest {
 
       cluster.isolate("n2");
       TestNode damaged = cluster.start("n2");
-      await()
-          .during(Duration.ofSeconds(3))
-          .until(() -> before.containsAll(damaged.timeline.voters()));
+      TestCluster.assertNever(
+          "it believes the damage", () -> !before.containsAll(damaged.timeline.voters()));
       cluster.heal();
       cluster.awaitVoters("n1", "n2", "n3");
     }

@@ -77,9 +77,9 @@ class SeatChangesTest {
       await().atMost(PATIENCE).until(() -> !first.timeline.liveNodes().contains("n5"));
 
       first.drain("n3");
-      await()
-          .during(Duration.ofSeconds(3))
-          .until(() -> first.timeline.voters().stream().anyMatch(v -> v.node().equals("n3")));
+      TestCluster.assertNever(
+          "n3 lost its seat",
+          () -> first.timeline.voters().stream().noneMatch(v -> v.node().equals("n3")));
       first.noteInTheEnd("still working");
 
       cluster.start("n4");

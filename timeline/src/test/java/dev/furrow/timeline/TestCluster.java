@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -227,11 +228,13 @@ final class TestCluster implements AutoCloseable {
     return leader().timeline.voters();
   }
 
-  /** Watches for three seconds. */
   static void assertNoneLeads(List<TestNode> nodes) {
-    await()
-        .during(Duration.ofSeconds(3))
-        .until(() -> nodes.stream().noneMatch(node -> node.timeline.isLeader()));
+    assertNever("one leads", () -> nodes.stream().anyMatch(node -> node.timeline.isLeader()));
+  }
+
+  /** Watches for three seconds. Awaitility's {@code during} alone would start over at a lapse. */
+  static void assertNever(String what, Callable<Boolean> happens) {
+    await().during(Duration.ofSeconds(3)).failFast(what, happens).until(() -> true);
   }
 
   /** Until then, a member that goes down leaves another waiting for its answer. */
