@@ -39,8 +39,8 @@ A founder that was removed answers nothing, and the gate waits for it as for any
 
 The remembered entry's time alone would not do: logs are compared by term and index, and a node that is merely ahead of the logs would keep a sound gate shut.
 
-`RecoveryTest.twoDisksFromBeforeTheRegistryGrewElectNobody` shows both cases, and the `outgrown` model finds two leaders in 5 steps without the rule.
+`OutgrownDisksTest.twoDisksFromBeforeTheRegistryGrewElectNobody` shows both cases, and the `outgrown` model finds two leaders in 5 steps without the rule.
 It costs an optional field in the feed, the answer and the file `seen`. A start beside a lost disk takes a second longer if any node is frozen.
 
 No gate can help if every node that answers is as old as the two, or empty: a founder that was retired while it was down, say. To them that is the same as
-a cluster of three after a power cut. The other nodes stop when they meet that registry.
+a cluster of three after a power cut. The other nodes stop when they meet that registry. The class's other test shows it, and is expected to fail.

@@ -9,14 +9,11 @@ import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,54 +88,6 @@ class RecoveryTest {
     }
     cluster.awaitOpenGates();
     return old;
-  }
-
-  /** Who knows better: the drained founder, or with that one emptied, a node that has no seat. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoDisksFromBeforeTheRegistryGrewElectNobody(boolean emptied) throws Exception {
-    try (var cluster = new TestCluster(root, 4).startAll()) {
-      cluster.awaitOpenGates();
-      cluster.stopAll();
-      Path first = cluster.backUp("n1");
-      Path second = cluster.backUp("n2");
-      cluster.startAll().awaitOpenGates();
-      cluster.node("n1").drain("n4");
-      List<String> newer = List.of("n5", "n6", "n7");
-      newer.forEach(name -> cluster.start(name).awaitCurrent());
-      cluster.node("n1").drain("n3");
-      cluster.awaitVoters("n1", "n2", "n5", "n6", "n7");
-      cluster.node("n1").noteInTheEnd("kept");
-      await().atMost(PATIENCE).until(() -> hasNoSeatOnDisk(cluster.folder("n3")));
-      cluster.stopAll();
-
-      cluster.restore("n1", first);
-      cluster.restore("n2", second);
-      if (emptied) {
-        cluster.wipe("n3");
-        cluster.start("n4");
-      }
-      AtomicInteger asked = new AtomicInteger();
-      cluster.filter(
-          (_, to, type) ->
-              !(newer.contains(to) && type.equals(Messages.INQUIRE))
-                  || asked.incrementAndGet() > 0);
-      List<TestNode> early = Stream.of("n1", "n2", "n3").map(cluster::start).toList();
-      BooleanSupplier leads = () -> early.stream().anyMatch(node -> node.timeline.isLeader());
-      await().atMost(PATIENCE).until(() -> asked.get() > 0 || leads.getAsBoolean());
-      assertStaysDown(cluster);
-
-      newer.forEach(cluster::start);
-      assertThat(cluster.node("n1").awaitCurrent().notes()).containsExactly("kept");
-    }
-  }
-
-  private static boolean hasNoSeatOnDisk(Path folder) throws IOException {
-    try (Stream<Path> files = Files.walk(folder)) {
-      return files.noneMatch(file -> file.endsWith("raft-meta"));
-    } catch (UncheckedIOException beingDeleted) {
-      return false;
-    }
   }
 
   /** A needless word must not make it the heir of a majority that it takes for lost. */
