@@ -80,6 +80,16 @@ class RetriedLoadsTest {
   }
 
   @Test
+  void aPublishedLoadIsNotConfirmedWithAnotherCount() {
+    String publish = staged("counted") + "/publish";
+    JsonNode first = writer.post(publish, Map.of("rows", 1));
+
+    assertThat(writer.send(once(publish, Map.of("rows", 7))).status()).isEqualTo(409);
+    assertThat(writer.post(publish, Map.of("rows", 1))).isEqualTo(first);
+    assertThat(writer.post(publish, Map.of())).isEqualTo(first);
+  }
+
+  @Test
   void aRefusedRevertStaysRefusedAndARefusedPublishIsJudgedAnew() {
     String load = staged("early");
     Request revert = once(load + "/revert", Map.of());

@@ -2,6 +2,7 @@ package dev.furrow.server.loads;
 
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.FurrowException;
+import org.jspecify.annotations.Nullable;
 
 /** A load claims that its range has no other rows, so it must hold all that its loader sent. */
 final class Completeness {
@@ -38,6 +39,15 @@ final class Completeness {
           load,
           counts
               + " (a chunk never arrived, or the input has rows with one entity, time and id; then count them once)");
+    }
+  }
+
+  /** A loader that counted otherwise must not hear that all of its rows are published. */
+  static void requirePublishedWith(Load load, @Nullable Long rows) {
+    if (rows != null && load.count() instanceof Load.Count count && count.rows() != rows) {
+      throw FurrowException.refused(
+          "load %d was published already, with a count of %d rows and not %d (if rows are missing, load again)"
+              .formatted(load.id(), count.rows(), rows));
     }
   }
 

@@ -77,19 +77,24 @@ final class Publisher {
       recordCount(request, owned.get(), options);
       return preview(id);
     }
-    try {
-      sealAndPublish(request, owned.get(), options);
-    } catch (FurrowException refusal) {
-      node.recall(
-          request, options.command(id, 0, LoadReport.EMPTY), Result.LoadChanged.class, refusal);
-    }
-    // An earlier call may have published it, so the reply comes from what the registry recorded.
-    Load done = node.catalog().load(id);
-    visibility.awaitAll(done.state().publishedAt());
-    return new Reply(id, done.state().publishedAt(), null, Objects.requireNonNull(done.report()));
+    long publishedAt = publishOrRecall(request, id, owned, options).acceptedAt();
+    visibility.awaitAll(publishedAt);
+    // An earlier call may have published it, so the report is the one that the registry recorded.
+    return new Reply(
+        id, publishedAt, null, Objects.requireNonNull(node.catalog().load(id).report()));
   }
 
-  private void sealAndPublish(Request request, Load load, Options options) {
+  private Result.LoadChanged publishOrRecall(
+      Request request, long id, Supplier<Load> owned, Options options) {
+    try {
+      return sealAndPublish(request, owned.get(), options);
+    } catch (FurrowException refusal) {
+      Command publish = options.command(id, 0, LoadReport.EMPTY);
+      return node.recall(request, publish, Result.LoadChanged.class, refusal);
+    }
+  }
+
+  private Result.LoadChanged sealAndPublish(Request request, Load load, Options options) {
     recordCount(request, load, options);
     Completeness.requireLoaderFinished(node.currentCatalog().load(load.id()));
     node.submit(request, new Command.SealLoad(load.id()), Result.LoadChanged.class);
@@ -98,8 +103,7 @@ final class Publisher {
       long comparedAt = node.timeline().time();
       Command publish = options.command(load.id(), comparedAt, report(load, comparedAt, options));
       try {
-        node.submit(request, publish, Result.LoadChanged.class);
-        return;
+        return node.submit(request, publish, Result.LoadChanged.class);
       } catch (FurrowException e) {
         if (attempt == ATTEMPTS || !e.reasons().equals(List.of(PublishLoad.COMPARE_AGAIN))) {
           throw e;
@@ -111,18 +115,25 @@ final class Publisher {
 
   /** Compares the load, unless another call has published it. */
   private LoadReport report(Load load, long time, Options options) {
-    Reconciler.Findings found =
-        node.catalog().load(load.id()).pending() ? reconciler.compare(load, time) : null;
-    Load compared = node.catalog().load(load.id());
-    if (found == null || !compared.pending()) {
-      if (compared.status() != Load.Status.PUBLISHED || compared.report() == null) {
-        throw FurrowException.refused("load " + load.id() + " was abandoned or reverted");
+    if (node.catalog().load(load.id()).pending()) {
+      Reconciler.Findings found = reconciler.compare(load, time);
+      Load compared = node.catalog().load(load.id());
+      if (compared.pending()) {
+        return checked(compared, found, options);
       }
-      return compared.report();
     }
-    Completeness.requireCount(compared, found);
+    Load ended = node.catalog().load(load.id());
+    if (ended.status() != Load.Status.PUBLISHED || ended.report() == null) {
+      throw FurrowException.refused("load " + load.id() + " was abandoned or reverted");
+    }
+    Completeness.requirePublishedWith(ended, options.rows());
+    return ended.report();
+  }
+
+  private static LoadReport checked(Load load, Reconciler.Findings found, Options options) {
+    Completeness.requireCount(load, found);
     if (!options.allowEmpty()) {
-      Completeness.requireRows(compared, found);
+      Completeness.requireRows(load, found);
     }
     long conflicts = found.report().conflictingDuplicates();
     if (conflicts > 0 && !options.keepLastDuplicate()) {
