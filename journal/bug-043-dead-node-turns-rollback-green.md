@@ -33,3 +33,7 @@ The last answered request of each way is now kept beside the newest, and counts 
 
 **So did a holder that was briefly stale.** A tester (a model) promoted such a version while the holder's stream lagged, since any refusal by the holder excused the target's. A refusal of inputs that the holder takes now
 always counts. `CritiqueTest` shows it. A rollback to such a version needs `--force` then too.
+
+**A restart in the first minute.** A tester (a model) saw in the code that after a restore or an upgrade, one call and a restart ended the minute's wait: any file counted as knowing all callers. The file now says whether
+a whole minute has passed. `ForgottenCallersTest` restarts once more, and failed before. The same reading found that requests stayed in the file, inputs and all, after the day for which they count, and that an
+unchecked exception would have ended the saving in silence. They are now dropped (`RecentCallsTest`), and any failure is logged and retried. No trigger of that is known, so it has no test.

@@ -12,6 +12,8 @@ import dev.furrow.client.Promotion;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,18 +39,28 @@ class ForgottenCallersTest {
               .onlyTo(URI.create(CLUSTER.nodes().urls().getFirst()));
       await().atMost(Duration.ofSeconds(30)).until(() -> client.send(tryIt).succeeded());
 
-      CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getFirst().name());
-      CLUSTER.nodes().startMissing();
+      restartAndAwaitPutOff(client, tryIt);
 
-      await()
-          .atMost(Duration.ofSeconds(50))
-          .ignoreExceptions()
-          .until(() -> client.send(tryIt), ForgottenCallersTest::isPutOff);
+      // One caller on disk does not show that the others have had time to come back.
+      client.post("/v1/models/risk/score", Map.of("entity", 1, "inputs", Map.of("x", 1, "y", 1)));
+      Path kept = Path.of(CLUSTER.nodes().nodes().getFirst().dataDir(), "recent-calls");
+      await().atMost(Duration.ofSeconds(30)).until(() -> Files.exists(kept));
+      restartAndAwaitPutOff(client, tryIt);
+
       client.post("/v1/models/risk/score", Map.of("entity", 1, "inputs", Map.of("x", 1)));
       assertThatThrownBy(() -> client.promote("risk", Promotion.of(needy)))
           .hasMessageContaining("inputs lacks 'y'");
       assertThat(client.resolve("risk", "champion")).isOne();
     }
+  }
+
+  private static void restartAndAwaitPutOff(FurrowClient client, Request promotion) {
+    CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getFirst().name());
+    CLUSTER.nodes().startMissing();
+    await()
+        .atMost(Duration.ofSeconds(50))
+        .ignoreExceptions()
+        .until(() -> client.send(promotion), ForgottenCallersTest::isPutOff);
   }
 
   private static boolean isPutOff(Response answer) {

@@ -23,9 +23,6 @@ import java.util.stream.Stream;
 
 /** Sums up all nodes' takes of one alias, with one line for each kind of trouble. */
 final class Critique {
-  /** A caller that has been silent for longer is taken to be gone. */
-  private static final long CALLER_KEPT = Times.DAY;
-
   /** A way of calling is given up once the caller has gone on for this long without it. */
   private static final long WAY_KEPT = Times.MINUTE;
 
@@ -58,7 +55,7 @@ final class Critique {
                     .thenComparingLong(Critique::refusalsIn)));
       } else if (take.way() == null) {
         note(take, "loading", "", true);
-      } else if (now - take.time() < CALLER_KEPT) {
+      } else if (now - take.time() < RecentCalls.KEPT) {
         requests.add(take);
       }
     }

@@ -4,18 +4,22 @@ import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 
-/** Callers need a while to come back to a node that has no {@link RecentCalls} on its disk. */
+/** Callers need a while to come back to a node that has not yet heard them for a whole minute. */
 final class FirstMinute {
   private static final Duration LENGTH = Duration.ofMinutes(1);
   private static final Duration CURRENT = Duration.ofSeconds(5);
 
-  private final boolean remembers;
+  private final long earlier;
   private volatile long beganNanos;
   private volatile long beganAt = Times.NEVER;
 
-  /** It begins once the node is current, and so can answer callers. */
-  FirstMinute(Timeline timeline, boolean remembers) {
-    this.remembers = remembers;
+  /**
+   * It begins once the node is current, and so can answer callers.
+   *
+   * @param earlier what {@link #forgottenBefore} was when the node stopped, or {@link Times#NEVER}
+   */
+  FirstMinute(Timeline timeline, long earlier) {
+    this.earlier = earlier;
     timeline.subscribe(
         _ -> {
           long time = timeline.time();
@@ -30,6 +34,6 @@ final class FirstMinute {
   long forgottenBefore() {
     long at = beganAt;
     boolean isOver = at != Times.NEVER && System.nanoTime() - beganNanos > LENGTH.toNanos();
-    return remembers || isOver ? Times.BEGINNING : at;
+    return isOver ? Times.BEGINNING : Math.min(earlier, at);
   }
 }

@@ -22,6 +22,9 @@ import tools.jackson.databind.JsonNode;
  * with each set of inputs. Unlike the newest part of the decision log, it has the rare callers too.
  */
 final class RecentCalls {
+  /** A caller that has been silent for longer is taken to be gone. */
+  static final long KEPT = Times.DAY;
+
   private static final long REFRESHED_AFTER = Times.SECOND;
   private static final long SHARED_AFTER = 5 * Times.SECOND;
   private static final long REVISED_AFTER = 10 * Times.SECOND;
@@ -129,7 +132,10 @@ final class RecentCalls {
             .toList());
   }
 
-  /** Rises with a way that is new or long unused, and every few seconds while others come. */
+  /**
+   * Rises with a way that is new, long unused or forgotten, and every few seconds while others
+   * come.
+   */
   synchronized long revision() {
     return revision;
   }
@@ -148,6 +154,17 @@ final class RecentCalls {
         .values()
         .stream()
         .toList();
+  }
+
+  /** Their inputs are borrowers' data, which nothing needs any longer. */
+  synchronized void forgetOld(long now) {
+    calls.forEach(
+        (way, call) -> {
+          if (now > call.time + KEPT) {
+            remove(way);
+            revision++;
+          }
+        });
   }
 
   private synchronized void keep(Way way, Call call) {
@@ -174,10 +191,13 @@ final class RecentCalls {
     }
     ways.sort(Comparator.comparing(depth::get));
     while (bytes > MAX_BYTES / 2) {
-      Way way = ways.removeLast();
-      bytes -= call(way).question.length;
-      calls.remove(way);
+      remove(ways.removeLast());
     }
+  }
+
+  private void remove(Way way) {
+    bytes -= call(way).question.length;
+    calls.remove(way);
   }
 
   private Call call(Way way) {

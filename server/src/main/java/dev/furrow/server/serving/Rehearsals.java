@@ -50,11 +50,9 @@ public final class Rehearsals implements AutoCloseable {
     this.node = node;
     this.models = models;
     RecentCalls calls = scoring.recentCalls();
-    keeping = new CallKeeping(node.dataFolder(), calls);
+    keeping = new CallKeeping(node.dataFolder(), calls, node.timeline());
     sharing = new CallSharing(node, calls);
-    Stage stage =
-        new Stage(
-            node, models, evaluators, calls, new FirstMinute(node.timeline(), keeping.remembers()));
+    Stage stage = new Stage(node, models, evaluators, calls, keeping.firstMinute());
     node.transport()
         .on(
             REHEARSE,

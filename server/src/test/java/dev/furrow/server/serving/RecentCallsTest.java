@@ -22,6 +22,21 @@ class RecentCallsTest {
         .doesNotContain(2L);
   }
 
+  @Test
+  void aRequestIsDroppedAfterADayAndTheFileMustThenBeWrittenAgain() {
+    RecentCalls calls = new RecentCalls();
+    calls.note(question("branch", "x"), 0);
+    calls.note(question("web", "x"), Times.HOUR);
+    long revision = calls.revision();
+
+    calls.forgetOld(Times.DAY + Times.MINUTE);
+
+    assertThat(calls.digest(_ -> true).calls())
+        .extracting(RecentCalls.Heard::time)
+        .containsExactly(Times.HOUR);
+    assertThat(calls.revision()).isGreaterThan(revision);
+  }
+
   private static Question question(String caller, String input) {
     var inputs = Json.MAPPER.createObjectNode().put(input, "x".repeat(10_000));
     var request =
