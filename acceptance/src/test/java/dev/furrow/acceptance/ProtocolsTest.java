@@ -126,6 +126,36 @@ class ProtocolsTest {
   }
 
   @Test
+  void anAmountIsRefusedOnlyIfItsTensorCannotHoldItsCents() {
+    owner.apply(
+        "views: [{name: form, version: 1, team: cards, inputs: {sum: decimal(2)}, features: {asked: {expr: sum}}}]");
+    owner.promote("amounts", "features: ['form@v1:asked']\nmodel: {kind: linear, weights: [1]}");
+    String path = "/v2/models/amounts/infer";
+    String tensor =
+        """
+        {"inputs": [{"name": "entity", "data": [1]}, {"name": "sum", "datatype": "%s", "data": [%s]}]}""";
+
+    assertThat(post(path, tensor.formatted("FP32", "1234567.9")).text())
+        .contains("probably rounded");
+    assertThat(post(path, tensor.formatted("FP32", "1234.56")).status()).isEqualTo(200);
+    assertThat(post(path, tensor.formatted("FP64", "1234567.89")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aLargeFloatingPointInputIsJudgedAsAnEventsFieldIs() {
+    owner.apply(
+        "views: [{name: slip, version: 1, team: cards, inputs: {account: string, sum: decimal(2)}, features: {a: {expr: account}, b: {expr: sum}}}]");
+    String read =
+        """
+        {"entity": 1, "features": ["slip@v1:a", "slip@v1:b"], "inputs": {"account": %s, "sum": %s}}""";
+
+    assertThat(post("/v1/read", read.formatted("1.2345678901234568e20", "1")).text())
+        .contains("too large to be exact");
+    assertThat(post("/v1/read", read.formatted("1e3", "9007199254740993.50")).text())
+        .contains("\"1000\"", "9007199254740993.5");
+  }
+
+  @Test
   void inferenceScoresABatchWithTheChampion() {
     String body =
         """

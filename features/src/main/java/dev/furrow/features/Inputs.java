@@ -4,6 +4,7 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.databind.JsonNode;
 
 /** A request's inputs: one row whose fields are a plan's {@link Plan#inputs()}, in that order. */
@@ -26,14 +28,15 @@ public record Inputs(RowBatch rows, int row) {
 
   private static final String TIME = " time";
 
-  private static final double EXACT_DOUBLES = 0x1p53;
-
   /**
    * Reads a JSON object by the rules for an event's fields. Each of the plan's inputs must be
    * given, if only as null. Others are ignored, since a caller can't know which version holds an
    * alias.
+   *
+   * @param isReplay whether to take an exact input that a double has rounded on its way, as earlier
+   *     releases did
    */
-  public static Inputs parse(Plan plan, @Nullable JsonNode json) {
+  public static Inputs parse(Plan plan, @Nullable JsonNode json, boolean isReplay) {
     if (json != null && !json.isObject() && !json.isNull() && !json.isMissingNode()) {
       throw FurrowException.badInput("inputs must be an object");
     }
@@ -42,37 +45,14 @@ public record Inputs(RowBatch rows, int row) {
     }
     RowReader reader = plan.inputReaders.take();
     try {
-      return parse(plan, reader, json);
+      return parse(plan, reader, json, isReplay);
     } finally {
       plan.inputReaders.giveBack(reader);
     }
   }
 
-  /**
-   * Refuses an exact input that a double has rounded on its way. Not for a replay, since earlier
-   * releases answered such requests.
-   */
-  public static void requireUnrounded(Plan plan, @Nullable JsonNode json) {
-    for (Field input : plan.inputs()) {
-      if (json != null
-          && isRounded(json.path(input.name()))
-          && !input.type().equals(FieldType.DOUBLE)) {
-        throw FurrowException.badInput(
-            "the input '%s' is a floating-point number too large to be exact; send it as a whole number, or as text"
-                .formatted(input.name()));
-      }
-    }
-  }
-
-  /** Whether it has an exponent or ends in .0, as a double does, and is past a double's digits. */
-  public static boolean isRounded(JsonNode value) {
-    return value.isBigDecimal()
-        && value.decimalValue().scale() <= 1
-        && value.canConvertToLong()
-        && Math.abs(value.doubleValue()) >= EXACT_DOUBLES;
-  }
-
-  private static Inputs parse(Plan plan, RowReader reader, @Nullable JsonNode json) {
+  private static Inputs parse(
+      Plan plan, RowReader reader, @Nullable JsonNode json, boolean isReplay) {
     reader.begin();
     cell(reader, ENTITY).number(0);
     cell(reader, TIME).instant(Instant.EPOCH);
@@ -82,7 +62,12 @@ public record Inputs(RowBatch rows, int row) {
         throw FurrowException.badInput(
             "inputs lacks '" + input.name() + "', a " + input.type() + "; null is allowed");
       }
-      fill(cell(reader, input.name()), value);
+      Cell cell = cell(reader, input.name());
+      if (!isReplay && value.isBigDecimal()) {
+        // An event's rule goes by the spelling. The value is then given as a replay gives it.
+        JsonRows.fill(cell, value.traverse(ObjectReadContext.empty()));
+      }
+      fill(cell, value);
     }
     return new Inputs(
         new RowBatch.Builder(reader.schema().types(), 1).add(reader.finish()).build(), 0);

@@ -249,7 +249,7 @@ class EvaluatorTest {
   }
 
   private List<String> readWith(Plan plan, String json) {
-    Inputs inputs = Inputs.parse(plan, Json.MAPPER.readTree(json));
+    Inputs inputs = Inputs.parse(plan, Json.MAPPER.readTree(json), false);
     long now = shard.now();
     return shown(
         shard.evaluator.read(

@@ -130,7 +130,7 @@ public final class Explainer {
     Decision decision = question.decision();
     ModelSpec spec = versionToReplay(catalog, decision).spec();
     Plan plan = Plan.compileWithTimes(catalog, spec.refs());
-    Inputs inputs = Inputs.parse(plan, decision.inputs());
+    Inputs inputs = Inputs.parse(plan, decision.inputs(), true);
     BiFunction<Long, Long, Replay> replay =
         (eventTime, acceptedBy) ->
             copy(

@@ -201,7 +201,7 @@ public final class ShadowReplay {
               asked.entity(),
               asked.time(),
               order.snapshot(),
-              Inputs.parse(plan, asked.inputs()));
+              Inputs.parse(plan, asked.inputs(), true));
       if (values.firstNotAvailable() >= 0) {
         throw FurrowException.refused(
             plan.refs().get(values.firstNotAvailable()) + " is not available");

@@ -150,11 +150,11 @@ public final class InferenceRoutes {
     if (columns.getOrDefault(entity, List.of()).isEmpty()) {
       throw FurrowException.badInput("the input " + ENTITY + " must hold at least one key");
     }
-    requireIntact(inference, entity, columns);
+    requireIntact(inference, entity, 0, columns);
     if (asked.asOf() == Times.NEVER) {
       Futures.await(models.get(version)).plan().inputs().stream()
-          .filter(input -> input.type().equals(FieldType.LONG))
-          .forEach(input -> requireIntact(inference, input.name(), columns));
+          .filter(input -> !input.type().equals(FieldType.DOUBLE))
+          .forEach(input -> requireIntact(inference, input.name(), input.type().scale(), columns));
     }
     List<ObjectNode> rows = Columns.toRows(columns, Columns.MAX_LOOKUPS);
     return Columns.lookUp(
@@ -177,19 +177,26 @@ public final class InferenceRoutes {
         answers -> combine(request, inference.id(), answers));
   }
 
-  /** A key or long that its tensor's type has rounded may be another borrower's. */
+  /** A key or an exact input that its tensor's type has rounded is another borrower, or amount. */
   private static void requireIntact(
-      Inference inference, String name, Map<String, List<JsonNode>> columns) {
+      Inference inference, String name, int places, Map<String, List<JsonNode>> columns) {
     List<JsonNode> values = columns.getOrDefault(name, List.of());
     for (Tensor tensor : required(inference.inputs(), "inputs")) {
+      // As in an event, a double counts by its shortest digits, whatever the field's places.
+      double step = "FP64".equals(tensor.datatype()) ? 1 : Math.pow(10, -places);
       if (name.equals(tensor.name())
           && EXACT_BITS.get(String.valueOf(tensor.datatype())) instanceof Integer bits
-          && values.stream().anyMatch(value -> Math.abs(value.asDouble(0)) >= 1L << bits)) {
+          && values.stream().anyMatch(value -> spacingAt(value.asDouble(0), bits) > step)) {
         throw FurrowException.badInput(
             "%s has probably rounded a value; send %s as INT64 or BYTES"
                 .formatted(tensor.datatype(), name));
       }
     }
+  }
+
+  /** The distance between neighbours, in a floating-point type with that many bits for digits. */
+  private static double spacingAt(double value, int bits) {
+    return Math.scalb(1.0, Math.getExponent(value) + 1 - bits);
   }
 
   private Map<String, List<JsonNode>> columnsOf(Inference inference, ModelVersion version) {

@@ -61,10 +61,7 @@ record Assessment(
 
   Answer make(Evaluator evaluator) {
     ScoreRequest request = question.request();
-    if (!request.isReplay()) {
-      Inputs.requireUnrounded(model.plan(), request.inputs());
-    }
-    Inputs inputs = Inputs.parse(model.plan(), request.inputs());
+    Inputs inputs = Inputs.parse(model.plan(), request.inputs(), request.isReplay());
     // A node that is behind needs its time for catching up.
     requireWithinLag();
     Values values =

@@ -157,10 +157,7 @@ public final class Reading {
             features ->
                 Plan.compileWithTimes(
                     node.catalog(), features.stream().map(FeatureRef::parse).toList()));
-    if (query.asOf() == Times.NEVER) {
-      Inputs.requireUnrounded(plan, query.inputs());
-    }
-    Inputs inputs = Inputs.parse(plan, query.inputs());
+    Inputs inputs = Inputs.parse(plan, query.inputs(), query.asOf() != Times.NEVER);
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);
     Long lag =

@@ -4,16 +4,16 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
-import dev.furrow.features.Inputs;
 import dev.furrow.server.http.Bodies;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The body of a scoring request.
@@ -120,14 +120,25 @@ public record ScoreRequest(
       throw FurrowException.badInput(
           "inputs must be an object of single values: texts, booleans, nulls, and numbers within a double's range");
     }
-    // Passed on as 12345678901234568, 1.2345678901234568e16 would no longer show that it is a
-    // double.
-    for (Map.Entry<String, JsonNode> input : inputs.properties()) {
-      if (Inputs.isRounded(input.getValue()) && input.getValue().decimalValue().scale() < 1) {
-        input.setValue(DecimalNode.valueOf(input.getValue().decimalValue().setScale(1)));
-      }
+    if (inputs.valueStream().noneMatch(ScoreRequest::lacksItsPoint)) {
+      return inputs;
     }
-    return inputs;
+    ObjectNode pointed = Json.MAPPER.createObjectNode();
+    inputs.forEachEntry(
+        (name, value) ->
+            pointed.set(
+                name,
+                lacksItsPoint(value)
+                    ? DecimalNode.valueOf(value.decimalValue().setScale(1))
+                    : value));
+    return pointed;
+  }
+
+  /** Passed on as 12345678901234568, 1.2345678901234568e16 would not show that it was a double. */
+  private static boolean lacksItsPoint(JsonNode value) {
+    return value.isBigDecimal()
+        && value.decimalValue().scale() < 1
+        && Double.isFinite(value.decimalValue().doubleValue());
   }
 
   private static boolean isReadable(JsonNode value) {
