@@ -67,8 +67,7 @@ final class Copies {
       String next =
           Collections.min(
               nodes,
-              comparingInt((String node) -> Zones.sharing(catalog, node, members))
-                  .thenComparingInt(load::of));
+              comparingInt((String node) -> sharing(node, members)).thenComparingInt(load::of));
       nodes.remove(next);
       members.add(next);
       takers.remove(next);
@@ -83,8 +82,7 @@ final class Copies {
     List<String> members = placement.members();
     boolean wanting =
         members.size() < catalog.cluster().copies()
-            || members.stream()
-                .anyMatch(m -> isLeaving(m) || Zones.sharing(catalog, m, members) > 0);
+            || members.stream().anyMatch(m -> isLeaving(m) || sharing(m, members) > 0);
     // Don't shuffle the copies of a shard that is one short for the moment.
     if ((!wanting && !members.stream().allMatch(roster::isLive)) || !hasSource(placement)) {
       return null;
@@ -97,7 +95,7 @@ final class Copies {
       if (fewestShared == 0 || (!wanting && load.of(node) + 1 >= heaviest)) {
         break;
       }
-      int shared = Zones.sharing(catalog, node, staying);
+      int shared = sharing(node, staying);
       if (shared < fewestShared && !placement.hosts(node) && improves(placement, node)) {
         chosen = node;
         fewestShared = shared;
@@ -117,7 +115,7 @@ final class Copies {
             .map(NodeRecord::name)
             .filter(node -> roster.isSettled(node) && !isLeaving(node) && !placement.hosts(node))
             .min(
-                comparingInt((String node) -> Zones.sharing(catalog, node, live))
+                comparingInt((String node) -> sharing(node, live))
                     .thenComparingInt(incoming::of)
                     .thenComparingInt(load::of))
             .orElse(null);
@@ -147,13 +145,34 @@ final class Copies {
 
   private boolean improves(ShardPlacement placement, String newcomer) {
     String out = displacedBy(placement, newcomer);
-    if (out == null || isLeaving(out)) {
-      return true;
+    if (out == null || placement.members().stream().anyMatch(this::isLeaving)) {
+      return !isDetour(placement, newcomer);
     }
-    List<String> rest = placement.members().stream().filter(m -> !m.equals(out)).toList();
-    int spread = Zones.sharing(catalog, out, rest) - Zones.sharing(catalog, newcomer, rest);
+    List<String> rest = without(placement.members(), out);
+    int spread = sharing(out, rest) - sharing(newcomer, rest);
     boolean evens = load.of(newcomer) + 1 < load.of(out) && !keepsItsCopies.test(out);
     return spread > 0 || (spread == 0 && evens);
+  }
+
+  /** Whether the shard has a place to fill, and this node is in the wrong zone for it. */
+  boolean isDetour(ShardPlacement placement, String newcomer) {
+    String out = displacedBy(placement, newcomer);
+    return out == null
+        ? crowds(newcomer, placement.members())
+        : !isLeaving(out) && placement.members().stream().anyMatch(this::isLeaving);
+  }
+
+  /**
+   * Whether another node would spread these members over zones better. One that is busy or briefly
+   * away is worth the wait: a zone with a majority acknowledges writes that no other zone has.
+   */
+  private boolean crowds(String newcomer, List<String> members) {
+    int shared = sharing(newcomer, members);
+    return shared > 0
+        && catalog.nodes().stream()
+            .map(NodeRecord::name)
+            .filter(node -> !isLeaving(node) && !members.contains(node))
+            .anyMatch(node -> sharing(node, members) < shared);
   }
 
   /** The member that makes room for a newcomer, or null if the shard is short of copies. */
@@ -163,14 +182,23 @@ final class Copies {
     }
     List<String> all = new ArrayList<>(placement.members());
     all.add(newcomer);
+    List<String> replaceable =
+        placement.members().stream()
+            .filter(
+                node -> isLeaving(node) && !crowds(newcomer, without(placement.members(), node)))
+            .toList();
     return placement.members().stream()
         .max(
-            comparing(this::isLeaving)
-                .thenComparing(node -> isLeaving(node) && !roster.isLive(node))
-                .thenComparingInt(node -> Zones.sharing(catalog, node, all))
+            comparing((String node) -> replaceable.contains(node))
+                .thenComparing(node -> replaceable.contains(node) && !roster.isLive(node))
+                .thenComparingInt(node -> sharing(node, all))
                 .thenComparing(node -> !keepsItsCopies.test(node))
                 .thenComparingInt(load::of))
         .orElseThrow();
+  }
+
+  private static List<String> without(List<String> nodes, String out) {
+    return nodes.stream().filter(node -> !node.equals(out)).toList();
   }
 
   /** The members once the shard's learner has become one. */
@@ -199,6 +227,11 @@ final class Copies {
     if (roster.isSettled(node) && !isLeaving(node) && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
+  }
+
+  /** How many of the others are in the node's zone. */
+  int sharing(String node, List<String> others) {
+    return Zones.sharing(catalog, node, others);
   }
 
   /** Removed, draining, or silent for so long that its copies count as lost. */

@@ -266,7 +266,12 @@ public final class Placer {
     private @Nullable PlacementStep finishMove(ShardPlacement placement, Epoch epoch, Watch watch) {
       int shard = placement.shard();
       String learner = placement.learners().getLast();
-      if (copies().isLeaving(learner)) {
+      // A member may have begun to leave since this move began, and its place comes first.
+      boolean givesWay =
+          copies().isDetour(placement, learner)
+              && !isBridge(learner)
+              && primaries.isCurrent(epoch.primary(), shard, watch.caughtUpAt);
+      if (givesWay || copies().isLeaving(learner)) {
         return setLearners(placement, List.of());
       }
       List<String> members = copies().membersAfterMove(placement);

@@ -59,6 +59,7 @@ final class Reformation {
             .sorted(
                 comparing((String node) -> !whole.containsKey(node))
                     .thenComparing(roster::isDead)
+                    .thenComparingInt(node -> copies.sharing(node, List.copyOf(whole.keySet())))
                     .thenComparing(copies::isLeaving))
             .limit(placement.members().size())
             .toList();

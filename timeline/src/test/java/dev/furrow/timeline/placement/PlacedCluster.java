@@ -41,6 +41,8 @@ final class PlacedCluster {
   /** Whether every link is cut but the leader's. */
   boolean onlyTheLeaderIsReached;
 
+  Runnable afterEachChange = () -> {};
+
   private final Registry registry = new Registry();
   private Roster roster = new Roster();
   private Placer placer = new Placer(LEADER, roster, REPLACE_AFTER);
@@ -69,6 +71,7 @@ final class PlacedCluster {
   void apply(Command command) {
     assertThat(registry.apply(0, Actor.CLUSTER, null, command).result())
         .isNotInstanceOf(Result.Refused.class);
+    afterEachChange.run();
   }
 
   void start(String node) {

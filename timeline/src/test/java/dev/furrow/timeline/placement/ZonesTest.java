@@ -1,0 +1,112 @@
+package dev.furrow.timeline.placement;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.registry.Command;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No zone holds a majority of a shard, not even between two moves. */
+class ZonesTest {
+  private static PlacedCluster watched(int nodes, int zones, int copies, String label) {
+    var cluster = new PlacedCluster(nodes, zones, 24, copies, Duration.ZERO);
+    cluster.write();
+    cluster.afterEachChange =
+        () -> {
+          for (ShardPlacement shard : cluster.placements()) {
+            Map<String, Long> byZone =
+                shard.members().stream()
+                    .collect(groupingBy(node -> cluster.catalog().node(node).zone(), counting()));
+            assertThat(byZone.values())
+                .as("%s: the zones of %s", label, shard.members())
+                .allMatch(count -> count < shard.majority());
+          }
+        };
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 3, 3", "8, 4, 3", "9, 3, 5"})
+  void whileNodesJoinDrainDieAndAreRemoved(int nodes, int zones, int copies) {
+    for (int seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed);
+      var cluster = watched(nodes, zones, copies, "seed " + seed);
+      // Each zone keeps enough nodes for its share, and only these may leave.
+      List<String> spares = new ArrayList<>();
+      for (int node = nodes - zones; node < nodes; node++) {
+        spares.add("n" + node);
+      }
+      String lost = spares.remove(random.nextInt(spares.size()));
+      int lostAt = random.nextInt(12);
+      for (int event = 0; event < 12; event++) {
+        String spare = spares.get(random.nextInt(spares.size()));
+        if (event == lostAt) {
+          cluster.kill(lost);
+        }
+        switch (random.nextInt(5)) {
+          case 0 -> {
+            spares.add("added" + event);
+            cluster.join(spares.getLast(), "z" + random.nextInt(zones));
+          }
+          case 1 -> cluster.start("n" + random.nextInt(nodes - zones));
+          case 2 -> cluster.apply(new Command.DrainNode(spare, false));
+          default -> cluster.apply(new Command.DrainNode(spare, true));
+        }
+        cluster.run(ofMillis(random.nextInt(8_000)));
+      }
+      cluster.run(ofSeconds(90));
+      for (NodeRecord node : cluster.catalog().nodes()) {
+        if (node.draining() || node.name().equals(lost)) {
+          cluster.apply(new Command.RemoveNode(node.name()));
+          cluster.kill(node.name());
+        }
+      }
+      assertThat(cluster.placements())
+          .as("seed %d", seed)
+          .allMatch(p -> p.members().size() == copies && cluster.running().containsAll(p.hosts()));
+    }
+  }
+
+  @Test
+  void aDrainWaitsForTheZonesOtherNodeUntilThatCountsAsLost() {
+    var cluster = watched(6, 3, 3, "waiting");
+    cluster.kill("n4");
+    cluster.apply(new Command.DrainNode("n1", true));
+    cluster.run(PlacedCluster.REPLACE_AFTER.minusSeconds(1));
+
+    cluster.afterEachChange = () -> {};
+    cluster.run(ofSeconds(60));
+    assertThat(cluster.hosted("n1") + cluster.hosted("n4")).isZero();
+  }
+
+  @Test
+  void whenTheLeaderTakesACopyOfShardsWithADrainingMember() {
+    var cluster = watched(6, 3, 3, "split");
+    cluster.onlyTheLeaderIsReached = true;
+    cluster.run(ofSeconds(11));
+    cluster.apply(new Command.DrainNode("n1", true));
+    cluster.run(ofSeconds(90));
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+    assertThat(cluster.hosted("n1")).isZero();
+  }
+
+  @Test
+  void whenShardsThatHaveLostTheirMajorityAreReformed() {
+    var cluster = watched(6, 3, 3, "reformed");
+    List.of("n1", "n2").forEach(cluster::kill);
+    cluster.run(ofSeconds(90));
+    assertThat(cluster.hosted("n1") + cluster.hosted("n2")).isZero();
+  }
+}
