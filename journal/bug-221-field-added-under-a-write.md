@@ -12,11 +12,12 @@ And the newest event is asked for before the apply, so rows that are dated ahead
 
 - A streamed write says how many fields its reader knew, and no copy stores it once a further one is whole. HTTP then answers `outcome_unknown`, which clients retry. A topic is read again.
 - So a streamed null is in doubt if it was accepted before then, whatever its event time.
-- If the newest event is dated ahead, the field is whole only a second after it. At first that held only up to a minute ahead, which the tester broke with two.
+- Such a row is dated at most `max_future` later, so reads look for one up to there. A table remembers the greatest `max_future` that it has had.
 
-**Test.** `AddedFieldTest` holds a write on its way. `HttpIngestTest.aNewFieldIsNotAvailableWhereAnEarlyEventLostIt` shows the second.
+**Failed attempts.** The field was made whole a second after the newest event, if that was up to a minute ahead. The tester broke that with two minutes. Without the limit,
+it still missed an event that was dated further ahead than any before it. Refusing such events at the shards would leave the moment between the question and the apply.
 
-**Cost.** A new version of the shard log's entries, one byte longer.
+**Tests.** `AddedFieldTest` holds a write on its way, for a view and for a source's events that are dated a day ahead.
 
-**Still open, by reading.** A source's window can lack the field of an event that is accepted within that second, and dated further ahead than any before it. Closing that takes a second registry entry before each
-such apply, to stop those rows while the shards are asked. No test can hit the moment reliably.
+**Cost.** A new version of the shard log's entries, one byte longer, and an optional field in the catalog. A window of an added field that overlaps the `max_future`
+after it became whole also reads that stretch's events. A real null there is `degraded` if it was accepted before the field was whole.

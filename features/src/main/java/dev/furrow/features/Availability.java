@@ -43,11 +43,9 @@ final class Availability {
       return extent.coverage(field).covers(window == null ? time : window.start(time), time);
     }
 
-    /** Whether it may have rows that were stored without the field, and that would count. */
+    /** Whether it may have rows that were stored without the field. */
     boolean mayMeetRowsWithoutField(Extent extent, long time) {
-      return window == null
-          ? extent.mayHaveRowsWithout(field, reach(time))
-          : extent.mayCoverRowsWithout(field, reach(time));
+      return extent.mayHaveRowsWithout(field, reach(time));
     }
 
     /** Whether every entity's value is whole, whatever rows it has. */

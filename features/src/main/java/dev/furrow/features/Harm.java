@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.Losses;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.store.Block;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -43,7 +44,7 @@ enum Harm {
             (inDoubt && found != null && lacksField(need, found, reach))
                 || !extent.coverage(TableHistory.NO_FIELD).covers(from, time);
       } else {
-        inDoubt = inDoubt && anyLacksField(need, reach, sight);
+        inDoubt = inDoubt && anyLacksField(need, extent.coveredRowsWithout(need.field()), sight);
       }
       Losses losses = extent.losses();
       if (losses.refused().touches(first, time)) {
@@ -52,8 +53,11 @@ enum Harm {
       return inDoubt || losses.all().touches(first, time) ? DEGRADED : NONE;
     }
 
-    private boolean anyLacksField(Availability.Need need, long first, Sight sight) {
-      int slices = reader.events(store, need.tableId(), entity, first, time + 1, sight);
+    private boolean anyLacksField(Availability.Need need, TimeRange among, Sight sight) {
+      long first = Math.max(need.reach(time), among.from());
+      long end = Math.min(time + 1, among.to());
+      int slices =
+          first < end ? reader.events(store, need.tableId(), entity, first, end, sight) : 0;
       for (int i = 0; i < slices; i++) {
         if (lacksField(need, reader.slice(i), first)) {
           return true;

@@ -219,6 +219,9 @@ final class TableChanges {
     wholeFrom = addedAt.stream().map(added -> added + apart).reduce(wholeFrom, Math::max);
     addedAt.addAll(Collections.nCopies(schema.fields().size() - addedAt.size(), wholeFrom));
     Duration maxLag = setting("max_lag", before.maxLag(), declared.maxLag(), edits);
+    boolean lowersMaxFuture =
+        decision.since(Edition.THIRD)
+            && schema.maxFuture().compareTo(before.greatestMaxFuture()) < 0;
     return new Table(
         schema,
         before.kind(),
@@ -229,7 +232,8 @@ final class TableChanges {
         editStream(before, declared.stream(), edits),
         maxLag,
         before.formerRules(),
-        before.httpBesideKafka());
+        before.httpBesideKafka(),
+        lowersMaxFuture ? before.greatestMaxFuture() : null);
   }
 
   private TableSchema editSchema(TableSchema before, TableSchema declared, List<String> edits) {

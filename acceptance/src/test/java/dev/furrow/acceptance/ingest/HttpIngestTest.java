@@ -258,11 +258,8 @@ class HttpIngestTest {
       LongFunction<Reading.Status> statusAt =
           time -> accounts.client.read(read.withEventTime(time)).values().getFirst().status();
       Accounts.eventually()
-          .until(
-              () -> statusAt.apply(ahead + Times.SECOND + Times.MINUTE) == Reading.Status.PRESENT);
+          .until(() -> statusAt.apply(ahead + Times.MINUTE) == Reading.Status.PRESENT);
       assertThat(statusAt.apply(ahead)).isEqualTo(Reading.Status.NOT_AVAILABLE);
-      // Its producer may have gone on for a second, while nodes learnt of the field.
-      assertThat(statusAt.apply(ahead + Times.MINUTE)).isEqualTo(Reading.Status.NOT_AVAILABLE);
     }
   }
 }

@@ -130,12 +130,14 @@ public final class Extent {
   public boolean mayHaveRowsWithout(int field, long first) {
     return upgraded
         && field != TableHistory.NO_FIELD
-        && (first < table.fieldsAddedAt().get(field) || field >= fieldsOfEveryRow);
+        && (first < table.streamedWithoutUntil(field) || field >= fieldsOfEveryRow);
   }
 
-  /** Whether such a row may count even where the field is covered. */
-  public boolean mayCoverRowsWithout(int field, long first) {
-    return mayHaveRowsWithout(field, first) && (hasSimulated || field >= fieldsOfEveryRow);
+  /** The event times at which such a row may count even though the field is covered. */
+  public TimeRange coveredRowsWithout(int field) {
+    return hasSimulated || field >= fieldsOfEveryRow
+        ? TimeRange.ALL
+        : new TimeRange(table.fieldsAddedAt().get(field), table.streamedWithoutUntil(field));
   }
 
   /** How often a batch view is loaded. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxLag for such a table, how old the end of its newest load may be
  * @param formerRules what earlier settings made of its lag, oldest first
  * @param httpBesideKafka whether it has a topic, and has been sent rows over HTTP too
+ * @param formerMaxFuture the greatest that {@code max_future} has been, if it was ever lowered
  */
 public record Table(
     TableSchema schema,
@@ -33,7 +34,8 @@ public record Table(
     @Nullable StreamSettings stream,
     @Nullable Duration maxLag,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LagRules> formerRules,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean httpBesideKafka) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean httpBesideKafka,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration formerMaxFuture) {
 
   /** What a row is. */
   public enum Kind {
@@ -55,7 +57,18 @@ public record Table(
       long origin,
       @Nullable StreamSettings stream,
       @Nullable Duration maxLag) {
-    this(schema, kind, team, createdAt, fieldsAddedAt, origin, stream, maxLag, List.of(), false);
+    this(
+        schema,
+        kind,
+        team,
+        createdAt,
+        fieldsAddedAt,
+        origin,
+        stream,
+        maxLag,
+        List.of(),
+        false,
+        null);
   }
 
   public int id() {
@@ -71,6 +84,25 @@ public record Table(
     return stream == null ? null : stream.kafka();
   }
 
+  /** How far ahead of its acceptance a streamed row may be dated. */
+  public Duration greatestMaxFuture() {
+    Duration present = schema.maxFuture();
+    return formerMaxFuture != null && formerMaxFuture.compareTo(present) > 0
+        ? formerMaxFuture
+        : present;
+  }
+
+  /**
+   * No row that was streamed without the field is dated this late. One is accepted only before the
+   * field's time in {@link #fieldsAddedAt}, but may be dated ahead.
+   */
+  public long streamedWithoutUntil(int field) {
+    long addedAt = fieldsAddedAt.get(field);
+    return stream == null || addedAt == Times.BEGINNING
+        ? addedAt
+        : addedAt + Times.of(greatestMaxFuture());
+  }
+
   /** Whether its stream has rows that no topic could give again. */
   public boolean takesHttpRows() {
     return stream != null && (stream.kafka() == null || httpBesideKafka);
@@ -78,7 +110,17 @@ public record Table(
 
   public Table withHttpBesideKafka() {
     return new Table(
-        schema, kind, team, createdAt, fieldsAddedAt, origin, stream, maxLag, formerRules, true);
+        schema,
+        kind,
+        team,
+        createdAt,
+        fieldsAddedAt,
+        origin,
+        stream,
+        maxLag,
+        formerRules,
+        true,
+        formerMaxFuture);
   }
 
   public Table withStream(StreamSettings next) {
@@ -92,7 +134,8 @@ public record Table(
         next,
         maxLag,
         formerRules,
-        httpBesideKafka);
+        httpBesideKafka,
+        formerMaxFuture);
   }
 
   /** See {@link StreamSettings#alwaysCurrent}. */
@@ -131,7 +174,17 @@ public record Table(
   public Table withFormer(LagRules ended) {
     List<LagRules> all = Stream.concat(formerRules.stream(), Stream.of(ended)).toList();
     return new Table(
-        schema, kind, team, createdAt, fieldsAddedAt, origin, stream, maxLag, all, httpBesideKafka);
+        schema,
+        kind,
+        team,
+        createdAt,
+        fieldsAddedAt,
+        origin,
+        stream,
+        maxLag,
+        all,
+        httpBesideKafka,
+        formerMaxFuture);
   }
 
   private long keyedUntil(@Nullable Partitions topic) {

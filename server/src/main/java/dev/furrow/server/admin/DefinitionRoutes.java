@@ -14,7 +14,6 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.features.Expressions;
 import dev.furrow.registry.Command;
@@ -141,10 +140,7 @@ public final class DefinitionRoutes {
       if (table.stream() != null
           && after.table(table.id()).schema().fields().size() > table.schema().fields().size()) {
         long now = Futures.await(node.timeline().barrier());
-        long stored = Collections.max(newestEvent.onAll(now, table.id()));
-        // A producer whose clock is ahead goes on writing while nodes learn of the field.
-        boolean isClockAhead = stored > now;
-        newest.put(table.id(), stored + (isClockAhead ? Times.of(Currency.CURRENT) : 0));
+        newest.put(table.id(), Collections.max(newestEvent.onAll(now, table.id())));
       }
     }
     return newest;
