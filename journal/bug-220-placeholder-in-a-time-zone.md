@@ -13,4 +13,7 @@
 **Cost.** A row that really has such a time must be retracted with `_deleted`.
 
 **Attempt to break it.** A tester (a model) put the time in the primary key. The placeholder was then the entity, 0, and the deletion again did nothing. A real borrower 0 must stay deletable, so such a row is refused only if it
-has values, and all are placeholders too: `DeletionsTest.aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue`. If all declared fields are nullable, the record is just what a real borrower 0 could have, and is applied.
+has values, and all are placeholders too: `DeletionsTest.aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue`.
+
+If all declared fields are nullable, the placeholders are nulls, and the deletion was applied to entity 0. A topic's record that names its fields, all as null, is now refused too; the same test shows it. The cost: a real borrower 0 whose
+row has only nulls is marked until a patch retracts that row. A record that names no field is still applied, since Debezium writes none such.

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A view's deletion hides what came before it, and gives way to what came after. */
+/** A view's deletion holds until its entity is back. {@link DeletionModelTest} has the rule. */
 class DeletedRowsTest {
   private static final int TABLE = 16;
   private static final List<FieldType> TYPES = List.of(FieldType.LONG);
@@ -134,7 +134,7 @@ class DeletedRowsTest {
     stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5), row(15, 6));
     expect(6L);
-    stream(nulls(10, Times.NEVER), nulls(51, Stamp.ENTITY_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(51, Stamp.entityDeleted(0, 1)));
     expect(null);
   }
 
@@ -173,13 +173,36 @@ class DeletedRowsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the row that came back with an earlier time")
   void aRowThatComesBackDatedBeforeTheDeletedOneCounts() {
     stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
     stream(record(9, 6, 0, 3));
+    expect(6L);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the unkeyed row that came back with an earlier time")
+  void soDoesOneWithoutItsEntityForAKey() {
+    stream(row(10, 5));
+    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    stream(row(9, 6));
     assertThat(valueAt(harness.now))
-        .as("the row that came back with an earlier time")
+        .as("the unkeyed row that came back with an earlier time")
         .isEqualTo(6L);
+  }
+
+  @Test
+  void anOldDaysLoadDoesNotBringBackWhatASnapshotLacked() {
+    stream(row(10, 5), nulls(50, Stamp.tombstone(0, 2)));
+    batch(Kind.LOAD, new TimeRange(0, 60));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    expect(null);
+  }
+
+  @Test
+  void aRecordOfAnEarlierTopicDoesNotFollowATombstone() {
+    stream(record(10, 5, 0, 50), nulls(50, Stamp.tombstone(0, 51)));
+    stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+    expect(null);
   }
 
   @Test

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** A deleted value is gone, or else no answer passes for plain. */
@@ -97,7 +99,7 @@ class DeletionsTest {
       loadTheRow(limits);
       assertIsGone(limits.amount());
 
-      loadTheRow(limits, Times.wallClock() - Times.MILLISECOND);
+      loadTheRow(limits, limits.now());
       assertIsPlain(limits.amount(), 5000);
     }
   }
@@ -119,6 +121,88 @@ class DeletionsTest {
         limits.awaitCaughtUp();
         assertIsGone(limits.amount());
       }
+    }
+  }
+
+  @Test
+  void soDoesOneThatALiveReaderTakesWithItsTombstoneOrAfterIt() {
+    try (TestTopic topic = KAFKA.topic("exhumed", 1);
+        Limits limits = reading(topic, KEYED)) {
+      String row = Limits.row(0, hourAgo, "'note':'','amount':5000");
+      topic.sendKeyed("0", row);
+      topic.sendKeyed("0", null);
+      topic.sendKeyed("0", row);
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 5000);
+
+      topic.sendKeyed("0", null);
+      limits.awaitCaughtUp();
+      topic.sendKeyed("0", row);
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 5000);
+
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'__deleted':'true'"));
+      topic.sendKeyed("0", Limits.row(0, hourAgo - Times.MINUTE, "'note':'','amount':6000"));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 6000);
+    }
+  }
+
+  @Test
+  void aLoadedRowThatIsDeletedAndInsertedAgainAtOnceIsBack() {
+    try (TestTopic topic = KAFKA.topic("rewritten", 1);
+        Limits limits = reading(topic, "")) {
+      loadTheRow(limits);
+      deleteTheRow(topic);
+      insertTheRow(topic);
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 5000);
+    }
+  }
+
+  @Test
+  void aDeletionAndAnInsertionThatAreReadLateUndoNoLoad() {
+    try (TestTopic topic = KAFKA.topic("overtaken", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      String key = "Struct{borrower=0}";
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed(key, written, Limits.row(0, hourAgo, "'__deleted':'true'"));
+      topic.sendKeyed(key, written, Limits.row(0, hourAgo, "'note':'','amount':4000"));
+      loadTheRow(limits);
+
+      limits.define(topic.stream("caught_up", ""));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 5000);
+    }
+  }
+
+  @Test
+  void aDeletionThatIsReadLateSparesALaterPatchOfALoadedRow() {
+    try (TestTopic topic = KAFKA.topic("mended", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      loadTheRow(limits);
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed("Struct{borrower=0}", written, Limits.row(0, hourAgo, "'__deleted':'true'"));
+      Load patch = limits.client.begin(LoadRequest.patch(limits.target));
+      patch.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':6000")));
+      patch.publish();
+
+      limits.define(topic.stream("caught_up", ""));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 6000);
+    }
+  }
+
+  @Test
+  void anOlderLoadDoesNotUndoADeletionThatAReplayApplied() {
+    try (TestTopic topic = KAFKA.topic("replayed", 1);
+        Limits limits = reading(topic, "")) {
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'__deleted':'true'").replace("Z", ""));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      loadTheRow(limits);
+      assertThat(limits.amount().status()).isEqualTo(Reading.Status.MISSING);
     }
   }
 
@@ -245,13 +329,16 @@ class DeletionsTest {
     }
   }
 
-  @Test
-  void aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue() {
-    try (TestTopic topic = KAFKA.topic("blanked", 1);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"blanked|'note':'','amount':0", "nulled|'note':null,'amount':null"})
+  void aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue(String name, String fields) {
+    try (TestTopic topic = KAFKA.topic(name, 1);
         Limits limits = reading(topic, "")) {
       topic.sendKeyed("Struct{id=1}", Limits.row(7, hourAgo, "'note':'new','amount':5000"));
-      topic.sendKeyed(
-          "Struct{id=1}", Limits.row(0, hourAgo, "'note':'','amount':0,'__deleted':'true'"));
+      topic.sendKeyed("Struct{id=1}", Limits.row(0, hourAgo, fields + ",'__deleted':'true'"));
       limits.awaitCaughtUp();
       assertThat(limits.amount(7).degraded()).isTrue();
     }

@@ -56,6 +56,11 @@ final class Limits implements AutoCloseable {
     return client.read(reading(0).withEventTime(eventTime)).values().getFirst();
   }
 
+  /** The cluster's time, which may be behind the wall clock. */
+  long now() {
+    return client.read(reading(0)).asOf();
+  }
+
   JsonNode table() {
     return client.get("/v1/tables/" + target);
   }

@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.util.Arrays;
 import java.util.Collections;
@@ -45,6 +46,9 @@ public final class RowReader {
   private final Map<String, Cell> cells = new LinkedHashMap<>();
   private final boolean mayHaveTooMuchText;
   private boolean deletedUpstream;
+
+  /** Whether the current row is a deletion of entity 0 with no values. */
+  private boolean isBareZero;
 
   /** Which columns a reader takes. It ignores the others, whatever they hold. */
   public enum Scope {
@@ -132,6 +136,7 @@ public final class RowReader {
   public void begin() {
     row.clear().time(Times.NEVER);
     deletedUpstream = false;
+    isBareZero = false;
   }
 
   /** Whether the current row is one that Debezium marked as deleted. */
@@ -182,8 +187,12 @@ public final class RowReader {
     if (Math.abs(row.eventTime) < Times.DAY) {
       throw RowChecks.inField(schema.timeColumn(), PLACEHOLDER);
     }
-    if (row.entity.length == 1 && row.entity.bytes[row.entity.offset] == '0' && isBlankedOut()) {
-      throw RowChecks.inField(schema.entityColumn(), PLACEHOLDER);
+    if (row.entity.length == 1 && row.entity.bytes[row.entity.offset] == '0') {
+      int[] given = IntStream.range(0, row.present.length).filter(i -> row.present[i]).toArray();
+      if (given.length > 0 && IntStream.of(given).allMatch(this::isBlank)) {
+        throw placeholderEntity();
+      }
+      isBareZero = given.length == 0;
     }
     if (schema.hasIds()) {
       row.retraction = true;
@@ -193,12 +202,21 @@ public final class RowReader {
     }
   }
 
-  /** Whether the row has values, but only such as Debezium makes up for a NOT NULL column. */
-  private boolean isBlankedOut() {
-    int[] given = IntStream.range(0, row.present.length).filter(i -> row.present[i]).toArray();
-    return given.length > 0 && IntStream.of(given).allMatch(this::isBlank);
+  /**
+   * For a row that names some field. Debezium makes up a null for each nullable column, so a
+   * deletion of entity 0 with only nulls may be any entity's.
+   */
+  public void requireRealEntity() {
+    if (isBareZero) {
+      throw placeholderEntity();
+    }
   }
 
+  private FurrowException placeholderEntity() {
+    return RowChecks.inField(schema.entityColumn(), PLACEHOLDER);
+  }
+
+  /** Whether the value is such as Debezium makes up for a NOT NULL column. */
   private boolean isBlank(int field) {
     return switch (schema.fields().get(field).type().kind()) {
       case STRING -> row.texts[field].length == 0;

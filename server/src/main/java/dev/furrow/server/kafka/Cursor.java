@@ -6,6 +6,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.server.ingest.Watermarks;
 import java.nio.ByteBuffer;
@@ -49,6 +50,7 @@ final class Cursor implements AutoCloseable {
   private final BadRecords bad;
   private final FieldWatch fields;
   private final PendingDeletions deletions;
+  private final LateRows late;
 
   /** By partition, the last row's key if Debezium had deleted that row. */
   private final @Nullable ByteBuffer[] deletedKeys;
@@ -80,6 +82,7 @@ final class Cursor implements AutoCloseable {
     Arrays.fill(lastRead, Long.MAX_VALUE);
     bad = new BadRecords(context, place);
     deletions = new PendingDeletions(context, bad);
+    late = new LateRows(context.destination());
     fields =
         new FieldWatch(
             context.decoder().names(),
@@ -191,9 +194,11 @@ final class Cursor implements AutoCloseable {
       return false;
     }
     deletions.makeWayFor(row);
-    if (context.assignment().table().kind() == Table.Kind.STORED_VIEW
-        && (record.value() == null || context.decoder().saidDeleted())) {
+    boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
+    if (isView && (record.value() == null || context.decoder().saidDeleted())) {
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
+    } else if (isView && late.isLate(row.eventTime(), feed.earliestWriteOf(record))) {
+      feed.add(row.stamp(Stamp.lateRecord(record.partition(), record.offset())));
     } else {
       feed.add(context.decoder().stamped(row, record.partition(), record.offset()));
     }

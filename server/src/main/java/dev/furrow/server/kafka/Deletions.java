@@ -100,7 +100,10 @@ final class Deletions {
       for (long time : query.unconfirmed().getOrDefault(deletion.entityHash(), List.of())) {
         rows.add(new Held(time, Times.NEVER, LoadState.STREAMED, true));
       }
-      all.add(nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture));
+      all.add(
+          isPatchedSince(deletion, rows, loads)
+              ? Nulls.at(deletion.time())
+              : nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture));
     }
     return new Answer(all);
   }
@@ -120,6 +123,15 @@ final class Deletions {
           return true;
         });
     return rows;
+  }
+
+  /** Whether its row is the entity's last, and a patch has given it values since it was written. */
+  private static boolean isPatchedSince(Deletion deletion, List<Held> rows, List<LoadState> loads) {
+    List<Held> live = rows.stream().filter(Held::hasValues).toList();
+    return live.stream().allMatch(row -> row.time() == deletion.time())
+        && loads.stream()
+            .filter(load -> !load.ownsRange() && load.publishedAt() > deletion.writtenAt())
+            .anyMatch(patch -> live.stream().anyMatch(row -> row.loadId() == patch.id()));
   }
 
   /** Those that can't have known of the deletion. Any other has the last word. */

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.server.ingest.FieldCensus;
 import dev.furrow.server.kafka.Deletions.Deletion;
@@ -53,6 +54,11 @@ interface Destination {
   default CompletableFuture<List<Nulls>> nullsFor(List<Deletion> deletions, ShardFeed feed) {
     return CompletableFuture.completedFuture(
         deletions.stream().map(deletion -> Nulls.at(deletion.time())).toList());
+  }
+
+  /** The table's loads, imports and patches. */
+  default List<LoadState> loads() {
+    return List.of();
   }
 
   /** Returns once every later reader will know. */

@@ -35,7 +35,9 @@ final class PendingDeletions {
       if (time == deletion.time()) {
         return Times.NEVER;
       }
-      return deletion.wholeEntity() ? Stamp.ENTITY_DELETED : Stamp.ROW_DELETED;
+      return deletion.wholeEntity()
+          ? Stamp.entityDeleted(record.partition(), record.offset())
+          : Stamp.ROW_DELETED;
     }
   }
 
@@ -73,8 +75,7 @@ final class PendingDeletions {
       long now) {
     this.now = now;
     EntityKey entity = row.entityKey();
-    // A producer's timestamp may be an event's time.
-    long writtenAt = Math.max(LogSampler.timeOf(record), feed.watermark(record.partition()));
+    long writtenAt = feed.earliestWriteOf(record);
     // Outside its own partition, it may be from before the topic grew.
     boolean inOrder =
         isAllFromTheTopic

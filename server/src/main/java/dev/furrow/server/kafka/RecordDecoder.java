@@ -118,7 +118,11 @@ final class RecordDecoder implements AutoCloseable {
           "the record is over the limit of %d MiB".formatted(LARGEST_RECORD >> 20));
     }
     try {
-      return read(whole, value, now);
+      Row row = read(whole, value, now);
+      if (!names().named().isEmpty()) {
+        whole.reader().requireRealEntity();
+      }
+      return row;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT || !marksDeletion(value)) {
         throw e;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,7 @@ final class ReplayLookup {
   private final ShardCall<Before, Standings> standings;
   private final ShardCall<After, Overtaken> overtaken;
   private final ShardCall<Deleted, Places> outlived;
+  private final ShardCall<Deleted, Places> outlivedByBatches;
 
   ReplayLookup(NodeContext node) {
     this.node = node;
@@ -104,7 +106,15 @@ final class ReplayLookup {
                 pace,
                 Deleted.class,
                 Places.class,
-                (_, store, query) -> find(store, query));
+                (_, store, query) -> find(store, query, _ -> true));
+    outlivedByBatches =
+        node.calls()
+            .json(
+                "replay-outlived-by-batches",
+                pace,
+                Deleted.class,
+                Places.class,
+                (_, store, query) -> find(store, query, row -> row.loadId() != LoadState.STREAMED));
   }
 
   List<Standing> standings(int shard, int tableId, RowBatch rows, List<Origin> origins, long at) {
@@ -124,7 +134,13 @@ final class ReplayLookup {
         .all();
   }
 
-  private Places find(ShardStore store, Deleted query) {
+  /** The same, where a load or patch gives that value. */
+  List<Integer> outlivedByBatches(int shard, int tableId, RowBatch deletions, long at) {
+    Deleted query = new Deleted(tableId, deletions.encode(), at);
+    return Futures.await(outlivedByBatches.on(shard, at, query)).all();
+  }
+
+  private Places find(ShardStore store, Deleted query, Predicate<RowVersion> among) {
     RowBatch rows = RowBatch.decode(query.rows());
     Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
     List<Integer> places = new ArrayList<>();
@@ -139,7 +155,7 @@ final class ReplayLookup {
           stored -> {
             // A patch that retracts the nulls lets an older value through.
             boolean shows = stored.retraction() ? stored.eventTime() == time : hasValues(stored);
-            if (shows && stored.standing() == RowVersion.Standing.CURRENT) {
+            if (shows && among.test(stored) && stored.standing() == RowVersion.Standing.CURRENT) {
               places.add(place);
               return false;
             }

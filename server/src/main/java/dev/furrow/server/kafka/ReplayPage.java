@@ -8,6 +8,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
 import dev.furrow.server.node.NodeContext;
@@ -138,7 +139,7 @@ final class ReplayPage {
     }
     if (!due.isEmpty()) {
       RowBatch stored = rowsOf(all, due);
-      long storedAt = writeReplayed(shard, stored);
+      long storedAt = writeReplayed(shard, withSecondNulls(shard, all, due, time));
       // What the stream brought meanwhile is the newer, so it is put back on top.
       ReplayLookup.Overtaken overtaken =
           lookup.overtaken(shard, table.id(), stored, time, storedAt);
@@ -150,6 +151,31 @@ final class ReplayPage {
     write(shard, TableSchema.REPLAYED_ID, notes.build());
     findOutlived(shard, all, done);
     return done;
+  }
+
+  /**
+   * Adds what a reader does for a deletion, so that an older load can't undo it: see {@link
+   * Deletions}. A batch that has the entity may be the newer, and is spared.
+   */
+  private RowBatch withSecondNulls(int shard, RowBatch all, List<Candidate> due, long time) {
+    RowBatch.Builder batch = RowBatch.builder(table.schema());
+    due.forEach(candidate -> batch.add(all, candidate.row));
+    List<Candidate> deleted =
+        new ArrayList<>(due.stream().filter(one -> deletions.get(one.row)).toList());
+    if (!deleted.isEmpty()) {
+      lookup
+          .outlivedByBatches(shard, table.id(), rowsOf(all, deleted), time)
+          .reversed()
+          .forEach(place -> deleted.remove((int) place));
+    }
+    for (Candidate one : deleted) {
+      long writtenAt = Math.min(one.latest.time(), one.latest.firstFiledAt());
+      if (writtenAt > all.eventTime(one.row)) {
+        Row nulls = new Row(all.fieldCount()).entity(all.entity(one.row));
+        batch.add(nulls.time(writtenAt + 1).stamp(Stamp.ROW_DELETED));
+      }
+    }
+    return batch.build();
   }
 
   private void findOutlived(int shard, RowBatch all, List<Candidate> done) {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * The pipeline of writes from one reader to one shard.
@@ -148,6 +149,11 @@ final class ShardFeed {
 
   long watermark(int partition) {
     return lanes.markedWatermark[partition];
+  }
+
+  /** When a record that it lacks can have been written. Its timestamp may be an event's time. */
+  long earliestWriteOf(ConsumerRecord<?, ?> record) {
+    return Math.max(LogSampler.timeOf(record), watermark(record.partition()));
   }
 
   /** Whether the feed stands where a search by time put it. True only once. */

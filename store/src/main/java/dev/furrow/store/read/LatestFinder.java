@@ -38,11 +38,6 @@ public final class LatestFinder {
   /** A slice whose last row is live, with that row's time. */
   private record Tail(BlockSlice slice, long time) {}
 
-  /** A test of one row of a block. */
-  interface RowTest {
-    boolean test(BlockView block, int row);
-  }
-
   private final Predicate<BlockSlice> passesLast;
   private final Visibility visibility = new Visibility();
   private final BlockSet blocks;
@@ -80,32 +75,19 @@ public final class LatestFinder {
     return find(table, entity, eventTime, onLongWork);
   }
 
-  /** The same among the rows of the stream and some patches, from one event time to another. */
-  @Nullable BlockSlice findWithoutLoads(
+  /** The same from one event time to another, as if the table had only some of its loads. */
+  @Nullable BlockSlice findAmong(
+      LoadIndex loads,
       Table table,
       EntityKey entity,
       long first,
       long last,
-      LoadIndex patches,
       Sight sight,
       Runnable onLongWork) {
-    visibility.reset(patches, sight.acceptedBy(), sight.acceptedBy());
+    visibility.reset(loads, sight);
     omitsLoads = true;
     earliest = first;
     return find(table, entity, last, onLongWork);
-  }
-
-  /** Tests the rows at the time of the one that was just found, whether they are visible or not. */
-  boolean anyVersion(long time, RowTest test) {
-    for (int i = 0; i < blocks.size(); i++) {
-      BlockView block = blocks.get(i);
-      for (int row = block.firstRowFrom(time); row < block.firstRowFrom(time + 1); row++) {
-        if (test.test(block, row)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private @Nullable BlockSlice find(

@@ -5,6 +5,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class LoadIndex {
     ownersEver = Owners.ever(owners);
     ownersNow = Owners.now(owners);
     hasPatches = loads.stream().anyMatch(load -> !load.ownsRange() && isPublished(load));
-    withoutOwners = owners.isEmpty() ? null : patchesAfter(Times.BEGINNING);
+    withoutOwners = owners.isEmpty() ? null : only(load -> !load.ownsRange());
     sealedOwnersNow = sealedOwnersAmong(loads, Times.NEVER - 1);
   }
 
@@ -73,12 +74,8 @@ public final class LoadIndex {
         .filter(load -> load.range().contains(eventTime));
   }
 
-  /** Only the patches that were published after a time. */
-  public LoadIndex patchesAfter(long time) {
-    return hasPatches
-        ? new LoadIndex(
-            source.stream().filter(load -> !load.ownsRange() && load.publishedAt() > time).toList())
-        : EMPTY;
+  public LoadIndex only(Predicate<LoadState> kept) {
+    return new LoadIndex(source.stream().filter(kept).toList());
   }
 
   public static boolean isPublished(LoadState load) {

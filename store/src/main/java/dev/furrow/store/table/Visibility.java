@@ -55,7 +55,12 @@ public final class Visibility {
   }
 
   public Visibility reset(Table table, Sight sight) {
-    reset(table.loads(sight.loads()), sight.acceptedBy(), sight.importsBy());
+    return reset(table.loads(sight.loads()), sight);
+  }
+
+  /** As if the table had only these loads. */
+  public Visibility reset(LoadIndex someLoads, Sight sight) {
+    reset(someLoads, sight.acceptedBy(), sight.importsBy());
     givesWay = sight.givesWay();
     beforeUpgrade = sight.beforeUpgrade();
     return this;

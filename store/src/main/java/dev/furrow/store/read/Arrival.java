@@ -1,0 +1,30 @@
+package dev.furrow.store.read;
+
+import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Stamp;
+import dev.furrow.store.block.BlockView;
+import dev.furrow.store.block.Columns;
+import java.util.stream.IntStream;
+
+/**
+ * What places a version of a view's row among its entity's deletions, which are such versions too.
+ *
+ * @param stamp a {@link Stamp}, or {@link Times#NEVER}
+ */
+record Arrival(long time, long acceptedAt, long loadId, long stamp, boolean hasValues) {
+  static Arrival of(BlockView block, int row, long acceptedAt, int fields) {
+    boolean hasValues = IntStream.range(0, fields).anyMatch(field -> !block.isNull(field, row));
+    return new Arrival(block.time(row), acceptedAt, block.loadId, stampOf(block, row), hasValues);
+  }
+
+  static long stampOf(BlockView block, int row) {
+    return block.loadId == LoadState.STREAMED && block.columns().isPresent(Columns.AVAILABLE, row)
+        ? block.columns().cell(Columns.AVAILABLE, row)
+        : Times.NEVER;
+  }
+
+  boolean isStreamed() {
+    return loadId == LoadState.STREAMED;
+  }
+}
