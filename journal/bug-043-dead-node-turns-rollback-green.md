@@ -37,3 +37,6 @@ always counts. `CritiqueTest` shows it. A rollback to such a version needs `--fo
 **A restart in the first minute.** A tester (a model) saw in the code that after a restore or an upgrade, one call and a restart ended the minute's wait: any file counted as knowing all callers. The file now says whether
 a whole minute has passed. `ForgottenCallersTest` restarts once more, and failed before. The same reading found that requests stayed in the file, inputs and all, after the day for which they count, and that an
 unchecked exception would have ended the saving in silence. They are now dropped (`RecentCallsTest`), and any failure is logged and retried. No trigger of that is known, so it has no test.
+
+**One old request blocked a rollback.** A tester (a model) sent one mistyped input to five nodes, and then 70 s of sound requests for another shard. The rollback got 409, since each node's last request had come to count for as long as its way
+was used anywhere. Only the last answered one of all nodes now does. `CritiqueTest.anOldRequestCountsOnlyUntilAnyNodeHasANewerAnsweredOne` shows it. It costs nothing.

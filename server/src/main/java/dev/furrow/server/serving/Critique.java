@@ -77,10 +77,17 @@ final class Critique {
             .filter(take -> take.tried() && take.holder() == null)
             .map(Take::way)
             .collect(toSet());
+    Map<Stage.Way, Long> lastAnswered =
+        requests.stream()
+            .filter(take -> take.holder() == null)
+            .collect(toMap(Take::way, Take::time, Math::max));
     requests.sort(Comparator.comparingLong(Take::time).reversed());
     for (Take take : requests) {
       String caller = callerOf(take);
-      if (lastHeard.getOrDefault(caller, now) - lastUsed.getOrDefault(take.way(), now) < WAY_KEPT) {
+      // Each node has a last request of its own, but only the last of all lasts as its way does.
+      boolean standsForWay = Objects.equals(lastAnswered.get(take.way()), take.time());
+      long used = standsForWay ? lastUsed.getOrDefault(take.way(), now) : take.time();
+      if (lastHeard.getOrDefault(caller, now) - used < WAY_KEPT) {
         String whose = " like that of %s at %s".formatted(caller, Times.format(take.time()));
         note(take, "caller " + caller, whose, now - take.time() < WAY_KEPT);
         if (!take.tried() && !tried.contains(take.way())) {

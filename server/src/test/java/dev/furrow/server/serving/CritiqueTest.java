@@ -3,6 +3,7 @@ package dev.furrow.server.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Times;
 import dev.furrow.registry.Rehearsal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,8 +22,25 @@ class CritiqueTest {
     }
   }
 
-  private static Rehearsal rehearsal(ErrorCode holder, ErrorCode target) {
+  @Test
+  void anOldRequestCountsOnlyUntilAnyNodeHasANewerAnsweredOne() {
+    Stage.Way way = new Stage.Way("web", 0);
+    Stage.Refusal no = new Stage.Refusal(ErrorCode.BAD_INPUT, "no");
+    long now = 2 * Times.MINUTE;
+    Stage.Take old = new Stage.Take(null, way, 1, true, null, no);
+
+    assertThat(weigh(now, old, new Stage.Take(null, way, now, true, no, no)).refusals()).hasSize(1);
+    assertThat(weigh(now, old, new Stage.Take(null, way, now, true, null, null)).refusals())
+        .isEmpty();
+  }
+
+  private static Rehearsal weigh(long now, Stage.Take... takes) {
     Critique critique = new Critique(new Stage.Cast("risk", "champion", 1, 2, false));
+    critique.weigh(List.of(takes), now);
+    return critique.rehearsal();
+  }
+
+  private static Rehearsal rehearsal(ErrorCode holder, ErrorCode target) {
     Stage.Take take =
         new Stage.Take(
             null,
@@ -31,7 +49,6 @@ class CritiqueTest {
             true,
             new Stage.Refusal(holder, "no"),
             new Stage.Refusal(target, "no"));
-    critique.weigh(List.of(take), 1);
-    return critique.rehearsal();
+    return weigh(1, take);
   }
 }
