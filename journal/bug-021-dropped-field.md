@@ -49,6 +49,10 @@ the fields that no row had. They now also name those that some rows left out. `S
 `VanishedFieldTest`, `DropAmongNullsTest` and `SavedFilesTest` have them. The cost: a rare kind of event that lacks a sparse field and has a name of its own needs `optional`, and so does a sparse
 field in calls that mix nulls and omissions from the start. No score stops for either.
 
+**Fourth attempt.** A tester (a model) posted a source in which 1 row in 150 had always been a login, with an `ip` and no `amount`. The last fix took `ip` for a new name, and every sum was `degraded`.
+Names in a node's first 1,020 posted rows are now the stream's own, as a topic's first names are, unless a field is sparse already. The catalog keeps them, for other nodes and restarts. `VanishedFieldTest` has that, and
+a rename that begins later. The cost: a rename by under 5% of the rows that begins within those first rows looks the same, and is marked only once over a tenth have it. `furrow ingest` sends no names, so such a file still needs `optional`.
+
 **What can't be decided.** A sparse field that a few more rows drop, with nothing in its place. Take a field that each row lacks with a chance of 3%, and any history in which a producer drops it from
 some rows. A sound producer can send the very same bytes, so a rule that marks the one marks the other. Only how unlikely they are can decide, and a stream of billions of rows meets
 every short run by chance: five rows in a row, once in 40 million. So the mark comes at 20 in a row, or a tenth of a longer run. For the same reason one row with a new name proves nothing, and it takes

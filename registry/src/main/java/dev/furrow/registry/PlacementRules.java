@@ -159,7 +159,7 @@ final class PlacementRules {
       decision.change(new Change.PutPartitions(before.withUsual(usual)));
     } else if (table.stream() instanceof StreamSettings stream && stream.kafka() == null) {
       UsualFields known = decision.catalog.usualFields(table.id());
-      UsualFields usual = known.plus(command.usual());
+      UsualFields usual = known.plusPosted(command.usual());
       if (!usual.equals(known)) {
         decision.change(new Change.PutTable(table.withStream(stream.withUsual(usual))));
       }

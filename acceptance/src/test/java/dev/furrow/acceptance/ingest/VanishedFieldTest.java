@@ -336,6 +336,42 @@ class VanishedFieldTest {
     }
   }
 
+  @Test
+  void aRareKindOfRowThatWasAlwaysPostedMarksNothingAndHidesNoLaterRename() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "logins", "watermark: caught_up")) {
+      for (int first = 0; first < 2_000; first += 100) {
+        postLogins(accounts, first, first + 100, identity());
+      }
+      eventually().until(() -> accounts.totals(0).count() == 2_000 && !isDegraded(accounts));
+      for (int id = 2_000; id < 2_005; id++) {
+        accounts.client.write(accounts.name, Accounts.lines(renamed(event(id, 0))));
+      }
+      assertThat(isDegraded(accounts)).isTrue();
+    }
+  }
+
+  @Test
+  void norDoesItHideOneThatBeginsLateInATablesFirstCall() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "lengthy", "watermark: caught_up")) {
+      postLogins(
+          accounts,
+          0,
+          2_000,
+          json -> json.matches(".*\"id\":1[5-9]00\\D.*") ? renamed(json) : json);
+      assertThat(isDegraded(accounts)).isTrue();
+    }
+  }
+
+  /** One row in 150 has an address and no amount. */
+  private void postLogins(Accounts accounts, int firstId, int endId, UnaryOperator<String> change) {
+    String rows =
+        IntStream.range(firstId, endId)
+            .mapToObj(id -> id % 150 == 149 ? event(id, 0).replace("amount", "ip") : event(id, 0))
+            .map(change)
+            .collect(joining("\n"));
+    accounts.client.write(accounts.name, Accounts.lines(rows));
+  }
+
   private boolean isDegradedByRenamingASparseField(String name, int oneIn) {
     try (TestTopic topic = KAFKA.topic(name, 1);
         Accounts accounts = KAFKA.reading(topic)) {

@@ -11,7 +11,7 @@ import java.util.TreeSet;
  * What a stream's rows have looked like, so that any node can tell when a field has vanished.
  *
  * @param fields the table's fields that nearly every row has named
- * @param strangers the undeclared names and Avro schemas that a topic's first records came with
+ * @param strangers the undeclared names and Avro schemas that a stream's first rows came with
  * @param lacked the fields that some rows lacked before they were usual
  * @param otherKeys whether a record's key has been something else than its entity
  */
@@ -20,6 +20,8 @@ public record UsualFields(
     Set<String> strangers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> lacked,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean otherKeys) {
+  public static final int MOST_STRANGERS = 256;
+
   public static final UsualFields UNKNOWN = new UsualFields(Set.of(), Set.of(), Set.of(), false);
   public static final UsualFields OTHER_KEYS = new UsualFields(Set.of(), Set.of(), Set.of(), true);
 
@@ -36,6 +38,13 @@ public record UsualFields(
         fields.isEmpty() ? later.strangers : strangers,
         union(lacked, later.lacked),
         otherKeys || later.otherKeys);
+  }
+
+  /** For rows over HTTP, where each node has first rows of its own. */
+  public UsualFields plusPosted(UsualFields later) {
+    UsualFields both = plus(later);
+    return new UsualFields(
+        both.fields, union(strangers, later.strangers), both.lacked, both.otherKeys);
   }
 
   private static Set<String> union(Set<String> some, Set<String> others) {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +46,7 @@ public final class JsonRows {
   private final Cell[] cells;
   private final PropertyNameMatcher matcher;
   private final FlatJson flat;
-  private final Set<String> undeclared = new LinkedHashSet<>();
+  private final Map<String, Long> undeclared = new LinkedHashMap<>();
 
   /** Per cell, the last row that gave it a value. */
   private final long[] givenIn;
@@ -171,7 +171,12 @@ public final class JsonRows {
 
   /** The first few names that were read and ignored, since the table does not declare them. */
   public Set<String> undeclared() {
-    return Collections.unmodifiableSet(undeclared);
+    return Collections.unmodifiableSet(undeclared.keySet());
+  }
+
+  /** By such name, the first row of {@link #readAll} that had it, counting from 1. */
+  public Map<String, Long> firstRowsOfUndeclared() {
+    return Collections.unmodifiableMap(undeclared);
   }
 
   /**
@@ -304,7 +309,7 @@ public final class JsonRows {
   private void noteUndeclared(String name) {
     onUndeclared.accept(shortened(name));
     if (undeclared.size() < MAX_UNDECLARED) {
-      undeclared.add(shortened(name));
+      undeclared.putIfAbsent(shortened(name), rowsBegun);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +59,10 @@ public final class StandIns {
     }
   }
 
-  public void addAll(StandIns other) {
+  public void addAll(StandIns other, Set<String> except) {
     other.byName.forEach(
         (name, more) -> {
-          Sightings seen = of(name);
+          Sightings seen = except.contains(name) ? null : of(name);
           if (seen != null) {
             seen.beside.or(more.beside);
             seen.rows += more.rows;

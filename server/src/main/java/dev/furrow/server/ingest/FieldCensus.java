@@ -56,6 +56,10 @@ public final class FieldCensus {
   /** Those that this census has found, which the catalog may not have yet. */
   private final Set<String> sparse = new HashSet<>();
 
+  /** The undeclared names of its first rows over HTTP. */
+  private final Set<String> earlyNames = new HashSet<>();
+
+  private long postedRows;
   private long rows;
   private long periodEnd = Times.BEGINNING;
 
@@ -77,6 +81,24 @@ public final class FieldCensus {
   /** Takes the undeclared names of the rows that are counted. */
   public StandIns standIns() {
     return standIns;
+  }
+
+  /**
+   * Takes a call's undeclared names. One that comes before any field can be found sparse belongs to
+   * another kind of row, and is no new name. Gives {@code known} with any news.
+   */
+  UsualFields afterNames(RowBodies.Rows body, StreamSettings stream, UsualFields known) {
+    long earlyRows = stream.sparse().isEmpty() ? LEAST_ROWS + Probation.ROWS - postedRows : 0;
+    postedRows += body.batch().size();
+    body.firstRowsOfUndeclared()
+        .forEach(
+            (name, row) -> {
+              if (row <= earlyRows
+                  && known.strangers().size() + earlyNames.size() < UsualFields.MOST_STRANGERS) {
+                earlyNames.add(name);
+              }
+            });
+    return known.plusPosted(new UsualFields(Set.of(), earlyNames, Set.of(), false));
   }
 
   /** For rows whose nulls can't be told from omissions, and so don't show that it is sparse. */
@@ -141,7 +163,7 @@ public final class FieldCensus {
         probations[field] = new Probation();
       }
     }
-    return known.plus(new UsualFields(usual, Set.of(), Set.of(), false));
+    return known.plus(new UsualFields(usual, known.strangers(), Set.of(), false));
   }
 
   /** Call this after all fields of some rows were counted. Gives {@code known} with any news. */

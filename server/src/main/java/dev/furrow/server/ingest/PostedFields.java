@@ -81,10 +81,11 @@ final class PostedFields {
         found = census.afterFirstRows(known);
       }
       count(census, Arrays.copyOfRange(events, first, events.length), body);
-      census.standIns().addAll(body.standIns());
       if (learns) {
-        found = census.after(events.length, node.timeline().now(), found, Set.of());
+        found = census.after(events.length, node.timeline().now(), found, known.strangers());
+        found = census.afterNames(body, stream, found);
       }
+      census.standIns().addAll(body.standIns(), found.strangers());
       if (!found.equals(known)) {
         learnt.merge(table.id(), found, UsualFields::plus);
         // A report that is lost is made again after the next period.

@@ -5,7 +5,7 @@ package dev.furrow.server.ingest;
  * sparse if only a few scattered ones of the next rows lack it. Not thread-safe.
  */
 final class Probation {
-  private static final int ROWS = 1_000;
+  static final int ROWS = 1_000;
   private static final int MOST_LACKING = 50;
   private static final int LONGEST_RUN = 4;
 

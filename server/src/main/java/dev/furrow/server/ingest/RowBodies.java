@@ -13,6 +13,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.http.Request;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -30,14 +31,14 @@ public final class RowBodies {
   /**
    * Valid rows.
    *
-   * @param undeclared the names that were ignored
+   * @param firstRowsOfUndeclared by name that was ignored, its first row, counting from 1
    * @param absent the table's fields that the writer had no column for
    * @param leftOut those, and the fields that only some rows named
    * @param mixed those of the latter that other rows gave as null
    */
   public record Rows(
       RowBatch batch,
-      List<String> undeclared,
+      Map<String, Long> firstRowsOfUndeclared,
       List<String> absent,
       List<String> leftOut,
       List<String> mixed,
@@ -47,12 +48,16 @@ public final class RowBodies {
       JsonRows rows = new JsonRows(reader);
       return new Rows(
           read.apply(rows),
-          List.copyOf(rows.undeclared()),
+          rows.firstRowsOfUndeclared(),
           rows.lacked(Lack.ABSENT),
           rows.lacked(Lack.LEFT_OUT),
           rows.lacked(Lack.MIXED),
           rows.standIns(),
           rows.renames());
+    }
+
+    public List<String> undeclared() {
+      return List.copyOf(firstRowsOfUndeclared.keySet());
     }
   }
 
@@ -82,7 +87,7 @@ public final class RowBodies {
       RowChecks.requireValid(schema, batch);
       return new Rows(
           batch,
-          List.of(),
+          Map.of(),
           lacking(batch, schema, listed(request, Lack.ABSENT)),
           lacking(batch, schema, listed(request, Lack.ABSENT, Lack.LEFT_OUT)),
           lacking(batch, schema, listed(request, Lack.MIXED)),

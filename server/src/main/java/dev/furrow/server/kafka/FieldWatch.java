@@ -15,8 +15,6 @@ final class FieldWatch {
   /** This many records in a row without a usual field are a problem. */
   private static final int RUN = 20;
 
-  private static final int MOST_STRANGERS = 256;
-
   private final RecordNames names;
   private final StreamSettings stream;
   private final Destination destination;
@@ -66,7 +64,8 @@ final class FieldWatch {
         census.standIns().note(stranger, names.named(), eventTime);
       }
     }
-    if (usual.fields().isEmpty() && strangers.size() + names.strangers().size() <= MOST_STRANGERS) {
+    if (usual.fields().isEmpty()
+        && strangers.size() + names.strangers().size() <= UsualFields.MOST_STRANGERS) {
       strangers.addAll(names.strangers());
     }
     learn(census.after(1, writtenAt, usual, strangers));
