@@ -19,8 +19,12 @@ brokers are down for everyone, one reader ends up with the whole topic, and the 
 **Attempt to break it.** A tester (a model) kept all brokers down for 18 s, so that every reader was cut off, and scoring resumed by itself. The detours were only read, and tried by the script.
 
 Another tester (a model) throttled what one node sends. Its primaries moved, but it kept its partitions, and the healthy nodes refused scores for as long as
-that lasted. `Reach` now also reports a reader whose writes to most shards take over 2 s. A trial writes nothing and would be passed at once, so such a node
-rests first, from 30 s up to 16 minutes. If its link is still slow then, scores stop again for about 10 s. `BrokenLinkTest` shows the handover, but not the rest.
+that lasted. `Reach` now also reports a reader whose writes to most shards take over 2 s. Such a node rests, from 30 s up to 16 minutes.
+
+At first it then passed its trial, which wrote nothing, and scores stopped again for about 10 s each time. Now a node that was cut off ends its trial with 10 s of real writes
+that are past their deadline. They take an owner's path, detours and replication included, and no copy stores them. If they are slow, or the trial ends early, it rests again.
+Asking this only after slow writes was not enough: with a throttled link, a node often loses its brokers first. `BrokenLinkTest` shows the handover and the failed trial.
+It costs such a node 10 s more before it shares the topic, and the shards' logs that much of its partitions' rows.
 
 **Several links.** A tester (a model) cut two nodes of five off from two others. Writes took their detours, but a reader must also read a shard's offsets, and it reached
 only a copy that could not catch up. That shard's entities were refused on every node until the links were mended. A short call that the cluster makes for itself now goes

@@ -2,14 +2,19 @@ package dev.furrow.acceptance.ingest;
 
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.client.Request;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,9 +43,11 @@ class BrokenLinkTest {
   private static final String HELD = "held-on-its-way";
 
   private static CabledCluster cluster;
+  private static Path logs;
 
   @BeforeAll
   static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+    logs = dir;
     cluster = new CabledCluster(dir);
     cluster.awaitHealth();
     cluster.client.apply(Map.of("events.yaml", SOURCE));
@@ -90,7 +97,8 @@ class BrokenLinkTest {
   }
 
   @Test
-  void aReaderWhoseWritesDoNotGetOutGivesUpItsPartitions(@TempDir Path dir) throws IOException {
+  void aReaderWhoseWritesDoNotGetOutGivesUpItsPartitionsAndGetsNoneBack(@TempDir Path dir)
+      throws IOException {
     long time = Times.wallClock() - Times.MINUTE;
     try (KafkaBroker broker = KafkaBroker.start(dir);
         TestTopic topic = new TestTopic(broker, "payments", 6)) {
@@ -104,7 +112,7 @@ class BrokenLinkTest {
       String leader = cluster.leader();
       String reader =
           CabledCluster.NAMES.stream()
-              .filter(node -> !node.equals(leader) && hasRead(node))
+              .filter(node -> !node.equals(leader) && rowsRead(node) > 0)
               .findFirst()
               .orElseThrow();
 
@@ -115,17 +123,47 @@ class BrokenLinkTest {
               i % 6, new Event(i, 0, time, i).json().replace(":0,\"at", ":\"" + HELD + "\",\"at"));
         }
         awaitCaughtUp(cluster, leader);
+        awaitFailedTrial(reader, topic);
       } finally {
         cluster.peerCables().forEach(Cable::release);
       }
     }
   }
 
-  private static boolean hasRead(String node) {
+  /** Only a trial's writes are held now: a node that fails as a primary too is not even tried. */
+  private static void awaitFailedTrial(String reader, TestTopic topic) throws IOException {
+    double read = rowsRead(reader);
+    long rests = rests(reader);
+    byte[] expired = new ShardWrite(0, 0, RowBatch.EMPTY, List.of(), Times.BEGINNING, 1).encode();
+    String header = new String(expired, 0, 2 + Long.BYTES, ISO_8859_1);
+    for (Cable cable : cluster.peerCables()) {
+      cable.release();
+      cable.holdFrom(reader, sent -> sent.contains(header));
+    }
+    eventually()
+        .until(
+            () -> {
+              long now = Times.wallClock();
+              topic.send(IntStream.range(0, 12).mapToObj(i -> new Event(i, i, now, i)).toList());
+              return rests(reader) > rests || rowsRead(reader) > read;
+            });
+    assertThat(rowsRead(reader)).isEqualTo(read);
+  }
+
+  private static long rests(String node) throws IOException {
+    return Files.readAllLines(logs.resolve(node + ".log")).stream()
+        .filter(line -> line.contains("writes are slow"))
+        .count();
+  }
+
+  /** As an owner of partitions. */
+  private static double rowsRead(String node) {
     byte[] metrics = cluster.client.send(Request.get("/metrics").onlyTo(cluster.url(node))).body();
     return new String(metrics, UTF_8)
         .lines()
-        .anyMatch(line -> line.matches("furrow_ingest_rows_total.*kafka.*} [1-9].*"));
+        .filter(line -> line.matches("furrow_ingest_rows_total.*kafka.*"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
   }
 
   static void awaitCaughtUp(CabledCluster cluster, String node) {

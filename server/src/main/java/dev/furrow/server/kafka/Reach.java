@@ -2,23 +2,30 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
+import dev.furrow.core.Durations;
 import dev.furrow.registry.Command;
 import dev.furrow.server.node.Currency;
 import dev.furrow.server.node.NodeContext;
 import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the registry of a reader that can't reach its brokers, or get its writes to the shards, so
  * that another node may try. It outlives a reader, and only one uses it at a time.
  */
 final class Reach {
+  private static final Logger LOG = LoggerFactory.getLogger(Reach.class);
+
   /** A broker counts as reached for 6 s after its last answer, and Kafka replaces one after 9. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
   private static final long REPEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A trial writes nothing, so a node whose writes were slow rests, longer each time. */
+  /**
+   * A node whose writes were slow rests, longer each time, before a {@link Trial} tries its link.
+   */
   private static final long FIRST_REST_NANOS = Duration.ofSeconds(30).toNanos();
 
   private static final long LONGEST_REST_NANOS = Duration.ofMinutes(16).toNanos();
@@ -29,6 +36,7 @@ final class Reach {
   private long reportedAt = patientSince - REPEAT_NANOS;
   private long restsUntil = patientSince;
   private long restNanos;
+  private boolean mustProveLink;
 
   Reach(NodeContext node, int tableId) {
     this.node = node;
@@ -44,6 +52,22 @@ final class Reach {
     return restsUntil - System.nanoTime() > 0;
   }
 
+  /**
+   * Whether it was cut off, and has passed no trial since. A slow link can lose the brokers too.
+   */
+  boolean mustProveLink() {
+    return mustProveLink;
+  }
+
+  void noteTrialPassed() {
+    mustProveLink = false;
+  }
+
+  void noteStillSlow() {
+    rest(System.nanoTime());
+    report(false);
+  }
+
   /** Call this after every round, and every failure to start one. It never waits. */
   void note(boolean reachesBrokers, boolean reachesShards) {
     long now = System.nanoTime();
@@ -56,22 +80,36 @@ final class Reach {
     if (topic == null || (!isOverdue && topic.cutOffAt().isEmpty())) {
       return;
     }
+    mustProveLink |= isOverdue;
     String self = node.self().name();
     List<String> others =
         topic.owners().values().stream().filter(owner -> !owner.equals(self)).toList();
     if (!others.isEmpty() && topic.cutOffAt().keySet().containsAll(others)) {
       // The other readers fare no better, so the fault is not this node's.
       restsUntil = now;
+      mustProveLink = false;
     } else if (isOverdue && reachesBrokers && !isResting() && Currency.isCurrent(node.timeline())) {
-      boolean isAgain = now - restsUntil < LONGEST_REST_NANOS;
-      restNanos = Math.clamp(isAgain ? 2 * restNanos : 0, FIRST_REST_NANOS, LONGEST_REST_NANOS);
-      restsUntil = now + restNanos;
+      rest(now);
     }
     if ((isOverdue || (reaches && !isResting() && topic.cutOffAt().containsKey(self)))
         && now - reportedAt >= REPEAT_NANOS) {
-      reportedAt = now;
-      Command report = new Command.ReportReach(tableId, self, reaches);
-      var _ = node.timeline().submit(Actor.CLUSTER, null, report);
+      report(reaches);
     }
+  }
+
+  private void rest(long now) {
+    boolean isAgain = now - restsUntil < LONGEST_REST_NANOS;
+    restNanos = Math.clamp(isAgain ? 2 * restNanos : 0, FIRST_REST_NANOS, LONGEST_REST_NANOS);
+    restsUntil = now + restNanos;
+    LOG.warn(
+        "{}: this node's writes are slow, so it takes no partitions for {}",
+        node.catalog().table(tableId).name(),
+        Durations.format(Duration.ofNanos(restNanos)));
+  }
+
+  private void report(boolean reaches) {
+    reportedAt = System.nanoTime();
+    Command report = new Command.ReportReach(tableId, node.self().name(), reaches);
+    var _ = node.timeline().submit(Actor.CLUSTER, null, report);
   }
 }

@@ -116,7 +116,7 @@ final class TopicReader {
     status.restart();
     Destination destination =
         assignment.onTrial()
-            ? new Trial(node, assignment, watch, opener)
+            ? new Trial(node, assignment, watch, opener, reach)
             : new Storing(node, assignment, watch, opener, quarantine);
     Cursor.Context context =
         new Cursor.Context(
@@ -136,9 +136,14 @@ final class TopicReader {
           storing.tendGaps();
           reportLoad(meter, session.isBehind());
           reportMisKeying(assignment.table());
-        } else if (destination instanceof Trial trial && trial.isPassed() && !reach.isResting()) {
+        } else if (destination instanceof Trial trial && trial.isPassed(session.reachesShards())) {
           submit(new Command.ReportTrialPassed(tableId, self, node.timeline().processId()));
+          reach.noteTrialPassed();
         }
+      }
+    } finally {
+      if (destination instanceof Trial trial) {
+        trial.stopSending();
       }
     }
   }

@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  * A node's proof that it could take over some partitions, while their owner reads on. It connects
  * to every shard, and then does all of a reader's work but throws the writes away. It starts some
  * way back, so that to pass it must read faster than the topic grows, by when its code is compiled.
+ *
+ * <p>A node that was cut off must then prove its link too. It sends the rows as an owner would, but
+ * past their deadline, so that no shard stores them.
  */
 final class Trial implements Destination {
   private static final long RECORDS_BEHIND = 200_000;
@@ -28,7 +31,11 @@ final class Trial implements Destination {
 
   private static final long STEADY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** As long as it takes to find an owner slow. */
+  private static final long SENDING_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final NodeContext node;
+  private final Reach reach;
   private final TableSchema schema;
   private final Topic topic;
   private final long[] start;
@@ -37,10 +44,12 @@ final class Trial implements Destination {
   private final long[] watermarks;
 
   private long laggedAt;
+  private boolean isSending;
 
   /** Waits for the shards and the broker. */
-  Trial(NodeContext node, Assignment assignment, TopicWatch watch, FeedOpener opener) {
+  Trial(NodeContext node, Assignment assignment, TopicWatch watch, FeedOpener opener, Reach reach) {
     this.node = node;
+    this.reach = reach;
     schema = assignment.table().schema();
     topic = watch.topic();
     // A shard that is down is just as down for the owner.
@@ -55,12 +64,24 @@ final class Trial implements Destination {
   }
 
   /** Ask after every round. */
-  boolean isPassed() {
+  boolean isPassed(boolean reachesShards) {
     long oldestAllowed = node.timeline().now() - MOST_LAG;
-    if (topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)) {
+    if (topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)
+        || (reach.mustProveLink() && (reach.isResting() || !reachesShards))) {
       laggedAt = System.nanoTime();
+      stopSending();
     }
-    return System.nanoTime() - laggedAt > STEADY_NANOS;
+    long steady = System.nanoTime() - laggedAt;
+    isSending = reach.mustProveLink() && steady > STEADY_NANOS;
+    return steady > STEADY_NANOS + (isSending ? SENDING_NANOS : 0);
+  }
+
+  /** Call this at the end too: a slow link may end the trial before it has been judged. */
+  void stopSending() {
+    if (isSending && reach.mustProveLink()) {
+      reach.noteStillSlow();
+    }
+    isSending = false;
   }
 
   @Override
@@ -70,15 +91,22 @@ final class Trial implements Destination {
       Position position = new Position(start[partition], Position.NO_EPOCH);
       lanes.set(partition, Mark.NO_OFFSET, position, Times.BEGINNING);
     }
-    return new ShardFeed(this::discard, shard, schema, topic, lanes, node.shardCount());
+    return new ShardFeed(
+        write -> discard(shard, write), shard, schema, topic, lanes, node.shardCount());
   }
 
-  private CompletableFuture<Receipt> discard(ShardWrite write) {
-    var _ = write.encode();
+  private CompletableFuture<Receipt> discard(int shard, ShardWrite write) {
     for (Mark mark : write.marks()) {
       watermarks[mark.lane()] = Math.max(watermarks[mark.lane()], mark.watermark());
     }
-    return completedFuture(new Receipt(Times.NEVER, true));
+    Receipt receipt = new Receipt(Times.NEVER, true);
+    if (isSending) {
+      return node.shards()
+          .write(shard, write.withDeadline(Times.BEGINNING))
+          .thenApply(_ -> receipt);
+    }
+    var _ = write.encode();
+    return completedFuture(receipt);
   }
 
   @Override
