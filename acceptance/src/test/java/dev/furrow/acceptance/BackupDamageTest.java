@@ -79,11 +79,16 @@ class BackupDamageTest {
   void anIndexOfFormatOneIsHeldAgainstTheShards() throws IOException {
     Path backup = take("older");
     Path index = backup.resolve("backup.json");
-    Files.writeString(index, Files.readString(index).replace("\"format\":2", "\"format\":1"));
+    String older =
+        Files.readString(index)
+            .replace("\"format\":2", "\"format\":1")
+            .replaceFirst("\"answers\":\\{[^}]*},", "");
+    Files.writeString(index, older);
     Files.deleteIfExists(backup.resolve("backup.json.sha256"));
     Backup sound = verified(backup);
 
     assertThat(sound.format()).isOne();
+    assertThat(sound.answers()).isNull();
     String text = Files.readString(index);
     Files.writeString(index, text.replace("\"time\":\"2", "\"time\":\"3"));
     assertThatThrownBy(() -> verified(backup)).hasMessageContaining("backup.json is damaged");
