@@ -15,3 +15,7 @@ a second once it was forgotten.
 **Attempt to break it.** A tester (a model) replayed the scores from just after a producer was added. Three of twelve went from a lag of a second to days, and `degraded`:
 the watermark that a copy remembers was too early to count under [the new rule](bug-020-producers-change.md). A watermark is now judged by what is kept of it from
 the start, which keeps such a topic stale for a second more. `WatermarkChangesTest.replaysFromJustAfterATopicGainedAProducerNeverChange` shows it.
+
+**What remains.** A tester (a model) upgraded 7a663c9 under load. Replays of its last 4 s gave their small lag at first, and 1,000 once the new release had taken 16 more steps. No value, version or score changed.
+Giving 1,000 for all instants before the upgrade would change far more: a step that came to lag by over a second is on disk, so its small lags are exact for good. Ignoring the steps in memory would only bring the change forward, since the old release
+has already given the small lag, and after a flush no disk has it. `ReleasedFormatsTest.aReplayKeepsTheSmallLagThatTheOldReleaseGave` is marked as a known bug.

@@ -13,6 +13,7 @@ import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.Ports;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.FileSystem;
@@ -127,6 +128,22 @@ class ReleasedFormatsTest {
                   .text("explain", id))
           .contains("spend@v1:n", "The score could not be replayed", "training mode")
           .doesNotContain("does NOT");
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  /** In this fixture, 7a663c9 replayed a score from just before it was killed. */
+  @Test
+  @KnownBug(failsWith = "\"lag_ms\":1000")
+  void aReplayKeepsTheSmallLagThatTheOldReleaseGave() throws Exception {
+    Script script = unpack(FIXTURES.resolveSibling("lag-7a663c9.zip"));
+    Process node = startNode();
+    try (FurrowClient client = connect(script.token())) {
+      for (int beat = 0; beat < 20; beat++) {
+        client.heartbeat("beats", Times.wallClock());
+      }
+      assertAnswers(client, script);
     } finally {
       node.destroyForcibly().waitFor();
     }
