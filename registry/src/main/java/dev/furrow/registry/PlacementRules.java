@@ -11,7 +11,6 @@ import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,9 +54,8 @@ final class PlacementRules {
     if (!members.contains(step.primary()) || !distinctNodes(catalog, members) || !allHaveCopies) {
       return shard;
     }
-    List<Epoch> epochs = new ArrayList<>(shard.epochs());
     int number = Math.toIntExact(catalog.cluster().numberAfter(shard.epochNumber()));
-    epochs.add(new Epoch(number, step.primary(), step.processId(), cutPosition));
+    Epoch epoch = new Epoch(number, step.primary(), step.processId(), cutPosition);
     List<String> holders =
         Stream.concat(shard.retiring().stream(), shard.members().stream()).toList();
     return new ShardPlacement(
@@ -65,7 +63,7 @@ final class PlacementRules {
         members,
         without(shard.learners(), members),
         without(holders, members),
-        epochs);
+        shard.with(epoch).epochs());
   }
 
   /** The lost members may have returned and earned another cut since the step was proposed. */

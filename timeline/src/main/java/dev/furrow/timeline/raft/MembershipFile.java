@@ -1,12 +1,12 @@
 package dev.furrow.timeline.raft;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
@@ -59,8 +59,6 @@ record MembershipFile(Path logFolder) {
   }
 
   private static byte[] checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return new Bytes.Writer().int32((int) crc.getValue()).toArray();
+    return new Bytes.Writer().int32(CheckedFile.checksum(bytes)).toArray();
   }
 }

@@ -61,7 +61,7 @@ public record CheckedFile<T>(Path path, Class<T> type) {
     }
   }
 
-  private static int checksum(byte[] body) {
+  public static int checksum(byte[] body) {
     CRC32C crc = new CRC32C();
     crc.update(body);
     return (int) crc.getValue();
