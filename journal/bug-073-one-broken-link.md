@@ -48,3 +48,6 @@ A reviewer (a model) accepted that looser limit, as no promise had set the first
 It costs an uneven cluster for an hour, and in a large one the leader may lack the room. Disks that hang without failing look like broken links, and so do two unrelated failures
 of an idle shard's primaries: each costs one needless move. A shard that nobody writes to can be called `unwritable` for 10 s too long. Detours for replication would need no
 move, but were not tried, as they touch the path of every write.
+
+**With a member down.** A tester (a model) killed one member and broke the link between the other two. Writes stopped for 118 s, until the dead one was replaced, since `Stall` wanted every other member to call itself healthy.
+It now asks that only of those that run, as long as they are a majority. `PlacerTest.theyDoNotWaitForADeadMemberToBeReplaced` shows it.

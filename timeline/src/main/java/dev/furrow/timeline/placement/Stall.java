@@ -16,7 +16,7 @@ final class Stall {
    * Takes in the newest reports.
    *
    * @return whether the members seem to have lost each other: one after another has failed as the
-   *     primary for this long, though each is sound as a follower
+   *     primary for this long, though each that runs is sound as a follower
    */
   boolean isSplitFor(Duration length, ShardPlacement placement, long cut, Roster roster) {
     if (cut != position) {
@@ -33,7 +33,9 @@ final class Stall {
     failed.add(primary);
     return failed.size() > 1
         && roster.now().minus(since).compareTo(length) >= 0
+        && !Reformation.isNeeded(placement, roster)
         && placement.members().stream()
+            .filter(member -> !roster.isDead(member))
             .allMatch(member -> member.equals(primary) || says(true, member, placement, roster));
   }
 

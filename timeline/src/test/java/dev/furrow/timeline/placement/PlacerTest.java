@@ -250,6 +250,22 @@ class PlacerTest {
     assertThat(spread(cluster, cluster::hosted)).isLessThanOrEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 0, 3", "6, 3, 3", "7, 0, 5"})
+  void theyDoNotWaitForADeadMemberToBeReplaced(int nodes, int zones, int copies) {
+    var cluster = new PlacedCluster(nodes, zones, nodes, copies, Duration.ZERO);
+    cluster.write();
+    cluster.kill(
+        cluster.placements().stream()
+            .filter(placement -> !placement.hosts(PlacedCluster.LEADER))
+            .findFirst()
+            .orElseThrow()
+            .primary());
+    cluster.onlyTheLeaderIsReached = true;
+    cluster.run(PlacedCluster.REPLACE_AFTER.minusSeconds(1));
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+  }
+
   @Test
   void noCopyMovesToTheLeaderWhileSomeWritesGetThroughOrForFailingDisks() {
     var cluster = new PlacedCluster(5, 0, 10);
