@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.registry.Command;
+import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -91,6 +92,27 @@ class PlacerTest {
     cluster.run(ofSeconds(20));
     assertThat(spread(cluster, cluster::led)).isZero();
     assertThat(cluster.isAtRest()).isTrue();
+  }
+
+  @Test
+  @KnownBug(failsWith = "to be less than")
+  void aNodeThatFailsOnlyWhileItLeadsIsTriedEverMoreRarely() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    int tries = 0;
+    for (int second = 0; second < 600; second++) {
+      cluster.run(ofSeconds(1));
+      if (cluster.led("n1") > 0) {
+        tries++;
+        cluster.unhealthy.add("n1");
+        cluster.run(ofSeconds(8));
+        cluster.unhealthy.clear();
+      }
+    }
+    assertThat(tries).isLessThan(8);
+
+    cluster.run(ofSeconds(1_000));
+    assertThat(spread(cluster, cluster::led)).isZero();
   }
 
   @Test
