@@ -12,13 +12,17 @@ Proposing the command itself would have put refused megabytes into the log again
 
 **Test.** `RetriedChangesTest`.
 
-**Cost.** One small entry in the log for each such refusal. The refusal itself is not remembered for its key, as before.
+**Cost.** One small entry in the log for each such refusal.
 
 **Loads.** A tester (a model) retried every kind of change on three nodes. After a table was handed to another team, the retry of a `publish` or `revert` that had succeeded got 403, and
 the retry of `POST /v1/loads` described the load as it was by then. The registry kept no key for a load's steps, since one call gives its key to several.
 
 The last step of a call now goes into the log as `Answering`, which is bound to the key. Binding the bare steps would have changed how old entries apply. A publish that is refused
-for any reason recalls its key, and so gives a report only to the token that published that load under that key. Its refusals are not kept, since it compares again after some. The count of
+for any reason recalls its key, and so gives a report only to the token that published that load under that key. The count of
 conflicting duplicates, which only the first answer had, is kept with the report. A beginning is described as it began.
 
 `RetriedLoadsTest` shows it. It costs a second remembered key for each load.
+
+**A refused attempt that came late.** A tester (a model) froze the node that held a Python `apply`. The next node refused it, for lack of a source, and the client then applied a mended set with a stricter gate.
+The first node woke and ran the first attempt, which had become valid: the gate lost a check, and nobody was told. The key was no fence, since only the registry's own refusals were kept. `Recall` now carries the start of the node's
+refusal, which is kept under the key, for a publish and a registration too. `RetriedLoadsTest.soDoesAnApplyThatHasBecomeValid` failed before. The cost: a mended request needs a new key, as the manual always said.

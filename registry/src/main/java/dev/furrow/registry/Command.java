@@ -17,6 +17,7 @@ import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
@@ -157,17 +158,31 @@ public sealed interface Command {
   record ConfirmTime(@Nullable String reason) implements Command {}
 
   /**
-   * Yields what an earlier command under the same idempotency key did, and else a refusal. It
-   * stands in for a command that a node has refused, which may be the retry of one that was made.
+   * Stands in for a command that a node has refused. It yields what an earlier attempt under the
+   * same idempotency key did, and else the refusal, which then stops any attempt that comes late.
+   *
+   * @param refusal absent from older entries, which kept none
    */
-  record Recall(String fingerprint) implements Command {
-    public static Recall of(Command refused) {
-      return new Recall(RememberedResults.Request.hash(Objects.requireNonNull(refused.request())));
+  record Recall(String fingerprint, Result.@Nullable Refused refusal) implements Command {
+    private static final int MOST_REASONS = 20;
+
+    /** A refusal can be as large as its request, so only its start goes into the log. */
+    public static Recall of(Command refused, FurrowException why) {
+      return new Recall(
+          RememberedResults.Request.hash(Objects.requireNonNull(refused.request())),
+          new Result.Refused(
+              why.code(),
+              start(String.valueOf(why.getMessage())),
+              why.reasons().stream().limit(MOST_REASONS).map(Recall::start).toList()));
+    }
+
+    private static String start(String text) {
+      return "%.1000s".formatted(text);
     }
 
     @Override
     public boolean keepsRefusal() {
-      return false;
+      return refusal != null;
     }
   }
 

@@ -4,7 +4,6 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Bytes;
-import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.util.LinkedHashMap;
@@ -59,10 +58,7 @@ final class RememberedResults {
       return null;
     }
     if (!entry.fingerprint().equals(request.fingerprint())) {
-      return new Result.Refused(
-          ErrorCode.REFUSED,
-          "this idempotency key was used for a different request; use a new key",
-          List.of());
+      return Result.Refused.REUSED_KEY;
     }
     return Result.decode(entry.result());
   }

@@ -58,6 +58,12 @@ public sealed interface Result {
 
   /** The command changed nothing. */
   record Refused(ErrorCode code, String message, List<String> reasons) implements Result {
+    public static final Refused REUSED_KEY =
+        new Refused(
+            ErrorCode.REFUSED,
+            "this idempotency key was used for a different request; use a new key",
+            List.of());
+
     public FurrowException exception() {
       return new FurrowException(code, message, reasons);
     }

@@ -85,7 +85,10 @@ final class Rules {
       case Command.Rollback rollback -> AliasRules.rollback(decision, rollback);
       case Command.CreateToken create -> AccessRules.create(decision, create);
       case Command.RevokeToken revoke -> AccessRules.revoke(decision, revoke);
-      case Command.Recall _ -> throw FurrowException.notFound("no change was made under this key");
+      case Command.Recall recall ->
+          throw recall.refusal() == null
+              ? FurrowException.notFound("no change was made under this key")
+              : recall.refusal().exception();
       case Command.Note note -> AccessRules.note(decision, note);
     };
   }

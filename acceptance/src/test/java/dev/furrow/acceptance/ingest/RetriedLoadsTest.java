@@ -90,14 +90,33 @@ class RetriedLoadsTest {
   }
 
   @Test
-  void aRefusedRevertStaysRefusedAndARefusedPublishIsJudgedAnew() {
+  void aRefusedRevertOrPublishStaysRefused() {
     String load = staged("early");
     Request revert = once(load + "/revert", Map.of());
+    Request publish = once(load + "/publish", Map.of());
     assertThat(writer.send(revert).status()).isEqualTo(409);
-    assertThat(writer.send(once(load + "/publish", Map.of())).status()).isEqualTo(409);
+    JsonNode refusal = writer.send(publish).json();
 
-    assertThat(writer.send(once(load + "/publish", Map.of("rows", 1))).status()).isEqualTo(200);
+    writer.post(load + "/publish", Map.of("rows", 1));
     assertThat(writer.send(revert).status()).isEqualTo(409);
+    assertThat(writer.send(publish).json()).isEqualTo(refusal);
+  }
+
+  /** An attempt that waited in a frozen node would otherwise undo its sender's later applies. */
+  @Test
+  void soDoesAnApplyThatHasBecomeValid() {
+    String view =
+        """
+        views:
+          - {name: counts, version: 1, team: cards, source: absent, features: {n: {agg: count, window: 1d}}}
+        """;
+    Request apply =
+        once("/v1/apply", Map.of("files", List.of(Map.of("name", "v.yaml", "text", view))));
+    assertThat(admin.send(apply).status()).isEqualTo(400);
+    define("absent", "cards");
+
+    assertThat(admin.send(apply).status()).isEqualTo(400);
+    assertThat(admin.send(apply.withIdempotencyKey("another")).status()).isEqualTo(200);
   }
 
   @Test

@@ -61,7 +61,7 @@ public record NodeContext(
 
   /**
    * For a command that this node refuses before the registry sees it. Throws that refusal, unless
-   * the request is the retry of a change that was made.
+   * an earlier attempt under the request's key had another answer.
    */
   public <R extends Result> R recall(
       Request request, Command command, Class<R> type, FurrowException refusal) {
@@ -71,11 +71,12 @@ public record NodeContext(
       throw refusal;
     }
     changeRate.admit(request.actor());
-    try {
-      return propose(request, Command.Recall.of(command)).as(type);
-    } catch (FurrowException none) {
-      throw none.code().retryable() ? none : refusal;
+    Command.Recall recall = Command.Recall.of(command, refusal);
+    Result first = propose(request, recall);
+    if (first.equals(recall.refusal()) || first.equals(Result.Refused.REUSED_KEY)) {
+      throw refusal;
     }
+    return first.as(type);
   }
 
   private Result propose(Request request, Command command) {
