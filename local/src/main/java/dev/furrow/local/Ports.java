@@ -41,7 +41,8 @@ public final class Ports {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count);
       boolean apart = first + count <= outgoing[0] || first > outgoing[1];
-      if ((apart || attempt >= ATTEMPTS / 2) && areFree(first, count) && reserve(first, count)) {
+      // Reserved first, since a look at another process's port could make its own bind fail.
+      if ((apart || attempt >= ATTEMPTS / 2) && reserve(first, count) && areFree(first, count)) {
         return first;
       }
     }
