@@ -40,3 +40,6 @@ unchecked exception would have ended the saving in silence. They are now dropped
 
 **One old request blocked a rollback.** A tester (a model) sent one mistyped input to five nodes, and then 70 s of sound requests for another shard. The rollback got 409, since each node's last request had come to count for as long as its way
 was used anywhere. Only the last answered one of all nodes now does. `CritiqueTest.anOldRequestCountsOnlyUntilAnyNodeHasANewerAnsweredOne` shows it. It costs nothing.
+
+**A stale holder excused another fault.** A tester (a model) paused the holder's stream for 7 s, and promoted a version that scored Infinity, with only a warning. For a promotion, a holder's lag now excuses only lag.
+A rollback still just warns, since it may be the way off that stream. `CritiqueTest.norAnyOtherFaultOfAPromotedVersionButItsLag` shows it. While the holder is stale, a promotion that both would refuse for one reason, such as an unknown key, needs `--accept-refusals`.

@@ -32,6 +32,10 @@ final class Critique {
   private final Map<String, String> holderRefusals = new LinkedHashMap<>();
   private final Map<String, String> refusals = new LinkedHashMap<>();
   private final Map<String, String> warnings = new LinkedHashMap<>();
+
+  /** The target's own refusals of what the holder is too stale to answer. */
+  private final Map<String, String> hiddenByLag = new LinkedHashMap<>();
+
   private final Set<String> untriedCallers = new TreeSet<>();
   private long triedShards;
   private boolean called;
@@ -162,13 +166,22 @@ final class Critique {
     }
   }
 
+  /** A rollback may be the way off a stale holder, so what that hides is only a warning. */
   Rehearsal rehearsal() {
+    return rehearsal(lines(refusals), lines(warnings, hiddenByLag));
+  }
+
+  Rehearsal ofPromotion() {
+    return rehearsal(lines(refusals, hiddenByLag), lines(warnings));
+  }
+
+  private Rehearsal rehearsal(List<String> refused, List<String> warned) {
     return new Rehearsal(
         cast.holder(),
         cast.target(),
         lines(holderRefusals),
-        lines(refusals),
-        cast.target() == Alias.NONE ? List.of() : lines(warnings));
+        refused,
+        cast.target() == Alias.NONE ? List.of() : warned);
   }
 
   /**
@@ -187,6 +200,8 @@ final class Critique {
       String line = "version %d would refuse requests%s".formatted(cast.target(), whose);
       if (take.holder() == null || (isAboutInputs(refusal) && !isAboutInputs(take.holder()))) {
         add(refusals, subject, refusal, line);
+      } else if (take.holder().code() == ErrorCode.STALE && refusal.code() != ErrorCode.STALE) {
+        add(hiddenByLag, subject, refusal, line + ", for which the holder is stale");
       } else {
         add(warnings, subject, refusal, line + ", as the holder does");
       }
@@ -214,6 +229,10 @@ final class Critique {
   }
 
   private static List<String> lines(Map<String, String> lines) {
-    return lines.values().stream().limit(MAX_LINES).toList();
+    return lines(lines, Map.of());
+  }
+
+  private static List<String> lines(Map<String, String> lines, Map<String, String> more) {
+    return Stream.concat(lines.values().stream(), more.values().stream()).limit(MAX_LINES).toList();
   }
 }

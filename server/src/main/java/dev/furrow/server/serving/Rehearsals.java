@@ -95,7 +95,7 @@ public final class Rehearsals implements AutoCloseable {
     var cast = new Stage.Cast(model.name(), alias, holder, version, false);
     for (Stage.Purpose attempt : List.of(Stage.Purpose.MOVE, Stage.Purpose.PATIENT_MOVE)) {
       Critique critique = rehearse(attempt, cast);
-      Rehearsal found = critique.rehearsal();
+      Rehearsal found = critique.ofPromotion();
       if (acceptsRefusals || !found.refusals().isEmpty()) {
         return found;
       }

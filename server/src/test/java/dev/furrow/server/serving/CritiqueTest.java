@@ -15,6 +15,15 @@ class CritiqueTest {
   }
 
   @Test
+  void norAnyOtherFaultOfAPromotedVersionButItsLag() {
+    Critique faulty = critique(ErrorCode.STALE, ErrorCode.REFUSED);
+    assertThat(faulty.ofPromotion().refusals()).hasSize(1);
+    assertThat(faulty.rehearsal().refusals()).as("of a rollback").isEmpty();
+    assertThat(faulty.rehearsal().warnings()).hasSize(1);
+    assertThat(critique(ErrorCode.STALE, ErrorCode.STALE).ofPromotion().refusals()).isEmpty();
+  }
+
+  @Test
   void whatBothRefuseAlikeIsOnlyAWarning() {
     for (ErrorCode code : List.of(ErrorCode.STALE, ErrorCode.BAD_INPUT)) {
       assertThat(rehearsal(code, code).refusals()).isEmpty();
@@ -29,18 +38,26 @@ class CritiqueTest {
     long now = 2 * Times.MINUTE;
     Stage.Take old = new Stage.Take(null, way, 1, true, null, no);
 
-    assertThat(weigh(now, old, new Stage.Take(null, way, now, true, no, no)).refusals()).hasSize(1);
-    assertThat(weigh(now, old, new Stage.Take(null, way, now, true, null, null)).refusals())
+    assertThat(weigh(now, old, new Stage.Take(null, way, now, true, no, no)).rehearsal().refusals())
+        .hasSize(1);
+    assertThat(
+            weigh(now, old, new Stage.Take(null, way, now, true, null, null))
+                .rehearsal()
+                .refusals())
         .isEmpty();
   }
 
-  private static Rehearsal weigh(long now, Stage.Take... takes) {
+  private static Critique weigh(long now, Stage.Take... takes) {
     Critique critique = new Critique(new Stage.Cast("risk", "champion", 1, 2, false));
     critique.weigh(List.of(takes), now);
-    return critique.rehearsal();
+    return critique;
   }
 
   private static Rehearsal rehearsal(ErrorCode holder, ErrorCode target) {
+    return critique(holder, target).rehearsal();
+  }
+
+  private static Critique critique(ErrorCode holder, ErrorCode target) {
     Stage.Take take =
         new Stage.Take(
             null,
