@@ -172,7 +172,7 @@ public sealed interface Command {
           RememberedResults.Request.hash(Objects.requireNonNull(refused.request())),
           new Result.Refused(
               why.code(),
-              start(String.valueOf(why.getMessage())),
+              start(why.getMessage()),
               why.reasons().stream().limit(MOST_REASONS).map(Recall::start).toList()));
     }
 

@@ -64,6 +64,10 @@ public sealed interface Result {
             "this idempotency key was used for a different request; use a new key",
             List.of());
 
+    public static Refused of(FurrowException e) {
+      return new Refused(e.code(), e.getMessage(), e.reasons());
+    }
+
     public FurrowException exception() {
       return new FurrowException(code, message, reasons);
     }

@@ -20,7 +20,7 @@ final class Rules {
               : List.of();
       return new Outcome(decision.time, result, decision.changes(), cuts);
     } catch (FurrowException e) {
-      return refusal(decision, new Result.Refused(e.code(), e.getMessage(), e.reasons()));
+      return refusal(decision, Result.Refused.of(e));
     } catch (RuntimeException e) {
       return undecidable(decision, command, e);
     }

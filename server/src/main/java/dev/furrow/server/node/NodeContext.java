@@ -72,11 +72,13 @@ public record NodeContext(
     }
     changeRate.admit(request.actor());
     Command.Recall recall = Command.Recall.of(command, refusal);
-    Result first = propose(request, recall);
-    if (first.equals(recall.refusal()) || first.equals(Result.Refused.REUSED_KEY)) {
-      throw refusal;
+    try {
+      return propose(request, recall).as(type);
+    } catch (FurrowException earlier) {
+      Result.Refused kept = Result.Refused.of(earlier);
+      boolean isFirst = kept.equals(recall.refusal()) || kept.equals(Result.Refused.REUSED_KEY);
+      throw isFirst ? refusal : earlier;
     }
-    return first.as(type);
   }
 
   private Result propose(Request request, Command command) {
