@@ -71,6 +71,10 @@ That check of 7 in 120 asks too much. Its load is published after the insertion 
 revive a deleted entity. `DeletedRowsTest.soDoesOneWithoutItsEntityForAKey` is expected to fail.
 
 **Still open for a row on its way.** If a load is published after a reader has taken an entity's returning row, but before the shard accepts it, that row counts over the load's. The store can't tell it from one that was written just after.
+`DeletedRowsTest.aReturningRowThatIsOnItsWayDoesNotUndoALoad` is expected to fail.
+
+**Still open for a recreated topic.** A returning record with an old time stays null if its offset is lower than that of the old topic's tombstone. A stamp does not say which topic it is from.
+`DeletedRowsTest.butOneOfALaterTopicDoes` is expected to fail. A fix of either case needs more in the stamp, and its test must then give that.
 
 **Still open for old deletions.** A tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row, both unmarked.
 Those nulls have no stamp, and are the same bytes as a real row of nulls, for which both answers are right. So no rule can give the right value. Marking both cases would take a look-up for every row that a view's reader or a

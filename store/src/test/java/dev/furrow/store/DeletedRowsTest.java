@@ -205,6 +205,27 @@ class DeletedRowsTest {
     expect(null);
   }
 
+  /** The topic was recreated after the tombstone, so its offsets began again. */
+  @Test
+  @KnownBug(failsWith = "the row that came back in the new topic")
+  void butOneOfALaterTopicDoes() {
+    stream(record(10, 5, 0, 50), nulls(50, Stamp.tombstone(0, 51)));
+    expect(null);
+    stream(record(10, 6, 0, 1));
+    assertThat(valueAt(harness.now)).as("the row that came back in the new topic").isEqualTo(6L);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the load that overtook the returning row")
+  void aReturningRowThatIsOnItsWayDoesNotUndoALoad() {
+    stream(record(10, 4, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+    // No load has overtaken it when the reader takes it, so it is not stamped as late.
+    Written taken = record(10, 5, 0, 3);
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 6));
+    stream(taken);
+    assertThat(valueAt(harness.now)).as("the load that overtook the returning row").isEqualTo(6L);
+  }
+
   @Test
   void aPatchTakesADeletionBack() {
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
