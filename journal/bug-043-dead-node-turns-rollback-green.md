@@ -43,3 +43,6 @@ was used anywhere. Only the last answered one of all nodes now does. `CritiqueTe
 
 **A stale holder excused another fault.** A tester (a model) paused the holder's stream for 7 s, and promoted a version that scored Infinity, with only a warning. For a promotion, a holder's lag now excuses only lag.
 A rollback still just warns, since it may be the way off that stream. `CritiqueTest.norAnyOtherFaultOfAPromotedVersionButItsLag` shows it. While the holder is stale, a promotion that both would refuse for one reason, such as an unknown key, needs `--accept-refusals`.
+
+**Still open for a holder with a gap.** Its refusal has the same code as a target's own fault, such as a score of Infinity, so that promotion only gets a warning.
+`CritiqueTest.norDoesAHolderThatRefusesForAGap` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Rehearsal;
+import dev.furrow.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,16 @@ class CritiqueTest {
     assertThat(faulty.rehearsal().refusals()).as("of a rollback").isEmpty();
     assertThat(faulty.rehearsal().warnings()).hasSize(1);
     assertThat(critique(ErrorCode.STALE, ErrorCode.STALE).ofPromotion().refusals()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(failsWith = "the target's own fault")
+  void norDoesAHolderThatRefusesForAGap() {
+    Stage.Refusal gap = new Stage.Refusal(ErrorCode.REFUSED, "payments has a gap");
+    Stage.Refusal fault = new Stage.Refusal(ErrorCode.REFUSED, "the score is Infinity");
+    Stage.Take take = new Stage.Take(null, new Stage.Way("web", 0), 1, true, gap, fault);
+
+    assertThat(weigh(1, take).ofPromotion().refusals()).as("the target's own fault").hasSize(1);
   }
 
   @Test
