@@ -14,6 +14,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
+import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -202,6 +204,38 @@ class FeedTest {
       cluster.heal();
       TestNode node = cluster.node("n1").awaitCurrent();
       assertThat(node.note("after") - before).isGreaterThan(missed * 9 / 10);
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the time that dropped out")
+  void soDoesAnOutageThatOnlyAFollowerHasMeasured() throws Exception {
+    Set<String> behind = ConcurrentHashMap.newKeySet();
+    try (var cluster =
+        new TestCluster(
+            root,
+            3,
+            (name, s) ->
+                s.withWallClock(
+                    () -> Times.wallClock() - (behind.contains(name) ? 13 * Times.SECOND : 0)))) {
+      cluster.startAll().awaitOpenGates();
+      TestNode survivor = cluster.nodesBut(cluster.leader()).getFirst();
+      // It votes and is heard, but can't ask for votes.
+      cluster.filter((from, _, type) -> !from.equals(survivor.name) || !type.equals(Messages.RAFT));
+      long started = System.nanoTime();
+      long before = survivor.note("before");
+      for (TestNode rebooted : cluster.nodesBut(survivor)) {
+        cluster.stop(rebooted.name);
+        // Its sighting is of no use once its machine has restarted.
+        Files.deleteIfExists(cluster.folder(rebooted.name).resolve("seen"));
+        behind.add(rebooted.name);
+      }
+      Thread.sleep(Duration.ofSeconds(6));
+
+      cluster.startAll();
+      long counted = survivor.note("after") - before;
+      long passed = (System.nanoTime() - started) / 1_000;
+      assertThat(passed - counted).as("the time that dropped out").isLessThan(3 * Times.SECOND);
     }
   }
 
