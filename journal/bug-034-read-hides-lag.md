@@ -18,3 +18,4 @@ becomes a null, so only an error reaches its caller. A lookup of `features` now 
 existing repository as it was. The same test shows it.
 
 It costs Feast's callers their answers while a stream lags, which they were told would not happen. What a score only marks, such as an accepted gap, is still only marked, and that client can't see it.
+`FreshOrMarkedTest.aFeastLookupAcrossAnAcceptedGapDoesNotPassForAPlainOne` is expected to fail.

@@ -20,6 +20,8 @@ import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,9 +95,29 @@ class FreshOrMarkedTest {
     assertThat(client.read(request.withEventTime(NOW)).degraded()).isTrue();
     assertThat(client.read(request.withEventTime(watermark - Times.MINUTE)).lagMs()).isZero();
     assertThat(client.read(request.withAsOf(present.asOf())).lagMs()).isNull();
-    Object feast = Map.of("features", List.of(count), "entities", Map.of("borrower", List.of(1)));
-    Request lookup = Request.post("/get-online-features", Body.json(feast));
-    assertThat(client.send(lookup).json().at("/error/code").asString()).isEqualTo("stale");
+    assertThat(feastLookup(count).at("/error/code").asString()).isEqualTo("stale");
+  }
+
+  /** That client drops the metadata, so only an error or a value's status reaches its caller. */
+  @Test
+  @KnownBug(failsWith = "what Feast's own client sees")
+  void aFeastLookupAcrossAnAcceptedGapDoesNotPassForAPlainOne() {
+    apply(batchView("holed"));
+    TimeRange first = new TimeRange(NOW - 3 * Times.DAY, NOW - 2 * Times.DAY);
+    publish(LoadRequest.load("holed@v1", first), Payments.events(0, 1, first.from()));
+    Map<String, Object> other = Map.of("borrower", 2, "at", Times.format(NOW - 1), "amount", 5);
+    publish(
+        LoadRequest.load("holed@v1", new TimeRange(NOW - Times.DAY, NOW)),
+        Body.json(List.of(other)));
+    assertThat(client.get("/v1/gaps?target=holed@v1").at("/gaps/0/status").asString())
+        .isEqualTo("accepted");
+    String amount = "holed@v1:amount";
+    await().until(() -> read(amount).get(amount).degraded());
+
+    JsonNode answer = feastLookup(amount);
+    assertThat(answer.at("/results/1/statuses/0").asString(""))
+        .as("what Feast's own client sees of %s", answer)
+        .isNotEqualTo("PRESENT");
   }
 
   @Test
@@ -206,6 +228,13 @@ class FreshOrMarkedTest {
 
   private static Reading read(String feature) {
     return client.read(ReadRequest.of(BORROWER, List.of(feature)));
+  }
+
+  /** Names the node, since the client would otherwise retry a 503 until its time is up. */
+  private static JsonNode feastLookup(String feature) {
+    Object feast = Map.of("features", List.of(feature), "entities", Map.of("borrower", List.of(1)));
+    Request lookup = Request.post("/get-online-features", Body.json(feast));
+    return client.send(lookup.onlyTo(URI.create(CLUSTER.nodes().urls().getFirst()))).json();
   }
 
   private static JsonNode train(String feature, long label) {
