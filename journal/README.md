@@ -199,4 +199,18 @@ and the rest were found by testers, which were models.
 | [163](bug-163-parquet-columns.md) | DuckDB's view of a Parquet column was taken for the file's |
 | [164](bug-164-zone-names.md) | A zone's name gave the wrong instant |
 | [165](bug-165-rounded-keys.md) | A key that a float had rounded got another borrower's score |
-| [170](bug-170-categorical-trees-run-apart.md) | LightGBM with a categorical feature runs in a process of its own |
+| [170](bug-170-categorical-trees-run-apart.md) | LightGBM with a categorical feature ran in a process of its own |
+| [200](bug-200-forgotten-membership.md) | A member forgot a change of members that was in its log |
+| [201](bug-201-word-for-another-occasion.md) | An operator's word for a gate let a member carry on alone |
+| [202](bug-202-confirmed-without-a-write.md) | A member confirmed registry entries that it had failed to write |
+| [210](bug-210-restore-forgets-keys.md) | A restore forgot idempotency keys |
+| [211](bug-211-batch-gaps-in-no-metric.md) | A batch view's gaps were in no metric |
+| [220](bug-220-placeholder-in-a-time-zone.md) | A time zone hid Debezium's placeholder |
+| [221](bug-221-field-added-under-a-write.md) | A row lost a field that was added while it was on its way |
+| [240](bug-240-java-enums.md) | The Java client renamed its callers' enums |
+| [241](bug-241-files-read-otherwise.md) | Three ways in which a load stored other rows than its files had |
+| [242](bug-242-java-record-retractions.md) | A Java record's retraction did nothing |
+| [243](bug-243-python-waits-on-frozen-node.md) | Python waited a minute on a frozen node |
+| [260](bug-260-published-load-confirms-any-count.md) | A published load confirmed any count |
+| [270](bug-270-slow-node-gets-primaries-back.md) | A node with a slow link keeps getting primaries back |
+| [280](bug-280-drain-crowds-a-zone.md) | A drain put most of a shard's copies in one zone |
