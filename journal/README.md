@@ -214,3 +214,4 @@ and the rest were found by testers, which were models.
 | [260](bug-260-published-load-confirms-any-count.md) | A published load confirmed any count |
 | [270](bug-270-slow-node-gets-primaries-back.md) | A node with a slow link keeps getting primaries back |
 | [280](bug-280-drain-crowds-a-zone.md) | A drain put most of a shard's copies in one zone |
+| [290](bug-290-outage-drops-out-of-lag.md) | An outage drops out of `lag_ms` when most machines restart with clocks behind |
