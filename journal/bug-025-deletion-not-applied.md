@@ -79,3 +79,10 @@ revive a deleted entity. `DeletedRowsTest.soDoesOneWithoutItsEntityForAKey` is e
 **Still open for old deletions.** A tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row, both unmarked.
 Those nulls have no stamp, and are the same bytes as a real row of nulls, for which both answers are right. So no rule can give the right value. Marking both cases would take a look-up for every row that a view's reader or a
 load brings, and was not built. Sending a `__deleted` record again stamps it, and a row with the present time passes an old tombstone. `DeletedRowsTest.aTombstoneThatAnEarlierReleaseStoredGivesWayToo` is expected to fail.
+
+**With a lagging stream.** A tester (a model) found two more, both also wrong in `7a663c9`.
+
+- A row was deleted, inserted and deleted again, and all three records were read together. The second deletion took the first one's nulls, still on their way, for a later row, and so left none at its own record's time. An older load
+  brought the value back. Such nulls no longer count as rows on their way, at no cost. `DeletionsTest.anOlderLoadDoesNotUndoASecondDeletionThatIsReadWithTheFirst` failed before.
+- **Open:** a row follows its tombstone with its old time, and is patched while the stream is behind. The streamed value wins, since `LateRows` looks only at batches that own a range. No fix has been tried.
+  `aRowThatFollowsItsTombstoneAndIsReadLateUndoesNoPatch` is expected to fail.

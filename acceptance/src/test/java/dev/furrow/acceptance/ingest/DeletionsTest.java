@@ -10,6 +10,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -190,6 +191,45 @@ class DeletionsTest {
       limits.define(topic.stream("caught_up", ""));
       limits.awaitCaughtUp();
       assertIsPlain(limits.amount(), 6000);
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "6000")
+  void aRowThatFollowsItsTombstoneAndIsReadLateUndoesNoPatch() {
+    try (TestTopic topic = KAFKA.topic("outrun", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed("0", hourAgo, Limits.row(0, hourAgo, "'note':'','amount':4000"));
+      topic.sendKeyed("0", written, null);
+      topic.sendKeyed(
+          "0", written + Times.MINUTE, Limits.row(0, hourAgo, "'note':'','amount':5000"));
+      Load patch = limits.client.begin(LoadRequest.patch(limits.target));
+      patch.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':6000")));
+      patch.publish();
+
+      limits.define(topic.stream("caught_up", KEYED));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 6000);
+    }
+  }
+
+  @Test
+  void anOlderLoadDoesNotUndoASecondDeletionThatIsReadWithTheFirst() {
+    try (TestTopic topic = KAFKA.topic("twice", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      String key = "Struct{borrower=0}";
+      String deletion = Limits.row(0, hourAgo, "'__deleted':'true'");
+      loadTheRow(limits);
+      topic.sendKeyed(key, hourAgo + 10 * Times.MINUTE, deletion);
+      topic.sendKeyed(
+          key, hourAgo + 11 * Times.MINUTE, Limits.row(0, hourAgo, "'note':'','amount':5000"));
+      topic.sendKeyed(key, hourAgo + 30 * Times.MINUTE, deletion);
+      loadTheRow(limits, hourAgo + 20 * Times.MINUTE);
+
+      limits.define(topic.stream("caught_up", ""));
+      limits.awaitCaughtUp();
+      assertIsGone(limits.amount());
     }
   }
 

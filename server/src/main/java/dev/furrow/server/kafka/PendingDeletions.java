@@ -118,7 +118,7 @@ final class PendingDeletions {
     Row row =
         new Row(table.schema().fields().size()).entity(EntityKey.of(pending.deletion().entity()));
     for (long time : nulls.times()) {
-      feed.add(row.time(time).stamp(pending.stampAt(time)));
+      feed.addNulls(row.time(time).stamp(pending.stampAt(time)));
     }
     if (nulls.sparedInDoubt() != Times.BEGINNING) {
       bad.addDeletion(

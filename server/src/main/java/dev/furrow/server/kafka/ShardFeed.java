@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -30,6 +31,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * starts from the offsets that the shard really has.
  */
 final class ShardFeed {
+  private static final long NO_VALUES = Times.BEGINNING;
+
   /** How long a full feed may hold up the others before it is left behind. */
   private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -99,7 +102,9 @@ final class ShardFeed {
   private final BitSet rewound = new BitSet();
   private final boolean isView;
 
-  /** For a view, the entity's hash and the event time of each row that is not confirmed yet. */
+  /**
+   * For a view, two for each row not confirmed yet: its entity's hash, and its time or NO_VALUES.
+   */
   private final LongArrayList unconfirmed = new LongArrayList();
 
   private final long openedAt = System.nanoTime();
@@ -179,10 +184,19 @@ final class ShardFeed {
 
   /** Takes a row of a record that it {@link #lacks}. */
   void add(Row row) {
+    add(row, row.eventTime());
+  }
+
+  /** Takes a deletion's row, which a later deletion must not take for one with values. */
+  void addNulls(Row row) {
+    add(row, NO_VALUES);
+  }
+
+  private void add(Row row, long valuesAt) {
     rows.add(row);
     if (isView) {
       unconfirmed.add(row.entityHash());
-      unconfirmed.add(row.eventTime());
+      unconfirmed.add(valuesAt);
     }
   }
 
@@ -195,7 +209,8 @@ final class ShardFeed {
   Map<Long, List<Long>> unconfirmedTimes(Set<Long> entityHashes) {
     Map<Long, List<Long>> times = new HashMap<>();
     for (int i = 0; i < unconfirmed.size(); i += 2) {
-      if (entityHashes.contains(unconfirmed.getLong(i))) {
+      if (entityHashes.contains(unconfirmed.getLong(i))
+          && unconfirmed.getLong(i + 1) != NO_VALUES) {
         times
             .computeIfAbsent(unconfirmed.getLong(i), _ -> new ArrayList<>())
             .add(unconfirmed.getLong(i + 1));
