@@ -14,4 +14,8 @@ and found padded numbers missed. It also found that a JSON or Parquet text `"-99
 Each format had a rule of its own. `Nulls` is now the only one, and parses a text as the cell would; Parquet's numbers are compared in their own type. So the text `"NaN"`, as Spark writes it, is null
 in a number field too, where it was refused. `ExactValuesTest.soItMayInATextThatIsReadAsANumber` and `aParquetNumberIsComparedByItsValue` failed before.
 
+**All the digits of a double.** An engineer (a model) noted that `--null=-999.9` missed `-9.998999999999999773e+02`, as NumPy writes it, which a `double` field then stored as -999.9. Such a field now
+compares as doubles. Doing so for every field would have nulled a `long` beside a large sentinel; those fields refuse the long spelling anyway. `ExactValuesTest.onlyADoubleFieldComparesAsDoubles` shows it.
+A label file's CSV column of such numbers is text, and is passed on as it is.
+
 **Cost.** A file that really has a U+FFFD is read once more.

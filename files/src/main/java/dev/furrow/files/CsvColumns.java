@@ -129,7 +129,7 @@ final class CsvColumns implements UntypedColumns {
         text != null && type.numeric() && mark.normalize(text) instanceof String number
             ? number
             : text;
-    if (value == null || nulls.has(value, type.numeric())) {
+    if (value == null || nulls.has(value, Nulls.Target.of(type))) {
       rows.addNull();
       return;
     }

@@ -84,7 +84,7 @@ final class JsonColumns implements UntypedColumns {
   }
 
   private void forEachRow(Consumer<JsonNode> action) {
-    try (JsonObjects objects = new JsonObjects(file, options.nulls(), _ -> false)) {
+    try (JsonObjects objects = new JsonObjects(file, options.nulls(), _ -> Nulls.Target.TEXT)) {
       try {
         while (objects.advance()) {
           action.accept(read(objects.parser(), JsonToken.START_OBJECT));

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -31,12 +31,12 @@ final class JsonObjects implements AutoCloseable {
   /** Shows NaN, and the options' spellings of null, as nulls. */
   private static final class WithNulls extends JsonParserDelegate {
     private final Nulls nulls;
-    private final Predicate<String> isNumberColumn;
+    private final Function<String, Nulls.Target> targets;
 
-    WithNulls(JsonParser parser, Nulls nulls, Predicate<String> isNumberColumn) {
+    WithNulls(JsonParser parser, Nulls nulls, Function<String, Nulls.Target> targets) {
       super(parser);
       this.nulls = nulls;
-      this.isNumberColumn = isNumberColumn;
+      this.targets = targets;
     }
 
     @Override
@@ -48,13 +48,19 @@ final class JsonObjects implements AutoCloseable {
     /** It makes a string of the token only if that could matter. */
     private boolean standsForNull(JsonToken token) {
       if (token.isNumeric()) {
-        return (isNaN() || !nulls.numbers().isEmpty()) && nulls.hasNumber(getString());
+        return (isNaN() || !nulls.numbers().isEmpty()) && nulls.hasNumber(getString(), targetOf(token));
       }
       if (token != JsonToken.VALUE_STRING) {
         return false;
       }
-      boolean isNumber = isNumberColumn.test(currentName());
-      return (isNumber || !nulls.texts().isEmpty()) && nulls.has(getString(), isNumber);
+      Nulls.Target target = targetOf(token);
+      return (target != Nulls.Target.TEXT || !nulls.texts().isEmpty()) && nulls.has(getString(), target);
+    }
+
+    /** A fraction that no number field takes, as in a label file, is a double. */
+    private Nulls.Target targetOf(JsonToken token) {
+      Nulls.Target target = targets.apply(currentName());
+      return target == Nulls.Target.TEXT && token == JsonToken.VALUE_NUMBER_FLOAT ? Nulls.Target.DOUBLE : target;
     }
   }
 
@@ -62,16 +68,16 @@ final class JsonObjects implements AutoCloseable {
   private final JsonParser parser;
 
   /**
-   * @param isNumberColumn tells the members whose texts are read as numbers
+   * @param targets by member, what its column makes of a text
    */
-  JsonObjects(InputFile file, Nulls nulls, Predicate<String> isNumberColumn) throws IOException {
+  JsonObjects(InputFile file, Nulls nulls, Function<String, Nulls.Target> targets) throws IOException {
     input = TextInput.open(file);
     try {
       parser =
           new WithNulls(
               FACTORY.createParser(ObjectReadContext.empty(), input.bytes()),
               nulls,
-              isNumberColumn);
+              targets);
     } catch (JacksonException e) {
       input.bytes().close();
       throw explain(e);

@@ -39,7 +39,7 @@ final class JsonRowFile extends RowFile {
 
   private JsonObjects open() throws IOException {
     return new JsonObjects(
-        file, nulls, name -> reader.cell(name) instanceof Cell cell && cell.holdsNumber());
+        file, nulls, name -> Nulls.Target.of(reader.cell(name)));
   }
 
   /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */

@@ -1,5 +1,6 @@
 package dev.furrow.files;
 
+import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.Decimals;
@@ -17,6 +18,28 @@ final class Nulls {
 
   private static final Pattern LIKELY_NULL =
       Pattern.compile("(?i)#?n[/.]?a\\.?|<na>|\\(?null\\)?|none|nil|na[nt]|missing|\\\\N|[-–—?.]+");
+
+  /** What a column makes of its values. */
+  enum Target {
+    TEXT,
+    EXACT,
+    /** Many numerals give one double: NumPy writes -999.9 as -9.998999999999999773e+02. */
+    DOUBLE;
+
+    static Target of(@Nullable Cell cell) {
+      if (cell == null || !cell.holdsNumber()) {
+        return TEXT;
+      }
+      return cell.holdsDouble() ? DOUBLE : EXACT;
+    }
+
+    static Target of(FieldType type) {
+      if (!type.numeric()) {
+        return TEXT;
+      }
+      return type.kind() == FieldType.Kind.DOUBLE ? DOUBLE : EXACT;
+    }
+  }
 
   private final Set<String> texts;
   private final List<BigDecimal> numbers;
@@ -44,21 +67,23 @@ final class Nulls {
   }
 
   /** For a text that is read as a number, with a point as its decimal mark. */
-  boolean hasNumber(String numeral) {
+  boolean hasNumber(String numeral, Target target) {
     return Numerals.isNaN(numeral)
         || (!numbers.isEmpty()
             && valueOf(numeral) instanceof BigDecimal value
-            && numbers.contains(value));
+            && (target == Target.DOUBLE
+                ? numbers.stream().anyMatch(number -> number.doubleValue() == value.doubleValue())
+                : numbers.contains(value)));
   }
 
-  boolean has(String text, boolean isNumber) {
-    return hasText(text) || (isNumber && hasNumber(text));
+  boolean has(String text, Target target) {
+    return hasText(text) || (target != Target.TEXT && hasNumber(text, target));
   }
 
   /** Gives a cell its text, unless that stands for null there. */
   void fill(Cell cell, String text) {
     try {
-      if (!has(text, cell.holdsNumber())) {
+      if (!has(text, Target.of(cell))) {
         cell.text(text);
       }
     } catch (FurrowException e) {

@@ -3,7 +3,10 @@ package dev.furrow.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.Json;
+import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +91,34 @@ class ExactValuesTest {
 
     assertThat(Samples.read(file, new CsvOptions(null, null, Set.of(missing))))
         .containsExactly("7 1 " + AT + " fee " + read);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "double, -999.9, -9.998999999999999773e+02, null",
+    "double, -999.89999999999998, -999.9, null",
+    "double, -999.9, -999.9000000000001, -999.9000000000001",
+    "long, 9223372036854775807, 9223372036854775806, 9223372036854775806",
+    "decimal(2), 1e16, 10000000000000000.01, 10000000000000000.01"
+  })
+  void onlyADoubleFieldComparesAsDoubles(String type, String missing, String value, String read)
+      throws IOException {
+    List<Field> fields =
+        List.of(new Field("type", FieldType.STRING), new Field("amount", FieldType.parse(type)));
+    TableSchema table = TableSchema.source(16, "events", "borrower_id", fields);
+    String row =
+        "{\"borrower_id\": 7, \"event_id\": 1, \"event_time\": \"%s\", \"type\": \"fee\", \"amount\": %s}";
+    String lines = "borrower_id,event_id,event_time,type,amount\n7,1,%s,fee,%s";
+
+    for (Path file :
+        List.of(
+            Files.writeString(dir.resolve("numbers.jsonl"), row.formatted(AT, value)),
+            Files.writeString(dir.resolve("texts.jsonl"), row.formatted(AT, '"' + value + '"')),
+            Files.writeString(dir.resolve("rows.csv"), lines.formatted(AT, value)))) {
+      assertThat(Samples.read(table, file, new CsvOptions(null, null, Set.of(missing))))
+          .as("%s", file)
+          .containsExactly("7 1 " + AT + " fee " + read);
+    }
   }
 
   @Test

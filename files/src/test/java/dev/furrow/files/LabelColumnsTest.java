@@ -134,6 +134,15 @@ class LabelColumnsTest {
   }
 
   @Test
+  void soItIsInJsonThatHasAllTheDigitsOfADouble() throws IOException {
+    String values = "-9.998999999999999773e+02 1.5";
+    write("a.jsonl", "", "{\"borrower_id\": 7, \"event_time\": \"" + AT + "\", \"x\": %s}\n", values);
+    options = new CsvOptions(null, null, Set.of("-999.9"));
+
+    assertThat(column("x")).isEqualTo("null 1.5");
+  }
+
+  @Test
   void csvNeverChangesAKey() throws IOException {
     write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", "+420777000111");
     assertThatThrownBy(() -> new TrainingFile(labels(), dir.resolve("out.csv"), List.of()))

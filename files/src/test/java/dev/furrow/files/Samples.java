@@ -35,10 +35,14 @@ final class Samples {
   }
 
   static List<String> read(Path path, CsvOptions options) {
+    return read(EVENTS, path, options);
+  }
+
+  static List<String> read(TableSchema table, Path path, CsvOptions options) {
     List<String> lines = new ArrayList<>();
-    RowBatcher batches = new RowBatcher(EVENTS, 1 << 16, batch -> lines.addAll(lines(batch)));
+    RowBatcher batches = new RowBatcher(table, 1 << 16, batch -> lines.addAll(lines(batch)));
     for (InputFile file : InputFile.list(List.of(path))) {
-      try (RowFile rows = RowFile.open(file, new RowReader(EVENTS), options)) {
+      try (RowFile rows = RowFile.open(file, new RowReader(table), options)) {
         for (Row row; (row = rows.next()) != null; ) {
           batches.add(row);
         }

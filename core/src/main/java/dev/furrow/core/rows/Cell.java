@@ -49,6 +49,10 @@ public final class Cell {
         && twin == null;
   }
 
+  public boolean holdsDouble() {
+    return converter instanceof Converter.Real;
+  }
+
   Cell named(String other) {
     return new Cell(other, converter, twin);
   }
