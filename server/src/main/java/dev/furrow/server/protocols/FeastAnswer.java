@@ -7,12 +7,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Furrow's answers for some entities, as the columns that Feast's clients expect. */
 final class FeastAnswer {
+  /** Feast's own client drops the metadata, so `degraded` can reach it only as a feature. */
+  static final String MARK = "_degraded";
+
   private static final String NO_TIME = "1970-01-01T00:00:00Z";
 
   private record Column(
@@ -33,22 +38,60 @@ final class FeastAnswer {
             Collections.nCopies(rows.size(), NO_TIME)));
   }
 
+  /**
+   * Refuses a degraded row unless the mark is asked for.
+   *
+   * @param isMark by place among the names; the readings have a value for each of the others
+   */
   static Response ofReadings(
-      String entity, List<ObjectNode> rows, List<String> names, List<JsonNode> readings) {
+      String entity,
+      List<ObjectNode> rows,
+      List<String> names,
+      IntPredicate isMark,
+      List<JsonNode> readings) {
     FeastAnswer answer = new FeastAnswer(entity, rows, readings);
+    int read = 0;
     for (int i = 0; i < names.size(); i++) {
-      int index = i;
-      List<JsonNode> values = readings.stream().map(one -> one.get("values").get(index)).toList();
       answer.add(
-          names.get(i),
-          new Column(
-              values.stream().map(value -> value.get("value")).toList(),
-              values.stream().map(FeastAnswer::statusOf).toList(),
-              values.stream()
-                  .map(value -> value.path("event_time").stringValueOpt().orElse(NO_TIME))
-                  .toList()));
+          names.get(i), isMark.test(i) ? marksOf(readings) : valuesOf(readings, read++));
     }
-    return answer.finish(readings.stream().anyMatch(one -> one.findValue("degraded") != null));
+    if (IntStream.range(0, names.size()).noneMatch(isMark)) {
+      readings.forEach(FeastAnswer::requirePlain);
+    }
+    return answer.finish(readings.stream().anyMatch(FeastAnswer::isDegraded));
+  }
+
+  private static Column valuesOf(List<JsonNode> readings, int index) {
+    List<JsonNode> values = readings.stream().map(one -> one.get("values").get(index)).toList();
+    return new Column(
+        values.stream().map(value -> value.get("value")).toList(),
+        values.stream().map(FeastAnswer::statusOf).toList(),
+        values.stream()
+            .map(value -> value.path("event_time").stringValueOpt().orElse(NO_TIME))
+            .toList());
+  }
+
+  private static Column marksOf(List<JsonNode> readings) {
+    return new Column(
+        readings.stream().<JsonNode>map(one -> BooleanNode.valueOf(isDegraded(one))).toList(),
+        Collections.nCopies(readings.size(), "PRESENT"),
+        readings.stream().map(one -> one.get("as_of").asString()).toList());
+  }
+
+  private static boolean isDegraded(JsonNode reading) {
+    return reading.findValue("degraded") != null;
+  }
+
+  private static void requirePlain(JsonNode reading) {
+    if (reading.findParent("degraded") instanceof JsonNode marked) {
+      String why =
+          marked.has("feature")
+              ? marked.get("feature").asString() + " may lack rows (see `furrow gaps`)"
+              : "a batch view has missed a load";
+      throw FurrowException.refused(
+          "%s. To get such values with their mark, also ask for the feature VIEW:%s"
+              .formatted(why, MARK));
+    }
   }
 
   static Response ofScores(String entity, List<ObjectNode> rows, List<JsonNode> scores) {

@@ -83,24 +83,33 @@ public final class FeastRoutes {
         : score(lookup.featureService(), request.actor().name(), rows);
   }
 
-  /** Lag is refused, since Feast's own client would drop the mark `degraded`. */
+  /** It refuses the lag that a model would by default. */
   private Response read(List<String> features, boolean fullNames, List<ObjectNode> rows) {
-    List<FeatureRef> refs =
+    List<FeatureRef> asked =
         features.stream().map(feature -> refOf(required(feature, "features"))).toList();
+    List<FeatureRef> refs = asked.stream().filter(ref -> !isMark(ref)).toList();
+    if (refs.isEmpty()) {
+      throw FurrowException.badInput("features must name a feature beside " + FeastAnswer.MARK);
+    }
     String entity = node.catalog().entityOf(refs);
     List<String> spelled = refs.stream().map(FeatureRef::toString).toList();
     List<String> names =
         fullNames
             ? features.stream().map(feature -> feature.replace(":", "__")).toList()
-            : refs.stream().map(FeatureRef::feature).toList();
+            : asked.stream().map(FeatureRef::feature).toList();
     return Columns.lookUp(
         node,
         rows,
-        refs.size(),
+        asked.size(),
         row ->
             reading.readFresh(
                 new Reading.Query(keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row)),
-        readings -> FeastAnswer.ofReadings(entity, rows, names, readings));
+        readings -> FeastAnswer.ofReadings(entity, rows, names, i -> !refs.contains(asked.get(i)), readings));
+  }
+
+  /** A view may have a feature of that name itself. */
+  private boolean isMark(FeatureRef ref) {
+    return ref.feature().equals(FeastAnswer.MARK) && node.catalog().findFeature(ref) == null;
   }
 
   /** A feature service is a model's champion, with its bound on staleness and its decision log. */
