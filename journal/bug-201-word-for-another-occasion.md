@@ -8,6 +8,6 @@ for another. The registry did not come up then. When the other two later started
 **Fix.** It counts for that only in the process that used it, and for two minutes. After that the log asks for it again.
 Not counting it at all was rejected: the word can open the gate a moment before the other nodes answer that their disks are gone.
 
-**Test.** `LostDisksTest.aWordThatOpenedAnEarlierGateMakesNoLoneMember` covers the restart. The two minutes have no test.
+**Test.** `LostDisksTest.aWordThatOpenedAnEarlierGateMakesNoLoneMember` covers the restart. `DiskOverrideTest` has the two minutes.
 
 **Cost.** An operator who writes the word long before starting the empty nodes must write it again.

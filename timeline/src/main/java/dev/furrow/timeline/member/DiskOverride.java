@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,16 @@ public final class DiskOverride {
   private final Path given;
   private final Path used;
   private final Path usedAlone;
-  private long usedAt = System.nanoTime() - SAME_OCCASION_NANOS;
+  private final LongSupplier nanos;
+  private long usedAt;
 
   public DiskOverride(Path timelineFolder) {
+    this(timelineFolder, System::nanoTime);
+  }
+
+  DiskOverride(Path timelineFolder, LongSupplier nanos) {
+    this.nanos = nanos;
+    usedAt = nanos.getAsLong() - SAME_OCCASION_NANOS;
     given = timelineFolder.resolve(FILE);
     used = timelineFolder.resolve(FILE + ".used");
     usedAlone = timelineFolder.resolve(FILE + ".alone");
@@ -47,13 +55,13 @@ public final class DiskOverride {
       return false;
     }
     Files.move(given, used, StandardCopyOption.ATOMIC_MOVE);
-    usedAt = System.nanoTime();
+    usedAt = nanos.getAsLong();
     return true;
   }
 
   /** Whether the word was given on this occasion. It then counts as used for this. */
   boolean useToCarryOnAlone() throws IOException {
-    boolean justUsed = System.nanoTime() - usedAt < SAME_OCCASION_NANOS;
+    boolean justUsed = nanos.getAsLong() - usedAt < SAME_OCCASION_NANOS;
     for (Path word : justUsed ? List.of(used, given) : List.of(given)) {
       if (reasonIn(word) != null) {
         Files.move(word, usedAlone, StandardCopyOption.ATOMIC_MOVE);
