@@ -36,7 +36,7 @@ always counts. `CritiqueTest` shows it. A rollback to such a version needs `--fo
 
 **A restart in the first minute.** A tester (a model) saw in the code that after a restore or an upgrade, one call and a restart ended the minute's wait: any file counted as knowing all callers. The file now says whether
 a whole minute has passed. `ForgottenCallersTest` restarts once more, and failed before. The same reading found that requests stayed in the file, inputs and all, after the day for which they count, and that an
-unchecked exception would have ended the saving in silence. They are now dropped (`RecentCallsTest`), and any failure is logged and retried. No trigger of that is known, so it has no test.
+unchecked exception would have ended the saving in silence. They are now dropped (`RecentCallsTest`), and any failure is logged and retried. No trigger of that is known, so `CallKeepingTest` makes one up.
 
 **One old request blocked a rollback.** A tester (a model) sent one mistyped input to five nodes, and then 70 s of sound requests for another shard. The rollback got 409, since each node's last request had come to count for as long as its way
 was used anywhere. Only the last answered one of all nodes now does. `CritiqueTest.anOldRequestCountsOnlyUntilAnyNodeHasANewerAnsweredOne` shows it. It costs nothing.
@@ -44,5 +44,6 @@ was used anywhere. Only the last answered one of all nodes now does. `CritiqueTe
 **A stale holder excused another fault.** A tester (a model) paused the holder's stream for 7 s, and promoted a version that scored Infinity, with only a warning. For a promotion, a holder's lag now excuses only lag.
 A rollback still just warns, since it may be the way off that stream. `CritiqueTest.norAnyOtherFaultOfAPromotedVersionButItsLag` shows it. While the holder is stale, a promotion that both would refuse for one reason, such as an unknown key, needs `--accept-refusals`.
 
-**Still open for a holder with a gap.** Its refusal has the same code as a target's own fault, such as a score of Infinity, so that promotion only gets a warning.
-`CritiqueTest.norDoesAHolderThatRefusesForAGap` is expected to fail.
+**So did a holder with a gap.** An engineer (a model) saw that its refusal has the same code as a target's own fault, such as a score of Infinity, so that promotion only got a warning. A refusal now says whether a feature
+lacked history. For a promotion, whatever stops the holder only for now (lag, a gap, a file that is still loading) excuses only its like. `CritiqueTest.norDoesAHolderThatRefusesForAGap` and
+`FreshOrMarkedTest.aHoldersGapExcusesNoFaultOfThePromotedVersion` show it. The cost is that of a stale holder, for as long as the gap is open.

@@ -48,19 +48,23 @@ final class JsonObjects implements AutoCloseable {
     /** It makes a string of the token only if that could matter. */
     private boolean standsForNull(JsonToken token) {
       if (token.isNumeric()) {
-        return (isNaN() || !nulls.numbers().isEmpty()) && nulls.hasNumber(getString(), targetOf(token));
+        return (isNaN() || !nulls.numbers().isEmpty())
+            && nulls.hasNumber(getString(), targetOf(token));
       }
       if (token != JsonToken.VALUE_STRING) {
         return false;
       }
       Nulls.Target target = targetOf(token);
-      return (target != Nulls.Target.TEXT || !nulls.texts().isEmpty()) && nulls.has(getString(), target);
+      return (target != Nulls.Target.TEXT || !nulls.texts().isEmpty())
+          && nulls.has(getString(), target);
     }
 
     /** A fraction that no number field takes, as in a label file, is a double. */
     private Nulls.Target targetOf(JsonToken token) {
       Nulls.Target target = targets.apply(currentName());
-      return target == Nulls.Target.TEXT && token == JsonToken.VALUE_NUMBER_FLOAT ? Nulls.Target.DOUBLE : target;
+      return target == Nulls.Target.TEXT && token == JsonToken.VALUE_NUMBER_FLOAT
+          ? Nulls.Target.DOUBLE
+          : target;
     }
   }
 
@@ -70,14 +74,13 @@ final class JsonObjects implements AutoCloseable {
   /**
    * @param targets by member, what its column makes of a text
    */
-  JsonObjects(InputFile file, Nulls nulls, Function<String, Nulls.Target> targets) throws IOException {
+  JsonObjects(InputFile file, Nulls nulls, Function<String, Nulls.Target> targets)
+      throws IOException {
     input = TextInput.open(file);
     try {
       parser =
           new WithNulls(
-              FACTORY.createParser(ObjectReadContext.empty(), input.bytes()),
-              nulls,
-              targets);
+              FACTORY.createParser(ObjectReadContext.empty(), input.bytes()), nulls, targets);
     } catch (JacksonException e) {
       input.bytes().close();
       throw explain(e);

@@ -1,7 +1,6 @@
 package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.Row;
@@ -38,8 +37,7 @@ final class JsonRowFile extends RowFile {
   }
 
   private JsonObjects open() throws IOException {
-    return new JsonObjects(
-        file, nulls, name -> Nulls.Target.of(reader.cell(name)));
+    return new JsonObjects(file, nulls, name -> Nulls.Target.of(reader.cell(name)));
   }
 
   /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */

@@ -136,7 +136,8 @@ class LabelColumnsTest {
   @Test
   void soItIsInJsonThatHasAllTheDigitsOfADouble() throws IOException {
     String values = "-9.998999999999999773e+02 1.5";
-    write("a.jsonl", "", "{\"borrower_id\": 7, \"event_time\": \"" + AT + "\", \"x\": %s}\n", values);
+    write(
+        "a.jsonl", "", "{\"borrower_id\": 7, \"event_time\": \"" + AT + "\", \"x\": %s}\n", values);
     options = new CsvOptions(null, null, Set.of("-999.9"));
 
     assertThat(column("x")).isEqualTo("null 1.5");

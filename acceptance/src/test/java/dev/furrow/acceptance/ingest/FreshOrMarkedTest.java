@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Cli;
+import dev.furrow.acceptance.Owner;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
@@ -18,9 +19,9 @@ import dev.furrow.client.Reading;
 import dev.furrow.client.Request;
 import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +61,9 @@ class FreshOrMarkedTest {
     assertThat(score.degraded()).isTrue();
     assertThat(score.lagMs()).isGreaterThan(21 * Times.DAY / Times.MILLISECOND);
     assertThat(read(amount).degraded()).isTrue();
+    assertThat(feastLookup(amount).at("/error/message").asString("")).contains("missed a load");
+    assertThat(feastLookup(List.of(1), amount, "idle:_degraded").at("/results/2/values"))
+        .hasToString("[true]");
     assertThat(train(amount, score.asOf()).path("degraded_rows").asInt()).isOne();
 
     publish(LoadRequest.load("idle@v1", new TimeRange(end, NOW)), Payments.events(0, 1, end));
@@ -100,7 +104,6 @@ class FreshOrMarkedTest {
 
   /** That client drops the metadata, so only an error or a value's status reaches its caller. */
   @Test
-  @KnownBug(failsWith = "what Feast's own client sees")
   void aFeastLookupAcrossAnAcceptedGapDoesNotPassForAPlainOne() {
     apply(batchView("holed"));
     TimeRange first = new TimeRange(NOW - 3 * Times.DAY, NOW - 2 * Times.DAY);
@@ -118,6 +121,37 @@ class FreshOrMarkedTest {
     assertThat(answer.at("/results/1/statuses/0").asString(""))
         .as("what Feast's own client sees of %s", answer)
         .isNotEqualTo("PRESENT");
+    assertThat(answer.at("/error/message").asString()).contains(amount, "_degraded");
+
+    JsonNode marked = feastLookup(List.of(1, 2), "holed:_degraded", amount);
+    assertThat(marked.at("/metadata/feature_names"))
+        .hasToString("[\"borrower\",\"_degraded\",\"amount\"]");
+    assertThat(marked.at("/results/1/values")).hasToString("[true,false]");
+    assertThat(marked.at("/results/2/statuses")).hasToString("[\"PRESENT\",\"PRESENT\"]");
+    assertThat(feastLookup(List.of(2), amount).at("/results/1/values")).hasToString("[5]");
+  }
+
+  @Test
+  void aHoldersGapExcusesNoFaultOfThePromotedVersion() {
+    servedBatchView("gapped", NOW);
+    String whole = servedBatchView("whole", NOW);
+    TimeRange earlier = new TimeRange(NOW - 3 * Times.DAY, NOW - 2 * Times.DAY);
+    publish(LoadRequest.load("gapped@v1", earlier), Payments.events(0, 1, earlier.from()));
+    String gap = client.get("/v1/gaps?target=gapped@v1").at("/gaps/0/id").asString();
+    client.post("/v1/gaps/" + gap + "/reopen", Map.of("reason", "the rows are lost"));
+    await()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> client.score(ScoreRequest.of("gapped", EntityKey.of(2))))
+                    .hasMessageContaining("is not available"));
+    Owner owner = new Owner(client);
+    String sound =
+        "features: ['%s']\nmodel: {kind: linear, weights: [1], missing: 0}".formatted(whole);
+    int strict = owner.registerApproved("gapped", sound + "\nunknown_entity: refuse");
+
+    assertThatThrownBy(() -> client.promote("gapped", Promotion.of(strict)))
+        .hasMessageContaining("unknown_entity: refuse");
+    owner.promote("gapped", sound);
   }
 
   @Test
@@ -230,9 +264,13 @@ class FreshOrMarkedTest {
     return client.read(ReadRequest.of(BORROWER, List.of(feature)));
   }
 
-  /** Names the node, since the client would otherwise retry a 503 until its time is up. */
   private static JsonNode feastLookup(String feature) {
-    Object feast = Map.of("features", List.of(feature), "entities", Map.of("borrower", List.of(1)));
+    return feastLookup(List.of(1), feature);
+  }
+
+  /** Names the node, since the client would otherwise retry a 503 until its time is up. */
+  private static JsonNode feastLookup(List<Integer> borrowers, String... features) {
+    Object feast = Map.of("features", List.of(features), "entities", Map.of("borrower", borrowers));
     Request lookup = Request.post("/get-online-features", Body.json(feast));
     return client.send(lookup.onlyTo(URI.create(CLUSTER.nodes().urls().getFirst()))).json();
   }

@@ -52,8 +52,7 @@ final class FeastAnswer {
     FeastAnswer answer = new FeastAnswer(entity, rows, readings);
     int read = 0;
     for (int i = 0; i < names.size(); i++) {
-      answer.add(
-          names.get(i), isMark.test(i) ? marksOf(readings) : valuesOf(readings, read++));
+      answer.add(names.get(i), isMark.test(i) ? marksOf(readings) : valuesOf(readings, read++));
     }
     if (IntStream.range(0, names.size()).noneMatch(isMark)) {
       readings.forEach(FeastAnswer::requirePlain);

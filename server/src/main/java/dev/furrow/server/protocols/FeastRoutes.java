@@ -104,7 +104,9 @@ public final class FeastRoutes {
         row ->
             reading.readFresh(
                 new Reading.Query(keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row)),
-        readings -> FeastAnswer.ofReadings(entity, rows, names, i -> !refs.contains(asked.get(i)), readings));
+        readings ->
+            FeastAnswer.ofReadings(
+                entity, rows, names, i -> !refs.contains(asked.get(i)), readings));
   }
 
   /** A view may have a feature of that name itself. */

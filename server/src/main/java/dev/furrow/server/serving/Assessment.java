@@ -32,6 +32,15 @@ record Assessment(
     Feeds.Lag feeds) {
   record Answer(Decision decision, byte[] body) {}
 
+  /** The refusal for a feature that lacks history, which says nothing of the version itself. */
+  static final class NotAvailable extends FurrowException {
+    private static final long serialVersionUID = 1;
+
+    NotAvailable(String message) {
+      super(ErrorCode.REFUSED, message);
+    }
+  }
+
   Assessment(
       Timeline timeline,
       Catalog catalog,
@@ -159,7 +168,7 @@ record Assessment(
           gap != null
               ? gap.describe()
               : "its history does not cover its window; see `furrow table`";
-      throw FurrowException.refused(
+      throw new NotAvailable(
           "%s is not available at %s: %s".formatted(ref, Times.format(asOf), why));
     }
   }

@@ -33,8 +33,8 @@ final class Critique {
   private final Map<String, String> refusals = new LinkedHashMap<>();
   private final Map<String, String> warnings = new LinkedHashMap<>();
 
-  /** The target's own refusals of what the holder is too stale to answer. */
-  private final Map<String, String> hiddenByLag = new LinkedHashMap<>();
+  /** The target's own refusals of what the holder can't answer for now, as for lag or a gap. */
+  private final Map<String, String> hidden = new LinkedHashMap<>();
 
   private final Set<String> untriedCallers = new TreeSet<>();
   private long triedShards;
@@ -166,13 +166,13 @@ final class Critique {
     }
   }
 
-  /** A rollback may be the way off a stale holder, so what that hides is only a warning. */
+  /** A rollback may be the way off such a holder, so what that hides is only a warning. */
   Rehearsal rehearsal() {
-    return rehearsal(lines(refusals), lines(warnings, hiddenByLag));
+    return rehearsal(lines(refusals), lines(warnings, hidden));
   }
 
   Rehearsal ofPromotion() {
-    return rehearsal(lines(refusals, hiddenByLag), lines(warnings));
+    return rehearsal(lines(refusals, hidden), lines(warnings));
   }
 
   private Rehearsal rehearsal(List<String> refused, List<String> warned) {
@@ -200,8 +200,8 @@ final class Critique {
       String line = "version %d would refuse requests%s".formatted(cast.target(), whose);
       if (take.holder() == null || (isAboutInputs(refusal) && !isAboutInputs(take.holder()))) {
         add(refusals, subject, refusal, line);
-      } else if (take.holder().code() == ErrorCode.STALE && refusal.code() != ErrorCode.STALE) {
-        add(hiddenByLag, subject, refusal, line + ", for which the holder is stale");
+      } else if (take.holder().passes() && !refusal.resembles(take.holder())) {
+        add(hidden, subject, refusal, line + ", which the holder can't answer for now");
       } else {
         add(warnings, subject, refusal, line + ", as the holder does");
       }

@@ -76,7 +76,23 @@ final class Stage {
    */
   record Order(long time, Purpose purpose, List<Cast> casts) {}
 
-  record Refusal(ErrorCode code, String message) {}
+  /**
+   * @param lacksHistory whether a feature was not available, as across a gap
+   */
+  record Refusal(ErrorCode code, String message, boolean lacksHistory) {
+    Refusal(ErrorCode code, String message) {
+      this(code, message, false);
+    }
+
+    /** Whether it comes of a passing state, and so leaves open if the request is sound. */
+    boolean passes() {
+      return code.retryable() || lacksHistory;
+    }
+
+    boolean resembles(Refusal other) {
+      return code == other.code && lacksHistory == other.lacksHistory;
+    }
+  }
 
   /**
    * How each version took a shard as a whole, a caller's request, or with neither, being loaded.
@@ -334,7 +350,7 @@ final class Stage {
           evaluators.ofWorker());
       return null;
     } catch (FurrowException e) {
-      return new Refusal(e.code(), Refusals.withoutValues(e));
+      return new Refusal(e.code(), Refusals.withoutValues(e), e instanceof Assessment.NotAvailable);
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.furrow.server.serving;
 
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.awaitility.Awaitility.await;
 
 class CallKeepingTest {
   @TempDir Path folder;
@@ -25,7 +25,9 @@ class CallKeepingTest {
     try (var _ = new CallKeeping(folder, calls, failingOnce())) {
       calls.note(new Question("risk", "web", request, null), 0);
 
-      await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(folder.resolve("recent-calls")));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.exists(folder.resolve("recent-calls")));
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Rehearsal;
-import dev.furrow.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,13 +24,15 @@ class CritiqueTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the target's own fault")
   void norDoesAHolderThatRefusesForAGap() {
-    Stage.Refusal gap = new Stage.Refusal(ErrorCode.REFUSED, "payments has a gap");
+    Stage.Refusal gap = new Stage.Refusal(ErrorCode.REFUSED, "payments has a gap", true);
     Stage.Refusal fault = new Stage.Refusal(ErrorCode.REFUSED, "the score is Infinity");
     Stage.Take take = new Stage.Take(null, new Stage.Way("web", 0), 1, true, gap, fault);
 
     assertThat(weigh(1, take).ofPromotion().refusals()).as("the target's own fault").hasSize(1);
+    assertThat(weigh(1, take).rehearsal().refusals()).as("of a rollback").isEmpty();
+    Stage.Take alike = new Stage.Take(null, new Stage.Way("web", 0), 1, true, gap, gap);
+    assertThat(weigh(1, alike).ofPromotion().refusals()).isEmpty();
   }
 
   @Test
