@@ -16,6 +16,7 @@ import dev.furrow.testing.SmallHeap;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -91,6 +92,27 @@ class BusyEntityTest {
                 : slice.to() - slice.from();
       }
       assertThat(visible).isEqualTo(CROWD + 1000);
+    }
+  }
+
+  @Test
+  void aLookAtOneWideRowDoesNotUnpackItsNeighbours(@TempDir Path folder) {
+    TestLoads loads = new TestLoads();
+    try (Storage storage = new Storage(1 << 30, 1, SegmentHook.NONE)) {
+      ShardStore store = storage.open(folder, loads, _ -> {});
+      write(store, Shape.WIDE, LoadState.STREAMED);
+      store.flush().join();
+      Sight sight = Sight.at(store.readableAt(), loads);
+      List<RowVersion> found = new ArrayList<>();
+      store.history(TABLE, ENTITY, new TimeRange(7, 8), sight, found::add);
+      ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+      long before = threads.getCurrentThreadAllocatedBytes();
+      store.history(TABLE, ENTITY, new TimeRange(9, 10), sight, found::add);
+      long unpacked = threads.getCurrentThreadAllocatedBytes() - before;
+
+      assertThat(found).extracting(row -> row.value(0)).containsExactly(7L, 9L);
+      assertThat(unpacked).isLessThan(12L * Shape.WIDE.fields * Long.BYTES);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Holds each way of reading one table against the model. */
@@ -55,6 +56,17 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
         .isSortedAccordingTo(
             Comparator.comparing((RowVersion row) -> new Identity(row.eventTime(), row.id()))
                 .thenComparingLong(RowVersion::acceptedAt));
+    if (!all.isEmpty()) {
+      long from = all.get(all.size() / 3).eventTime();
+      TimeRange middle = new TimeRange(from, all.get(all.size() / 2).eventTime() + 1);
+      List<RowVersion> some = new ArrayList<>();
+      store.history(table, entity, middle, sight, some::add);
+      Function<RowVersion, List<Object>> told =
+          row -> List.of(Seen.of(row), row.id(), row.acceptedAt(), row.standing());
+      assertThat(some.stream().map(told).toList())
+          .isEqualTo(
+              all.stream().filter(row -> middle.contains(row.eventTime())).map(told).toList());
+    }
     all.removeIf(row -> row.standing() != RowVersion.Standing.CURRENT);
     Map<Identity, Version> winners = model.winners(entity, sight);
     assertThat(all.stream().map(Seen::of).toList())

@@ -16,16 +16,16 @@ public final class RowMerge {
   private static final int BATCH_BYTES = 512 << 10;
 
   /** Older blocks first on a tie, which tends to leave the rows sorted already. */
-  private static final Comparator<BlockView> BY_MIN_TIME =
+  private static final Comparator<Input> BY_MIN_TIME =
       (a, b) ->
-          a.minTime != b.minTime
-              ? Long.compare(a.minTime, b.minTime)
-              : Integer.compare(b.index, a.index);
+          a.block.minTime != b.block.minTime
+              ? Long.compare(a.block.minTime, b.block.minTime)
+              : Integer.compare(b.block.index, a.block.index);
 
   private final BlockSet blocks;
   private final int width;
   private final LongUnaryOperator notBefore;
-  private final List<BlockView> inputs = new ArrayList<>();
+  private final List<Input> inputs = new ArrayList<>();
   private final ObjectHeapPriorityQueue<Head> heads = new ObjectHeapPriorityQueue<>(Head::compare);
   private final PackedColumns parsed = new PackedColumns();
   private Rows rows = new Rows();
@@ -34,9 +34,13 @@ public final class RowMerge {
   private int nextInput;
   private boolean isSplit;
 
+  /** The rows {@code [from, to)} of a block. */
+  private record Input(BlockView block, int from, int to) {}
+
   /** A block's next row, with enough of it to find its place while the block is not in memory. */
   private static final class Head {
     final BlockView block;
+    final int end;
     final long notBefore;
     int row;
     long time;
@@ -44,8 +48,9 @@ public final class RowMerge {
     byte @Nullable [] textId;
     long accepted;
 
-    Head(BlockView block, long notBefore) {
-      this.block = block;
+    Head(Input input, long notBefore) {
+      this.block = input.block;
+      this.end = input.to;
       this.notBefore = notBefore;
     }
 
@@ -105,8 +110,15 @@ public final class RowMerge {
   }
 
   public void add(BlockView block) {
-    inputs.add(block);
-    inputBytes += block.rows * rowBytes() + block.bytes();
+    add(block, 0, block.rows);
+  }
+
+  /** Only the rows {@code [from, to)}, since unpacking the others of a wide block takes long. */
+  public void add(BlockView block, int from, int to) {
+    if (from < to) {
+      inputs.add(new Input(block, from, to));
+      inputBytes += (to - from) * rowBytes() + block.bytes();
+    }
   }
 
   /** Reads the next batch, unless every row has been read. */
@@ -140,7 +152,8 @@ public final class RowMerge {
 
   private void sortAll() {
     for (; nextInput < inputs.size(); nextInput++) {
-      rows.append(inputs.get(nextInput));
+      Input input = inputs.get(nextInput);
+      rows.append(input.block.columns(), input.from, input.to, input.block.logOrder());
     }
     rows.sort();
   }
@@ -158,10 +171,10 @@ public final class RowMerge {
   /** Opens each block that may have the next row. */
   private void openDue() {
     while (nextInput < inputs.size()
-        && (heads.isEmpty() || inputs.get(nextInput).minTime <= heads.first().time)) {
-      BlockView block = inputs.get(nextInput++);
-      heads.enqueue(
-          new Head(block, notBefore.applyAsLong(block.loadId)).moveTo(block.peek(parsed), 0));
+        && (heads.isEmpty() || inputs.get(nextInput).block.minTime <= heads.first().time)) {
+      Input input = inputs.get(nextInput++);
+      Head head = new Head(input, notBefore.applyAsLong(input.block.loadId));
+      heads.enqueue(head.moveTo(input.block.peek(parsed), input.from));
     }
   }
 
@@ -169,14 +182,14 @@ public final class RowMerge {
   private void takeFrom(Head least, long most) {
     long rival = heads.isEmpty() ? Long.MAX_VALUE : heads.first().time;
     if (nextInput < inputs.size()) {
-      rival = Math.min(rival, inputs.get(nextInput).minTime);
+      rival = Math.min(rival, inputs.get(nextInput).block.minTime);
     }
     BlockView block = least.block;
     Columns columns = block.peek(parsed);
-    int limit = (int) Math.min(block.rows, least.row + most);
+    int limit = (int) Math.min(least.end, least.row + most);
     int end = columns.firstRowFrom(rival, least.row + 1, limit);
     rows.append(columns, least.row, end, block.logOrder());
-    if (end < block.rows) {
+    if (end < least.end) {
       heads.enqueue(least.moveTo(columns, end));
     }
   }

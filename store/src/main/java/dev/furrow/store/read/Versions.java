@@ -8,6 +8,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.RowVersion.Standing;
 import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowMerge;
 import dev.furrow.store.block.Rows;
@@ -47,22 +48,21 @@ final class Versions {
     visibility.focus(blocks);
     merge.reset();
     for (int i = 0; i < blocks.size(); i++) {
-      merge.add(blocks.get(i));
+      BlockView block = blocks.get(i);
+      merge.add(block, block.firstRowFrom(range.from()), block.firstRowFrom(range.to()));
     }
     to = 0;
   }
 
   /** Moves to the first piece of the next identity. Call it after the last piece of one. */
   boolean nextIdentity() {
-    do {
-      if (to == rows().size()) {
-        if (!merge.next()) {
-          return false;
-        }
-        to = 0;
+    if (to == rows().size()) {
+      if (!merge.next()) {
+        return false;
       }
-      takePieceFrom(to);
-    } while (!range.contains(time()));
+      to = 0;
+    }
+    takePieceFrom(to);
     return true;
   }
 
