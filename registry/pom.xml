@@ -13,9 +13,5 @@
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-catalog</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.furrow</groupId>
-      <artifactId>furrow-testing</artifactId>
-    </dependency>
   </dependencies>
 </project>
