@@ -42,5 +42,21 @@ The remembered entry's time alone would not do: logs are compared by term and in
 `OutgrownDisksTest.twoDisksFromBeforeTheRegistryGrewElectNobody` shows both cases, and the `outgrown` model finds two leaders in 5 steps without the rule.
 It costs an optional field in the feed, the answer and the file `seen`. A start beside a lost disk takes a second longer if any node is frozen.
 
-No gate can help if every node that answers is as old as the two, or empty: a founder that was retired while it was down, say. To them that is the same as
-a cluster of three after a power cut. The other nodes stop when they meet that registry. The class's other test shows it, and is expected to fail.
+## A founder that missed the growth
+
+If the third founder was retired while it was down, no disk of the three is gone, and each finds the other two as it remembers them. This was put down as beyond any gate.
+An engineer (a model) checked that claim, and found that it held only while every newer node is down too. With a newer member up, and even calling at their gates, the three
+still elected a leader and served the old state. They asked nobody but each other. So the manual's advice, to start restored disks last, did not help.
+
+A member that sees no working registry now listens for a second after its start, in which other nodes' heartbeats and questions make them known. Before it opens, it asks every node that it
+knows. A member that a working registry feeds does neither, and goes by the members that it was told.
+
+`OutgrownDisksTest.twoSuchDisksAndAFounderThatMissedTheGrowthHeedANewerMemberThatWaits` fails without it. That test starts the founder last, so that it needs no timing. Starting all
+three at once failed before and passed after, in one run each.
+
+**Cost.** After most members have restarted, the registry is back up to a second later, and one more if a node is frozen. A rolling restart takes no longer.
+
+**Still open.** No node that knows better may be within reach. Take a cluster of three that had a power cut, and one that grew, retired a founder that was down, and then had the other two put back on disks from before.
+The three founders have the same bytes and get the same messages in both. The first must come back with no operator, so the second does too.
+Refusing to retire a founder that is down would not help, since its disk can be put back as well, and a dead machine could then never be replaced.
+The newer nodes stop when they meet that registry. `twoSuchDisksAndAFounderThatMissedTheGrowthLoseNothing` shows it, and is expected to fail.

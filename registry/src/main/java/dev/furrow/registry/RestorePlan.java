@@ -29,7 +29,13 @@ public final class RestorePlan {
     changes = backup.asChanges().stream().flatMap(RestorePlan::withoutOldNodes).toList();
     last =
         new Command.RestoreCluster(
-            create, backup.cluster(), time, positions, /* thorough= */ true, /* ofNewModels= */ true, answers);
+            create,
+            backup.cluster(),
+            time,
+            positions,
+            /* thorough= */ true,
+            /* ofNewModels= */ true,
+            answers);
   }
 
   private static Stream<Change> withoutOldNodes(Change change) {

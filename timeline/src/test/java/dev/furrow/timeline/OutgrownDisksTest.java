@@ -63,30 +63,55 @@ class OutgrownDisksTest {
     }
   }
 
+  /** Their disks have never heard of the newer member, so they know of it only by its calls. */
+  @Test
+  void twoSuchDisksAndAFounderThatMissedTheGrowthHeedANewerMemberThatWaits() throws Exception {
+    try (var cluster = new TestCluster(root, 3)) {
+      growWithoutAFounderAndRestoreTheOthers(cluster);
+      List<TestNode> restored = Stream.of("n1", "n2").map(cluster::start).toList();
+      AtomicInteger rounds = new AtomicInteger();
+      cluster.filter(
+          (from, to, type) ->
+              !(from.equals("n4") && to.equals("n5") && type.equals(Messages.INQUIRE))
+                  || rounds.incrementAndGet() > 0);
+      cluster.start("n4");
+      await().atMost(PATIENCE).until(() -> rounds.get() > 5);
+
+      cluster.start("n3");
+
+      TestCluster.assertNoneLeads(cluster.nodes());
+      Stream.of("n5", "n6").forEach(cluster::start);
+      assertThat(restored.getFirst().awaitCurrent().notes()).containsExactly("kept");
+    }
+  }
+
   /** To these three, it is a cluster of three after a power cut. */
   @Test
   @KnownBug(failsWith = "kept")
   void twoSuchDisksAndAFounderThatMissedTheGrowthLoseNothing() throws Exception {
-    try (var cluster = new TestCluster(root, 3).startAll()) {
-      cluster.awaitOpenGates();
-      cluster.stopAll();
-      Path first = cluster.backUp("n1");
-      Path second = cluster.backUp("n2");
-      cluster.startAll().awaitOpenGates();
-      cluster.stop("n3");
-      List<String> newer = List.of("n4", "n5", "n6");
-      newer.forEach(name -> cluster.start(name).awaitCurrent());
-      cluster.node("n1").drain("n3");
-      cluster.awaitVoters("n1", "n2", "n4", "n5", "n6");
-      cluster.node("n1").noteInTheEnd("kept");
-      cluster.stopAll();
+    try (var cluster = new TestCluster(root, 3)) {
+      growWithoutAFounderAndRestoreTheOthers(cluster);
 
-      cluster.restore("n1", first);
-      cluster.restore("n2", second);
       Stream.of("n1", "n2", "n3").forEach(cluster::start);
 
       assertThat(cluster.node("n1").awaitCurrent().notes()).containsExactly("kept");
     }
+  }
+
+  private static void growWithoutAFounderAndRestoreTheOthers(TestCluster cluster) throws Exception {
+    cluster.startAll().awaitOpenGates();
+    cluster.stopAll();
+    Path first = cluster.backUp("n1");
+    Path second = cluster.backUp("n2");
+    cluster.startAll().awaitOpenGates();
+    cluster.stop("n3");
+    Stream.of("n4", "n5", "n6").forEach(name -> cluster.start(name).awaitCurrent());
+    cluster.node("n1").drain("n3");
+    cluster.awaitVoters("n1", "n2", "n4", "n5", "n6");
+    cluster.node("n1").noteInTheEnd("kept");
+    cluster.stopAll();
+    cluster.restore("n1", first);
+    cluster.restore("n2", second);
   }
 
   private static boolean hasNoSeatOnDisk(Path folder) throws IOException {

@@ -46,7 +46,7 @@ public final class Member implements AutoCloseable {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A registry that has outgrown its founders calls a node that is down four times a second. */
+  /** Nodes that joined after this disk's time make themselves known several times a second. */
   private static final long LISTENING_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** What the rest of the node knows and does for its member. */
@@ -72,7 +72,7 @@ public final class Member implements AutoCloseable {
   private final MemberDisk disk;
   private final DiskOverride override;
   private final List<String> foundingMembers;
-  private final long foundsFrom = System.nanoTime() + LISTENING_NANOS;
+  private final long listensUntil = System.nanoTime() + LISTENING_NANOS;
   private final Loop loop = new Loop("registry-seat");
   private final ExecutorService raftCalls =
       Executors.newCachedThreadPool(
@@ -211,8 +211,12 @@ public final class Member implements AutoCloseable {
     return replica == null ? RESTING_STEP : STEP;
   }
 
+  private boolean isListening() {
+    return System.nanoTime() - listensUntil < 0 && !host.registryIsWorking();
+  }
+
   private Duration seekFoundersSeat() throws IOException {
-    if (System.nanoTime() - foundsFrom < 0) {
+    if (isListening()) {
       return STEP;
     }
     Map<String, DiskReport> reports = inquiries.ask(foundingMembers, null);
@@ -267,6 +271,9 @@ public final class Member implements AutoCloseable {
     RecoveryGate gate = group.gate();
     if (!gate.isOpen()) {
       gatedAt = System.nanoTime();
+      if (isListening()) {
+        return false;
+      }
       askAt(gate, group.history());
     }
     if (gate.isOpen()) {
@@ -289,14 +296,17 @@ public final class Member implements AutoCloseable {
     List<Voter> awaited = gate.awaited();
     long bid = inquiries.bid();
     Map<String, DiskReport> reports = inquiries.ask(nodesOf(awaited), self());
-    if (DiskReport.answersOf(awaited, reports, history).containsValue(Standing.NOTHING)) {
-      // That voter may have been replaced long ago, which any node may know.
+    Map<Voter, Standing> answers = DiskReport.answersOf(awaited, reports, history);
+    boolean aboutToOpen = answers.size() == awaited.size();
+    if (answers.containsValue(Standing.NOTHING) || (aboutToOpen && !host.registryIsWorking())) {
+      // These voters may have been replaced long ago, which any node may know.
       reports.putAll(inquiries.ask(everyNode(), self()));
     }
     if (inquiries.bid() != bid) {
       gate.forgetAnswers();
       return;
     }
+    reports.put(local.name(), report());
     DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
     DiskReport.standingsIn(reports, history).forEach(gate::overhear);
     DiskReport.answersOf(awaited, reports, history).forEach(gate::hear);
