@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view's deletion holds until its entity is back. {@link DeletionModelTest} has the rule. */
@@ -48,10 +49,11 @@ class DeletedRowsTest {
   }
 
   @Test
-  void onlyALaterRecordOfItsPartitionFollowsATombstone() {
-    stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+  void onlyALaterRecordFollowsATombstone() {
+    stream(record(10, 5, 0, 1), tombstone(50, 2));
     expect(null);
-    stream(record(10, 6, 1, 3));
+    // It waited in the partition that the entity had before the topic grew.
+    stream(stamped(10, 6, Stamp.of(Stamp.Kind.RECORD, 10, Stamp.key(1))));
     expect(null);
     stream(row(10, 7));
     expect(null);
@@ -59,7 +61,7 @@ class DeletedRowsTest {
     expect(8L);
     stream(row(10, 9));
     expect(9L);
-    stream(nulls(40, Stamp.tombstone(0, 4)));
+    stream(tombstone(40, 4));
     expect(null);
   }
 
@@ -67,7 +69,7 @@ class DeletedRowsTest {
   void manyDeletionsInOneInstantKeepTheirOrder() {
     Written[] rows = new Written[200];
     for (int i = 0; i < rows.length; i++) {
-      rows[i] = i % 2 == 0 ? record(10, i, 0, i) : nulls(50 + i, Stamp.tombstone(0, i));
+      rows[i] = i % 2 == 0 ? record(10, i, 0, i) : tombstone(50 + i, i);
     }
     stream(rows);
     expect(null);
@@ -78,7 +80,7 @@ class DeletedRowsTest {
   @Test
   void aLoadThatEndsEarlierHasNoSayButALaterPatchHas() {
     stream(row(10, 5));
-    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
     expect(null);
     stream(row(10, 6));
@@ -93,18 +95,18 @@ class DeletedRowsTest {
   void theDeletionOfARowSparesALaterOneThatAnotherReaderStoredJustBefore() {
     stream(row(10, 5));
     stream(row(40, 6));
-    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     expect(6L);
     batch(Kind.LOAD, new TimeRange(0, 45), row(10, 5), row(40, 6));
     expect(6L);
-    stream(nulls(40, Times.NEVER), nulls(51, Stamp.ROW_DELETED));
-    stream(nulls(10, Times.NEVER), nulls(52, Stamp.ROW_DELETED));
+    stream(nulls(40, Times.NEVER), nulls(51, rowDeleted()));
+    stream(nulls(10, Times.NEVER), nulls(52, rowDeleted()));
     expect(null);
   }
 
   @Test
   void aLoadCorrectsOrRemovesARowThatCameBackBeforeItWasPublished() {
-    stream(nulls(50, Stamp.tombstone(0, 2)), record(10, 5, 0, 3));
+    stream(tombstone(50, 2), record(10, 5, 0, 3));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 6));
     expect(6L);
     batch(Kind.LOAD, new TimeRange(0, 20));
@@ -113,7 +115,7 @@ class DeletedRowsTest {
 
   @Test
   void aDeletionThatALoadOverruledStaysSoUnderLaterBatches() {
-    stream(row(10, 5), nulls(50, Stamp.tombstone(0, 2)));
+    stream(row(10, 5), tombstone(50, 2));
     batch(Kind.LOAD, new TimeRange(0, 60), row(10, 5));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 6));
     expect(6L);
@@ -125,16 +127,16 @@ class DeletedRowsTest {
   void aRowThatALoadRemovedDoesNotComeBackWithADeletion() {
     stream(row(15, 4));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
-    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     expect(null);
   }
 
   @Test
   void aLaterRowOfSuchALoadOutlivesTheDeletionOfARowButNotOfItsEntity() {
-    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5), row(15, 6));
     expect(6L);
-    stream(nulls(10, Times.NEVER), nulls(51, Stamp.entityDeleted(0, 1)));
+    stream(nulls(10, Times.NEVER), nulls(51, stamp(Stamp.Kind.ENTITY_DELETED, 0, 1)));
     expect(null);
   }
 
@@ -143,9 +145,9 @@ class DeletedRowsTest {
   void aLaterLoadOfOtherTimesDoesNotBringTheRowBack(boolean byTombstone) {
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
     if (byTombstone) {
-      stream(nulls(50, Stamp.tombstone(0, 2)));
+      stream(tombstone(50, 2));
     } else {
-      stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+      stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     }
     batch(Kind.LOAD, new TimeRange(20, 60));
     expect(null);
@@ -157,7 +159,7 @@ class DeletedRowsTest {
 
   @Test
   void aSnapshotRemovesARowThatCameBackBeforeItsEndButNotALaterOne() {
-    stream(nulls(50, Stamp.tombstone(0, 2)), record(10, 5, 0, 3));
+    stream(tombstone(50, 2), record(10, 5, 0, 3));
     batch(Kind.LOAD, new TimeRange(0, harness.tick(1)));
     expect(null);
     stream(record(10, 6, 0, 4));
@@ -174,25 +176,30 @@ class DeletedRowsTest {
 
   @Test
   void aRowThatComesBackDatedBeforeTheDeletedOneCounts() {
-    stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+    stream(record(10, 5, 0, 1), tombstone(50, 2));
     stream(record(9, 6, 0, 3));
     expect(6L);
   }
 
   @Test
-  @KnownBug(failsWith = "the unkeyed row that came back with an earlier time")
-  void soDoesOneWithoutItsEntityForAKey() {
-    stream(row(10, 5));
-    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
-    stream(row(9, 6));
-    assertThat(valueAt(harness.now))
-        .as("the unkeyed row that came back with an earlier time")
-        .isEqualTo(6L);
+  void soDoesOneWithTheDeletedRowsKeyThoughThatIsNotItsEntity() {
+    stream(record(10, 5, 0, 1));
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
+    stream(record(5, 4, 1, 3));
+    expect(null);
+    stream(row(6, 4));
+    expect(null);
+    stream(record(9, 6, 0, 4));
+    expect(6L);
+    stream(nulls(9, Times.NEVER), nulls(51, rowDeleted()));
+    expect(null);
+    stream(record(8, 7, 0, 5));
+    expect(7L);
   }
 
   @Test
   void anOldDaysLoadDoesNotBringBackWhatASnapshotLacked() {
-    stream(row(10, 5), nulls(50, Stamp.tombstone(0, 2)));
+    stream(row(10, 5), tombstone(50, 2));
     batch(Kind.LOAD, new TimeRange(0, 60));
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
     expect(null);
@@ -200,43 +207,48 @@ class DeletedRowsTest {
 
   @Test
   void aRecordOfAnEarlierTopicDoesNotFollowATombstone() {
-    stream(record(10, 5, 0, 50), nulls(50, Stamp.tombstone(0, 51)));
-    stream(record(10, 5, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
+    stream(record(10, 5, 0, 50), tombstone(50, 51));
+    stream(record(10, 5, 0, 1), tombstone(50, 2));
     expect(null);
   }
 
   /** The topic was recreated after the tombstone, so its offsets began again. */
-  @Test
-  @KnownBug(failsWith = "the row that came back in the new topic")
-  void butOneOfALaterTopicDoes() {
-    stream(record(10, 5, 0, 50), nulls(50, Stamp.tombstone(0, 51)));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void butOneOfALaterTopicDoes(int partition) {
+    stream(record(10, 5, 0, 50), tombstone(50, 51));
     expect(null);
-    stream(record(10, 6, 0, 1));
-    assertThat(valueAt(harness.now)).as("the row that came back in the new topic").isEqualTo(6L);
+    stream(record(10, 6, partition, 1));
+    expect(6L);
   }
 
-  @Test
-  @KnownBug(failsWith = "the load that overtook the returning row")
-  void aReturningRowThatIsOnItsWayDoesNotUndoALoad() {
-    stream(record(10, 4, 0, 1), nulls(50, Stamp.tombstone(0, 2)));
-    // No load has overtaken it when the reader takes it, so it is not stamped as late.
-    Written taken = record(10, 5, 0, 3);
-    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 6));
+  @ParameterizedTest
+  @EnumSource(names = {"LOAD", "PATCH"})
+  void aReturningRowThatIsOnItsWayDoesNotUndoABatchButALaterOneDoes(Kind kind) {
+    stream(record(10, 4, 0, 1), tombstone(50, 2));
+    harness.tick(Times.SECOND);
+    Written taken = record(10, 5, 0, 0);
+    batch(kind, kind == Kind.LOAD ? new TimeRange(0, 20) : TimeRange.ALL, row(10, 6));
     stream(taken);
-    assertThat(valueAt(harness.now)).as("the load that overtook the returning row").isEqualTo(6L);
+    expect(6L);
+
+    stream(tombstone(51, 3));
+    harness.tick(Times.SECOND);
+    stream(record(10, 7, 0, 0));
+    expect(7L);
   }
 
   @Test
   void aPatchTakesADeletionBack() {
     batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
-    stream(nulls(50, Stamp.tombstone(0, 2)));
+    stream(tombstone(50, 2));
     batch(Kind.PATCH, TimeRange.ALL, row(50, 0).retracted());
     expect(5L);
   }
 
   @Test
   void aLoadPastADeletionIsNotSaidToRemoveItsRepetition() {
-    stream(nulls(10, Times.NEVER), nulls(50, Stamp.ROW_DELETED));
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     long load = harness.loads.begin(TABLE, Kind.LOAD, new TimeRange(20, 60), null);
     assertThat(harness.store.compare(TABLE, load, harness.sight()).removed()).isZero();
   }
@@ -245,8 +257,25 @@ class DeletedRowsTest {
     return Written.row(1, time, 0L, value);
   }
 
-  private static Written record(long time, long value, int partition, long offset) {
-    return new Written(ENTITY, time, 0L, false, Stamp.record(partition, offset), List.of(value));
+  /** One that is written now. {@code place} orders the records of an instant. */
+  private Written record(long time, long value, int key, long place) {
+    return stamped(time, value, stamp(Stamp.Kind.RECORD, key, place));
+  }
+
+  private Written tombstone(long time, long place) {
+    return nulls(time, stamp(Stamp.Kind.TOMBSTONE, 0, place));
+  }
+
+  private long rowDeleted() {
+    return stamp(Stamp.Kind.ROW_DELETED, 0, 0);
+  }
+
+  private long stamp(Stamp.Kind kind, int key, long place) {
+    return Stamp.of(kind, harness.now + place * Times.MILLISECOND, Stamp.key(key));
+  }
+
+  private static Written stamped(long time, long value, long stamp) {
+    return new Written(ENTITY, time, 0L, false, stamp, List.of(value));
   }
 
   private static Written nulls(long time, long stamp) {

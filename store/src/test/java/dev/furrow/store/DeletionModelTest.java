@@ -87,25 +87,34 @@ class DeletionModelTest {
   private Long expected(List<Event> all) {
     List<Event> history =
         all.stream().filter(e -> !(e instanceof Batch b && reverted.contains(b.id))).toList();
-    Map.Entry<Long, Long> usual = latest(history);
-    for (int i = history.size() - 1; i >= 0; i--) {
+    Map.Entry<Long, Long> row = latest(history);
+    int first = history.size() - 1;
+    while (first >= 0 && !(history.get(first) instanceof Delete delete && hits(delete, row))) {
+      first--;
+    }
+    // A later deletion may be of the very row that came back.
+    for (int i = first; i >= 0 && i < history.size(); i++) {
       if (history.get(i) instanceof Delete delete
-          && (usual == null
-              || usual.getKey() <= (delete.wholeEntity ? delete.writtenAt : delete.rowTime))) {
-        List<Event> since = history.subList(i + 1, history.size());
-        long backAt =
-            IntStream.range(0, since.size())
-                .filter(first -> startsWithAReturn(since.subList(first, since.size()), delete))
-                .mapToLong(first -> since.get(first).at())
-                .findFirst()
-                .orElse(Times.NEVER);
-        usual =
-            latest(
-                since.stream().filter(e -> e.at() >= backAt && isKnownAfter(e, delete)).toList());
-        break;
+          && (i == first || row != null)
+          && hits(delete, row)) {
+        row = latestAfter(delete, history.subList(i + 1, history.size()));
       }
     }
-    return usual == null ? null : usual.getValue();
+    return row == null ? null : row.getValue();
+  }
+
+  private static boolean hits(Delete delete, Map.Entry<Long, Long> row) {
+    return row == null || row.getKey() <= (delete.wholeEntity ? delete.writtenAt : delete.rowTime);
+  }
+
+  private static Map.Entry<Long, Long> latestAfter(Delete delete, List<Event> since) {
+    long backAt =
+        IntStream.range(0, since.size())
+            .filter(first -> startsWithAReturn(since.subList(first, since.size()), delete))
+            .mapToLong(first -> since.get(first).at())
+            .findFirst()
+            .orElse(Times.NEVER);
+    return latest(since.stream().filter(e -> e.at() >= backAt && isKnownAfter(e, delete)).toList());
   }
 
   /** A row that a later load past the deletion has replaced or removed is no return. */
@@ -211,16 +220,17 @@ class DeletionModelTest {
         long value = random.nextBoolean() ? offset : 0;
         // An HTTP row has no order with the records of its instant, so it gets one of its own.
         boolean stamped = isKeyed && (count > 1 || random.nextBoolean());
-        long stamp = stamped ? Stamp.record(0, offset) : Times.NEVER;
+        long stamp = stamped ? stamp(Stamp.Kind.RECORD, i + 1, true) : Times.NEVER;
         rows.add(written(entity, time, stamp, value));
         history.add(new Insert(at, time, value, stamped));
       } else if (isKeyed && random.nextBoolean()) {
-        rows.add(written(entity, clock, Stamp.tombstone(0, offset), null));
+        rows.add(written(entity, clock, stamp(Stamp.Kind.TOMBSTONE, i + 1, true), null));
         history.add(new Delete(at, clock, Times.NEVER, true));
       } else {
         // As the topic's reader writes it, which nulls an entity's later rows too.
         long time = oldTime();
-        long stamp = isKeyed ? Stamp.entityDeleted(0, offset) : Stamp.ROW_DELETED;
+        long stamp =
+            stamp(isKeyed ? Stamp.Kind.ENTITY_DELETED : Stamp.Kind.ROW_DELETED, i + 1, isKeyed);
         if (history.stream().anyMatch(e -> e instanceof Insert r && r.at == at && r.time > time)) {
           continue;
         }
@@ -230,6 +240,12 @@ class DeletionModelTest {
         history.add(new Delete(at, clock, time, isKeyed));
       }
     }
+  }
+
+  /** {@code place} orders the records of an instant, which count as written at that instant. */
+  private long stamp(Stamp.Kind kind, int place, boolean hasKey) {
+    long writtenAt = harness.now + place * Times.MILLISECOND;
+    return Stamp.of(kind, writtenAt, hasKey ? Stamp.key(0) : Stamp.NO_KEY);
   }
 
   private void batch(TimeRange range) {

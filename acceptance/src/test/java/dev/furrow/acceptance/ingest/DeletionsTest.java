@@ -10,13 +10,13 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A deleted value is gone, or else no answer passes for plain. */
@@ -149,6 +149,52 @@ class DeletionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletedRowIsBackUnderItsKeyWithAnEarlierTimeButNoOlderRowIs(boolean isReadAtOnce) {
+    try (TestTopic topic = KAFKA.topic("redated_" + isReadAtOnce, 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      long time = hourAgo + Times.MINUTE;
+      topic.sendKeyed("Struct{id=1}", Limits.row(0, time - 1, "'note':'','amount':0"));
+      for (int round = 0; round < 2; round++) {
+        topic.sendKeyed("Struct{id=1}", Limits.row(0, time, "'note':'','amount':1"));
+        topic.sendKeyed("Struct{id=1}", Limits.row(0, time, "'__deleted':'true'"));
+        topic.sendKeyed("Struct{id=2}", Limits.row(0, hourAgo, "'note':'','amount':9"));
+        time -= Times.SECOND;
+        if (!isReadAtOnce) {
+          limits.define(topic.stream("caught_up", ""));
+          limits.awaitCaughtUp();
+          assertIsGone(limits.amount());
+        }
+      }
+      // Its producer dates records by their rows.
+      topic.sendKeyed("Struct{id=1}", time, Limits.row(0, time, "'note':'','amount':3"));
+      limits.define(topic.stream("caught_up", ""));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 3);
+    }
+  }
+
+  @Test
+  void aRejectThatMayFollowItsTombstoneConflictsAndCountsIfItOverwrites() {
+    try (TestTopic topic = KAFKA.topic("tied", 1);
+        Limits limits = reading(topic, KEYED)) {
+      long written = hourAgo + Times.MINUTE;
+      topic.sendKeyed("0", written, null);
+      topic.sendKeyed("0", written, Limits.row(0, hourAgo, "'amount':6").replace("Z", ""));
+      topic.sendKeyed("1", written, Limits.row(1, hourAgo, "'amount':7").replace("Z", ""));
+      topic.sendKeyed("1", written + Times.SECOND, null);
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", KEYED) + ", time_zone: UTC");
+
+      JsonNode first = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      assertThat(first.path("conflicting").asInt()).isEqualTo(1);
+      limits.client.post("/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+      eventually().untilAsserted(() -> assertThat(limits.amount().value().asLong(-1)).isEqualTo(6));
+      assertThat(limits.amount(1).status()).isEqualTo(Reading.Status.MISSING);
+    }
+  }
+
   @Test
   void aLoadedRowThatIsDeletedAndInsertedAgainAtOnceIsBack() {
     try (TestTopic topic = KAFKA.topic("rewritten", 1);
@@ -195,7 +241,6 @@ class DeletionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "6000")
   void aRowThatFollowsItsTombstoneAndIsReadLateUndoesNoPatch() {
     try (TestTopic topic = KAFKA.topic("outrun", 1);
         Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {

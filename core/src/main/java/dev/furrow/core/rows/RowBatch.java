@@ -280,12 +280,12 @@ public final class RowBatch {
 
     /** Copies a row of another batch of the same table. */
     public Builder add(RowBatch from, int row) {
-      begin(
-          from.hashes[row],
-          from.times[row],
-          from.numericIds[row],
-          from.isRetraction(row),
-          from.availableAt(row));
+      return add(from, row, from.availableAt(row));
+    }
+
+    /** The same with another {@link Stamp}, or none with {@link Times#NEVER}. */
+    public Builder add(RowBatch from, int row, long stamp) {
+      begin(from.hashes[row], from.times[row], from.numericIds[row], from.isRetraction(row), stamp);
       copyText(entities, from.entities, row);
       copyText(textIds, from.textIds, row);
       for (int field = 0; field < columns.length; field++) {

@@ -3,71 +3,72 @@ package dev.furrow.core.rows;
 import dev.furrow.core.Times;
 
 /**
- * What a view's row from a topic says of its place among deletions, which event times can't. Only
- * imports have an {@code available_at}, so a streamed row keeps its stamp in that cell.
+ * What a view's row from a topic says of its place among deletions and batches, which event times
+ * can't: when its record was written, and under which key. Only imports have an {@code
+ * available_at}, so a streamed row keeps its stamp in that cell.
  */
 public final class Stamp {
+  /** What the row stands for. The order is stored. */
+  public enum Kind {
+    RECORD,
+    TOMBSTONE,
+    /** Nulls for the deletion of an earlier row, which spare the rows after that. */
+    ROW_DELETED,
+    /** Nulls for the deletion of an earlier row, and of all after it. */
+    ENTITY_DELETED
+  }
+
+  /** Is the same as no other key, nor as itself. */
+  public static final int NO_KEY = 0;
+
   /** Above every time, so that no other value of the cell passes for a stamp. */
   private static final long LEAST = 1L << 62;
 
-  /** For nulls that stand for the deletion of an earlier row, and spare loaded rows after that. */
-  public static final long ROW_DELETED = LEAST + 2;
-
-  // The kind is in the lowest bits, then come a flag, the offset, and the partition.
-  private static final long RECORD = 0;
-  private static final long TOMBSTONE = 1;
-  private static final long ENTITY_DELETED = 3;
+  // The kind is in the lowest bits, then come the key and the milliseconds.
   private static final int KIND_BITS = 2;
-  private static final long LATE = 1 << KIND_BITS;
-  private static final int OFFSET_SHIFT = KIND_BITS + 1;
-  private static final int PARTITION_SHIFT = 46;
+  private static final int KEY_BITS = 18;
+  private static final int KEY_MASK = (1 << KEY_BITS) - 1;
+  private static final int TIME_SHIFT = KIND_BITS + KEY_BITS;
+  private static final long LAST_MILLI = (LEAST >>> TIME_SHIFT) - 2;
 
   private Stamp() {}
 
-  /** For a row that its entity's deletion may precede. */
-  public static long record(int partition, long offset) {
-    return LEAST + ((long) partition << PARTITION_SHIFT) + (offset << OFFSET_SHIFT) + RECORD;
+  /**
+   * @param writtenAt is kept to the millisecond, as a record's timestamp is
+   * @param key from {@link #key}, or {@link #NO_KEY}
+   */
+  public static long of(Kind kind, long writtenAt, int key) {
+    long millis = Math.max(0, Math.min(writtenAt / Times.MILLISECOND, LAST_MILLI));
+    return LEAST + (millis << TIME_SHIFT) + ((long) key << KIND_BITS) + kind.ordinal();
   }
 
-  /** For a row that was written before a load of its time was published, but is read after. */
-  public static long lateRecord(int partition, long offset) {
-    return record(partition, offset) + LATE;
+  /** Shortens the hash of a record's partition and key. */
+  public static int key(long hash) {
+    return 1 + Math.floorMod(hash, KEY_MASK);
   }
 
-  public static long tombstone(int partition, long offset) {
-    return record(partition, offset) + TOMBSTONE;
-  }
-
-  /** For nulls that stand for the deletion of an earlier row, and of all after it. */
-  public static long entityDeleted(int partition, long offset) {
-    return record(partition, offset) + ENTITY_DELETED;
-  }
-
-  public static boolean isLate(long stamp) {
-    return isStamp(stamp) && (stamp & LATE) != 0;
+  public static boolean is(Kind kind, long stamp) {
+    return isStamp(stamp) && (stamp & ((1 << KIND_BITS) - 1)) == kind.ordinal();
   }
 
   public static boolean isDeletion(long stamp) {
-    return isStamp(stamp) && kindOf(stamp) != RECORD;
+    return isStamp(stamp) && !is(Kind.RECORD, stamp);
   }
 
-  public static boolean isTombstone(long stamp) {
-    return isDeletion(stamp) && kindOf(stamp) == TOMBSTONE;
+  /** {@link Times#NEVER} without a stamp. */
+  public static long writtenAt(long stamp) {
+    return isStamp(stamp) ? ((stamp - LEAST) >>> TIME_SHIFT) * Times.MILLISECOND : Times.NEVER;
   }
 
-  /** Whether it is of a row that comes after the deletion of its whole entity in one partition. */
-  public static boolean follows(long stamp, long deletion) {
-    return deletion != ROW_DELETED
-        && !isDeletion(stamp)
-        && stamp >>> PARTITION_SHIFT == deletion >>> PARTITION_SHIFT
-        && stamp > deletion;
+  public static boolean haveSameKey(long stamp, long other) {
+    return keyOf(stamp) != NO_KEY && keyOf(stamp) == keyOf(other);
+  }
+
+  private static int keyOf(long stamp) {
+    return isStamp(stamp) ? (int) (stamp >>> KIND_BITS) & KEY_MASK : NO_KEY;
   }
 
   private static boolean isStamp(long cell) {
     return cell >= LEAST && cell != Times.NEVER;
-  }
-
-  private static long kindOf(long stamp) {
-    return stamp & ((1 << KIND_BITS) - 1);
   }
 }

@@ -50,7 +50,6 @@ final class Cursor implements AutoCloseable {
   private final BadRecords bad;
   private final FieldWatch fields;
   private final PendingDeletions deletions;
-  private final LateRows late;
 
   /** By partition, the last row's key if Debezium had deleted that row. */
   private final @Nullable ByteBuffer[] deletedKeys;
@@ -82,7 +81,6 @@ final class Cursor implements AutoCloseable {
     Arrays.fill(lastRead, Long.MAX_VALUE);
     bad = new BadRecords(context, place);
     deletions = new PendingDeletions(context, bad);
-    late = new LateRows(context.destination());
     fields =
         new FieldWatch(
             context.decoder().names(),
@@ -197,10 +195,10 @@ final class Cursor implements AutoCloseable {
     boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
     if (isView && (record.value() == null || context.decoder().saidDeleted())) {
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
-    } else if (isView && late.isLate(row.eventTime(), feed.earliestWriteOf(record))) {
-      feed.add(row.stamp(Stamp.lateRecord(record.partition(), record.offset())));
+    } else if (isView) {
+      feed.add(row.stamp(feed.stamp(Stamp.Kind.RECORD, row, record)));
     } else {
-      feed.add(context.decoder().stamped(row, record.partition(), record.offset()));
+      feed.add(row);
     }
     if (feed.holdsLargeWrite()) {
       endRound();

@@ -52,10 +52,10 @@ final class Deletions {
     }
   }
 
-  /**
-   * @param unconfirmed by entity's hash, the event times of rows that the shard may yet get
-   */
-  private record Query(int tableId, List<Deletion> deletions, Map<Long, List<Long>> unconfirmed) {}
+  /** A row that the shard may yet get. */
+  record Unconfirmed(long entityHash, long time, boolean hasValues) {}
+
+  private record Query(int tableId, List<Deletion> deletions, List<Unconfirmed> unconfirmed) {}
 
   private record Answer(List<Nulls> all) {}
 
@@ -83,7 +83,7 @@ final class Deletions {
     return call.on(
             feed.shard(),
             Math.max(node.timeline().time(), feed.confirmedAt()),
-            new Query(table.id(), deletions, feed.unconfirmedTimes(entities)))
+            new Query(table.id(), deletions, feed.unconfirmedOf(entities)))
         .thenApply(Answer::all);
   }
 
@@ -94,11 +94,13 @@ final class Deletions {
         node.catalog().loadStates(query.tableId()).stream()
             .filter(load -> load.visibleAt(asOf))
             .toList();
+    Map<Long, List<Unconfirmed>> unconfirmed =
+        query.unconfirmed().stream().collect(Collectors.groupingBy(Unconfirmed::entityHash));
     List<Nulls> all = new ArrayList<>();
     for (Deletion deletion : query.deletions()) {
       List<Held> rows = stored(store, query.tableId(), deletion, asOf);
-      for (long time : query.unconfirmed().getOrDefault(deletion.entityHash(), List.of())) {
-        rows.add(new Held(time, Times.NEVER, LoadState.STREAMED, true));
+      for (Unconfirmed row : unconfirmed.getOrDefault(deletion.entityHash(), List.of())) {
+        rows.add(new Held(row.time(), Times.NEVER, LoadState.STREAMED, row.hasValues()));
       }
       all.add(
           isPatchedSince(deletion, rows, loads)
@@ -166,7 +168,7 @@ final class Deletions {
       }
       if (row.hasValues() && row.time() > deletion.time()) {
         if (!deletion.wholeEntity()) {
-          return Nulls.at(deletion.time());
+          return belowLaterRow(deletion, rows);
         } else if (isEarlier) {
           times.add(row.time());
         } else if (isStreamed && row.time() - deletion.writtenAt() <= maxFuture) {
@@ -188,6 +190,17 @@ final class Deletions {
             .distinct()
             .toArray(),
         sparedInDoubt);
+  }
+
+  /**
+   * Correcting history takes no second row of nulls. But the later rows may be from before another
+   * deletion, after which this one's row brought the entity back.
+   */
+  private static Nulls belowLaterRow(Deletion deletion, List<Held> rows) {
+    Held last = rows.stream().reduce((a, b) -> b.time() >= a.time() ? b : a).orElseThrow();
+    return last.hasValues() || deletion.writtenAt() <= deletion.time()
+        ? Nulls.at(deletion.time())
+        : new Nulls(new long[] {deletion.time(), deletion.writtenAt() + 1}, Times.BEGINNING);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */

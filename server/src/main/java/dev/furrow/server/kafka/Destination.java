@@ -1,7 +1,6 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.shards.UsualFields;
-import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.server.ingest.FieldCensus;
 import dev.furrow.server.kafka.Deletions.Deletion;
@@ -54,11 +53,6 @@ interface Destination {
   default CompletableFuture<List<Nulls>> nullsFor(List<Deletion> deletions, ShardFeed feed) {
     return CompletableFuture.completedFuture(
         deletions.stream().map(deletion -> Nulls.at(deletion.time())).toList());
-  }
-
-  /** The table's loads, imports and patches. */
-  default List<LoadState> loads() {
-    return List.of();
   }
 
   /** Returns once every later reader will know. */

@@ -28,16 +28,16 @@ final class PendingDeletions {
   private static final int MOST = 2_048;
 
   private record Pending(Deletion deletion, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    long stampAt(long time) {
+    Stamp.Kind kind() {
       if (record.value() == null) {
-        return Stamp.tombstone(record.partition(), record.offset());
+        return Stamp.Kind.TOMBSTONE;
       }
-      if (time == deletion.time()) {
-        return Times.NEVER;
-      }
-      return deletion.wholeEntity()
-          ? Stamp.entityDeleted(record.partition(), record.offset())
-          : Stamp.ROW_DELETED;
+      return deletion.wholeEntity() ? Stamp.Kind.ENTITY_DELETED : Stamp.Kind.ROW_DELETED;
+    }
+
+    /** Whether its nulls at that time just take the place of the row that it names. */
+    boolean names(long time) {
+      return record.value() != null && time == deletion.time();
     }
   }
 
@@ -117,8 +117,9 @@ final class PendingDeletions {
   private void apply(Pending pending, Nulls nulls, ShardFeed feed) {
     Row row =
         new Row(table.schema().fields().size()).entity(EntityKey.of(pending.deletion().entity()));
+    long stamp = feed.stamp(pending.kind(), row, pending.record());
     for (long time : nulls.times()) {
-      feed.addNulls(row.time(time).stamp(pending.stampAt(time)));
+      feed.addNulls(row.time(time).stamp(pending.names(time) ? Times.NEVER : stamp));
     }
     if (nulls.sparedInDoubt() != Times.BEGINNING) {
       bad.addDeletion(

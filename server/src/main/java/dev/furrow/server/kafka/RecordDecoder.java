@@ -13,7 +13,6 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
-import dev.furrow.core.rows.Stamp;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.ingest.Heartbeat;
 import java.nio.ByteBuffer;
@@ -156,7 +155,7 @@ final class RecordDecoder implements AutoCloseable {
   Row tombstone(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean otherKeys, long now) {
     TableSchema schema = assignment.table().schema();
     String key = plainText(record.key());
-    if (!appliesTombstones() || otherKeys || key == null) {
+    if (schema.hasIds() || !assignment.kafka().keyedByEntity() || otherKeys || key == null) {
       throw unclearTombstone();
     }
     try {
@@ -166,15 +165,6 @@ final class RecordDecoder implements AutoCloseable {
     } catch (FurrowException e) {
       throw unclearTombstone();
     }
-  }
-
-  /** Gives a row its record's place, if a tombstone may precede it. */
-  Row stamped(Row row, int partition, long offset) {
-    return appliesTombstones() ? row.stamp(Stamp.record(partition, offset)) : row;
-  }
-
-  private boolean appliesTombstones() {
-    return !assignment.table().schema().hasIds() && assignment.kafka().keyedByEntity();
   }
 
   /** Null for a key in JSON, in Avro or in any other bytes. */

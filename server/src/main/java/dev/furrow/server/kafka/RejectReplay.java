@@ -144,7 +144,7 @@ final class RejectReplay {
       if (nullsEntity && isUnderALoad(table, row)) {
         return Fate.UNREADABLE;
       }
-      valid.add(reject, decoder.stamped(row, reject.partition(), reject.offset()), nullsEntity);
+      valid.add(reject, row, nullsEntity);
       return Fate.CONFLICTING;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {

@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.definitions.KafkaSettings;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Futures;
@@ -8,6 +10,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.ingest.Watermarks;
 import dev.furrow.server.node.NodeContext;
@@ -17,6 +20,7 @@ import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +40,9 @@ final class ReplayLookup {
 
   /**
    * @param acceptedAt of that version
+   * @param stamp by which the row, if stored, follows its entity's deletion; or {@link Times#NEVER}
    */
-  record Standing(Match match, long acceptedAt, @Nullable ReplayNote note) {
+  record Standing(Match match, long acceptedAt, @Nullable ReplayNote note, long stamp) {
     /** Whether a replay wrote that version. */
     boolean isReplayed() {
       return note != null && note.storedAt() == acceptedAt;
@@ -61,6 +66,11 @@ final class ReplayLookup {
           || (nulls.loadId() == LoadState.STREAMED
               && !nulls.retraction()
               && nulls.acceptedAt() + Watermarks.CLOCK_SKEW >= filedAt);
+    }
+
+    /** Whether it may have come before it. They may share a millisecond, or be dated anyhow. */
+    boolean mayFollow(RowVersion nulls) {
+      return nulls.eventTime() < writtenAt + Times.MILLISECOND || nulls.acceptedAt() < filedAt;
     }
   }
 
@@ -166,7 +176,12 @@ final class ReplayLookup {
   }
 
   private Standings find(ShardStore store, Before query) {
-    boolean isView = !node.catalog().table(query.tableId()).schema().hasIds();
+    Table table = node.catalog().table(query.tableId());
+    boolean isView = !table.schema().hasIds();
+    boolean isKeyed =
+        table.stream() != null
+            && table.stream().kafka() instanceof KafkaSettings kafka
+            && kafka.keyedByEntity();
     Map<EntityKey, List<RowVersion>> nullRows = new HashMap<>();
     RowBatch rows = RowBatch.decode(query.rows());
     Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
@@ -183,25 +198,40 @@ final class ReplayLookup {
               row,
               ReplayNote.idOf(query.tableId(), rows, row));
       ReplayNote note = notes.isEmpty() ? null : ReplayNote.of(notes.getLast());
-      if (versions.isEmpty()) {
-        long time = rows.eventTime(row);
+      long time = rows.eventTime(row);
+      Origin origin = query.origins().get(row);
+      List<RowVersion> nulls =
+          isView && (isKeyed || versions.isEmpty())
+              ? nullRows.computeIfAbsent(
+                  rows.entity(row), entity -> nullRows(store, sight, query.tableId(), entity))
+              : List.of();
+      long stamp =
+          isKeyed && hasValues(rows, row) ? stampOfReturn(time, origin, nulls) : Times.NEVER;
+      Match match;
+      if (stamp != Times.NEVER) {
+        match = Match.OTHER;
+      } else if (versions.isEmpty()) {
         boolean deleted =
-            isView
-                && nullRows
-                    .computeIfAbsent(
-                        rows.entity(row), entity -> nullRows(store, sight, query.tableId(), entity))
-                    .stream()
-                    .filter(nulls -> nulls.eventTime() < time)
-                    .anyMatch(query.origins().get(row)::mayPrecede);
-        all.add(new Standing(deleted ? Match.OTHER : Match.ABSENT, Times.NEVER, note));
+            nulls.stream().filter(one -> one.eventTime() < time).anyMatch(origin::mayPrecede);
+        match = deleted ? Match.OTHER : Match.ABSENT;
       } else {
-        RowVersion newest = versions.getLast();
-        all.add(
-            new Standing(
-                differs(newest, rows, row) ? Match.OTHER : Match.SAME, newest.acceptedAt(), note));
+        match = differs(versions.getLast(), rows, row) ? Match.OTHER : Match.SAME;
       }
+      long acceptedAt = versions.isEmpty() ? Times.NEVER : versions.getLast().acceptedAt();
+      all.add(new Standing(match, acceptedAt, note, stamp));
     }
     return new Standings(all);
+  }
+
+  /** For a row that is dated before its entity's last deletion, but may have been written after. */
+  private static long stampOfReturn(long time, Origin origin, List<RowVersion> nulls) {
+    return nulls.stream()
+        .filter(one -> one.loadId() == LoadState.STREAMED && !one.retraction())
+        .max(Comparator.comparingLong(RowVersion::eventTime))
+        .filter(last -> last.eventTime() > time && origin.mayFollow(last))
+        .map(last -> Math.max(origin.writtenAt(), last.eventTime() + Times.MILLISECOND))
+        .map(writtenAt -> Stamp.of(Stamp.Kind.RECORD, writtenAt, Stamp.NO_KEY))
+        .orElse(Times.NEVER);
   }
 
   private Overtaken find(ShardStore store, After query) {
@@ -264,6 +294,10 @@ final class ReplayLookup {
 
   private static boolean hasValues(RowVersion row) {
     return row.values().stream().anyMatch(Objects::nonNull);
+  }
+
+  private static boolean hasValues(RowBatch rows, int row) {
+    return IntStream.range(0, rows.fieldCount()).anyMatch(field -> !rows.isNull(field, row));
   }
 
   private static boolean differs(RowVersion stored, RowBatch rows, int row) {

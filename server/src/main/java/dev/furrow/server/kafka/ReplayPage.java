@@ -5,6 +5,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
@@ -31,6 +32,7 @@ final class ReplayPage {
     final List<Reject> rejects = new ArrayList<>();
     Reject latest;
     int row;
+    long stamp = Times.NEVER;
 
     Candidate(Reject first, int row) {
       latest = first;
@@ -134,6 +136,7 @@ final class ReplayPage {
       } else if (standing.match() == ReplayLookup.Match.ABSENT
           || standing.isReplayed()
           || onConflict == RejectReplay.OnConflict.OVERWRITE) {
+        candidate.stamp = standing.stamp();
         due.add(candidate);
       }
     }
@@ -159,7 +162,7 @@ final class ReplayPage {
    */
   private RowBatch withSecondNulls(int shard, RowBatch all, List<Candidate> due, long time) {
     RowBatch.Builder batch = RowBatch.builder(table.schema());
-    due.forEach(candidate -> batch.add(all, candidate.row));
+    due.forEach(candidate -> batch.add(all, candidate.row, candidate.stamp));
     List<Candidate> deleted =
         new ArrayList<>(due.stream().filter(one -> deletions.get(one.row)).toList());
     if (!deleted.isEmpty()) {
@@ -172,7 +175,8 @@ final class ReplayPage {
       long writtenAt = Math.min(one.latest.time(), one.latest.firstFiledAt());
       if (writtenAt > all.eventTime(one.row)) {
         Row nulls = new Row(all.fieldCount()).entity(all.entity(one.row));
-        batch.add(nulls.time(writtenAt + 1).stamp(Stamp.ROW_DELETED));
+        long stamp = Stamp.of(Stamp.Kind.ROW_DELETED, writtenAt, Stamp.NO_KEY);
+        batch.add(nulls.time(writtenAt + 1).stamp(stamp));
       }
     }
     return batch.build();

@@ -1,21 +1,20 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.furrow.server.kafka.Deletions.Unconfirmed;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,8 +30,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * starts from the offsets that the shard really has.
  */
 final class ShardFeed {
-  private static final long NO_VALUES = Times.BEGINNING;
-
   /** How long a full feed may hold up the others before it is left behind. */
   private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -102,10 +99,9 @@ final class ShardFeed {
   private final BitSet rewound = new BitSet();
   private final boolean isView;
 
-  /**
-   * For a view, two for each row not confirmed yet: its entity's hash, and its time or NO_VALUES.
-   */
-  private final LongArrayList unconfirmed = new LongArrayList();
+  // For a view.
+  private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
+  private final Stamper stamper = new Stamper();
 
   private final long openedAt = System.nanoTime();
   private RowBatch.Builder rows;
@@ -182,21 +178,25 @@ final class ShardFeed {
     return !broken && offset >= lanes.next[partition];
   }
 
+  /** Call it for a view's records in the topic's order, each just before its rows are added. */
+  long stamp(Stamp.Kind kind, Row row, ConsumerRecord<ByteBuffer, ?> record) {
+    return stamper.stamp(kind, row.entityHash(), record, earliestWriteOf(record));
+  }
+
   /** Takes a row of a record that it {@link #lacks}. */
   void add(Row row) {
-    add(row, row.eventTime());
+    add(row, true);
   }
 
   /** Takes a deletion's row, which a later deletion must not take for one with values. */
   void addNulls(Row row) {
-    add(row, NO_VALUES);
+    add(row, false);
   }
 
-  private void add(Row row, long valuesAt) {
+  private void add(Row row, boolean hasValues) {
     rows.add(row);
     if (isView) {
-      unconfirmed.add(row.entityHash());
-      unconfirmed.add(valuesAt);
+      unconfirmed.add(new Unconfirmed(row.entityHash(), row.eventTime(), hasValues));
     }
   }
 
@@ -205,18 +205,8 @@ final class ShardFeed {
     return lanes.confirmedAt;
   }
 
-  /** By entity's hash. */
-  Map<Long, List<Long>> unconfirmedTimes(Set<Long> entityHashes) {
-    Map<Long, List<Long>> times = new HashMap<>();
-    for (int i = 0; i < unconfirmed.size(); i += 2) {
-      if (entityHashes.contains(unconfirmed.getLong(i))
-          && unconfirmed.getLong(i + 1) != NO_VALUES) {
-        times
-            .computeIfAbsent(unconfirmed.getLong(i), _ -> new ArrayList<>())
-            .add(unconfirmed.getLong(i + 1));
-      }
-    }
-    return times;
+  List<Unconfirmed> unconfirmedOf(Set<Long> entityHashes) {
+    return unconfirmed.stream().filter(row -> entityHashes.contains(row.entityHash())).toList();
   }
 
   /** Gives the feed up, so that a new one starts from what the shard has. */
@@ -287,7 +277,10 @@ final class ShardFeed {
       unconfirmedBytes -= first.bytes();
       if (!broken && isView) {
         lanes.confirmedAt = Math.max(lanes.confirmedAt, first.receipt().join().acceptedAt());
-        unconfirmed.removeElements(0, 2 * first.rows());
+        for (int row = 0; row < first.rows(); row++) {
+          unconfirmed.removeFirst();
+        }
+        stamper.keepLast(unconfirmed.size());
       }
     }
     broken |= isFull() && !sent.isEmpty() && nanos - sent.getFirst().since() > STALL_NANOS;

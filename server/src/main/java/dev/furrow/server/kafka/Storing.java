@@ -4,7 +4,6 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
-import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
@@ -97,11 +96,6 @@ final class Storing implements Destination {
   @Override
   public CompletableFuture<List<Nulls>> nullsFor(List<Deletion> deletions, ShardFeed feed) {
     return opener.deletions().nullsFor(table, deletions, feed);
-  }
-
-  @Override
-  public List<LoadState> loads() {
-    return node.catalog().loadStates(table.id());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.furrow.store.read;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
+import dev.furrow.core.rows.Stamp.Kind;
 import dev.furrow.store.table.LoadIndex;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Aftermath {
   /** The event time of the row that a {@code __deleted} record named. A tombstone names none. */
   private final long rowTime;
 
+  private final long deletedAt;
   private final long backAt;
 
   /**
@@ -26,12 +28,14 @@ final class Aftermath {
     this.deletion = deletion;
     this.loads = loads;
     this.acceptedBy = acceptedBy;
+    deletedAt = Math.min(deletion.time(), deletion.writtenAt());
     // The named row's nulls are written along with the deletion.
     rowTime =
         arrivals.stream()
             .filter(this::cameWithIt)
             .filter(row -> !Stamp.isDeletion(row.stamp()) && !row.hasValues())
-            .filter(row -> !Stamp.isTombstone(deletion.stamp()) && row.time() < deletion.time())
+            .filter(
+                row -> !Stamp.is(Kind.TOMBSTONE, deletion.stamp()) && row.time() < deletion.time())
             .mapToLong(Arrival::time)
             .max()
             .orElse(Times.NEVER);
@@ -49,7 +53,7 @@ final class Aftermath {
 
   /** Whether the deletion was only of a row before this event time. */
   boolean spares(long time) {
-    return deletion.stamp() == Stamp.ROW_DELETED && time > rowTime;
+    return isOfOneRow() && time > rowTime;
   }
 
   boolean isBack() {
@@ -78,7 +82,20 @@ final class Aftermath {
     }
     return row.acceptedAt() >= deletion.acceptedAt()
         && row.hasValues()
-        && (row.time() >= rowTime || Stamp.follows(row.stamp(), deletion.stamp()));
+        && (row.time() >= rowTime || isInsertedAgain(row));
+  }
+
+  /** Whether a record is of what was deleted, and the later, so that its time does not matter. */
+  private boolean isInsertedAgain(Arrival row) {
+    if (Stamp.haveSameKey(row.stamp(), deletion.stamp())) {
+      return !cameWithIt(row) || Stamp.writtenAt(row.stamp()) >= Stamp.writtenAt(deletion.stamp());
+    }
+    // The entity may have moved to another partition, and a replay knows no keys.
+    return !isOfOneRow() && Stamp.is(Kind.RECORD, row.stamp()) && row.writtenAt() > deletedAt;
+  }
+
+  private boolean isOfOneRow() {
+    return Stamp.is(Kind.ROW_DELETED, deletion.stamp());
   }
 
   /** A load that knew of the deletion has the last word on what came before it in its range. */
@@ -88,11 +105,9 @@ final class Aftermath {
         .anyMatch(load -> ranPast(load) && load.publishedAt() > cameAt(row));
   }
 
-  /** A stream that catches up must not undo a load, so its row counts as early as it can be. */
+  /** A stream that is behind must not undo a batch, so its row counts from when it was written. */
   private long cameAt(Arrival row) {
-    return Stamp.isLate(row.stamp())
-        ? Math.min(deletion.time(), row.acceptedAt())
-        : row.acceptedAt();
+    return row.isStreamed() ? Math.max(row.writtenAt(), deletedAt) : row.acceptedAt();
   }
 
   private boolean ranPast(LoadState load) {

@@ -24,6 +24,11 @@ record Arrival(long time, long acceptedAt, long loadId, long stamp, boolean hasV
         : Times.NEVER;
   }
 
+  /** When its record was written, if it has a stamp. It may be accepted much later. */
+  long writtenAt() {
+    return Math.min(Stamp.writtenAt(stamp), acceptedAt);
+  }
+
   boolean isStreamed() {
     return loadId == LoadState.STREAMED;
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ValueFinder {
   private static final Comparator<Arrival> LAST_FIRST =
       Comparator.comparingLong(Arrival::acceptedAt)
-          .thenComparingLong(Arrival::stamp)
+          .thenComparingLong(deletion -> Stamp.writtenAt(deletion.stamp()))
           .thenComparingLong(Arrival::time)
           .reversed();
 
@@ -69,20 +69,34 @@ public final class ValueFinder {
 
     fields = ArrivalFinder.fieldsOf(table);
     BlockSlice usual = beneathDeletions.find(table, entity, eventTime, sight, onLongWork);
-    aftermath = lastDeletionOf(usual, table, entity, eventTime, sight, onLongWork);
-    if (aftermath == null) {
-      return usual;
+    BlockSlice row = usual;
+    aftermath = null;
+    for (Aftermath deletion :
+        deletionsSinceLastOf(usual, table, entity, eventTime, sight, onLongWork)) {
+      // The row that brought the entity back may be dated before the one that was deleted.
+      if (aftermath == null || (row != null && !deletion.spares(timeOf(row)))) {
+        aftermath = deletion;
+        row =
+            deletion.isBack()
+                ? sinceReturn.findAmong(
+                    deletion.batches(),
+                    table,
+                    entity,
+                    Times.BEGINNING,
+                    eventTime,
+                    sight,
+                    onLongWork)
+                : null;
+      }
     }
-    BlockSlice row =
-        aftermath.isBack()
-            ? sinceReturn.findAmong(
-                aftermath.batches(), table, entity, Times.BEGINNING, eventTime, sight, onLongWork)
-            : null;
-    return row != null || top == null ? row : nulls;
+    return row != null || top == null || aftermath == null ? row : nulls;
   }
 
-  /** The last to come of the deletions that are dated after a row, and do not spare it. */
-  private @Nullable Aftermath lastDeletionOf(
+  /**
+   * Of the deletions that are dated after a row, the last to come that does not spare it, and then
+   * those that came later.
+   */
+  private List<Aftermath> deletionsSinceLastOf(
       @Nullable Slice row,
       Table table,
       EntityKey entity,
@@ -95,15 +109,16 @@ public final class ValueFinder {
     var _ =
         allDeletions.findAmong(patches, table, entity, after(row), eventTime, sight, onLongWork);
     deletions.sort(LAST_FIRST);
+    List<Aftermath> lastFirst = new ArrayList<>();
     for (Arrival deletion : deletions) {
       long first = Math.min(deletion.time(), deletion.acceptedAt());
       List<Arrival> since = arrivals.since(first, table, entity, eventTime, sight, onLongWork);
-      Aftermath found = new Aftermath(deletion, since, loads, sight.acceptedBy());
-      if (row == null || !found.spares(row.block().time(row.from()))) {
-        return found;
+      lastFirst.add(new Aftermath(deletion, since, loads, sight.acceptedBy()));
+      if (row == null || !lastFirst.getLast().spares(timeOf(row))) {
+        return lastFirst.reversed();
       }
     }
-    return null;
+    return List.of();
   }
 
   /** See {@link LatestFinder#release}. */
@@ -141,6 +156,10 @@ public final class ValueFinder {
   }
 
   private static long after(@Nullable Slice row) {
-    return row == null ? Times.BEGINNING : row.block().time(row.from()) + 1;
+    return row == null ? Times.BEGINNING : timeOf(row) + 1;
+  }
+
+  private static long timeOf(Slice row) {
+    return row.block().time(row.from());
   }
 }
