@@ -67,22 +67,35 @@ apply, to what has come since. `Aftermath` finds that moment, and `ValueFinder` 
 
 That check of 7 in 120 asks too much. Its load is published after the insertion and owns its time, so the load wins, as it does over any streamed row, and did in 0.2.0.
 
-**Still open without keys.** Unless the view is `keyed_by_entity`, a row that is inserted again dated before the deleted one stays null. Counting it was rejected: it is the same bytes as a correction of an older row, which must not
-revive a deleted entity. `DeletedRowsTest.soDoesOneWithoutItsEntityForAKey` is expected to fail.
-
-**Still open for a row on its way.** If a load is published after a reader has taken an entity's returning row, but before the shard accepts it, that row counts over the load's. The store can't tell it from one that was written just after.
-`DeletedRowsTest.aReturningRowThatIsOnItsWayDoesNotUndoALoad` is expected to fail.
-
-**Still open for a recreated topic.** A returning record with an old time stays null if its offset is lower than that of the old topic's tombstone. A stamp does not say which topic it is from.
-`DeletedRowsTest.butOneOfALaterTopicDoes` is expected to fail. A fix of either case needs more in the stamp, and its test must then give that.
-
-**Still open for old deletions.** A tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row, both unmarked.
-Those nulls have no stamp, and are the same bytes as a real row of nulls, for which both answers are right. So no rule can give the right value. Marking both cases would take a look-up for every row that a view's reader or a
-load brings, and was not built. Sending a `__deleted` record again stamps it, and a row with the present time passes an old tombstone. `DeletedRowsTest.aTombstoneThatAnEarlierReleaseStoredGivesWayToo` is expected to fail.
-
 **With a lagging stream.** A tester (a model) found two more, both also wrong in `7a663c9`.
 
 - A row was deleted, inserted and deleted again, and all three records were read together. The second deletion took the first one's nulls, still on their way, for a later row, and so left none at its own record's time. An older load
   brought the value back. Such nulls no longer count as rows on their way, at no cost. `DeletionsTest.anOlderLoadDoesNotUndoASecondDeletionThatIsReadWithTheFirst` failed before.
-- **Open:** a row follows its tombstone with its old time, and is patched while the stream is behind. The streamed value wins, since `LateRows` looks only at batches that own a range. No fix has been tried.
-  `aRowThatFollowsItsTombstoneAndIsReadLateUndoesNoPatch` is expected to fail.
+- A row follows its tombstone with its old time, and is patched while the stream is behind. The streamed value won. See the next attempt.
+
+**Sixth attempt: time and key.** Five cases were still wrong and unmarked, all found by testers (models) or by reading. Four had one cause: a partition and an offset are the wrong facts to keep.
+A stamp now says when its record was written, and has a hash of its partition and key. Every row of a view's topic gets one, and the reader no longer looks at loads (`LateRows` is gone).
+
+| What showed | Now |
+|---|---|
+| A load was published while a returning row was on its way to its shard, and lost to it. The fifth attempt had brought this. | A returning row counts from when its record was written. |
+| The same for a patch, while the stream was behind. | The same rule. |
+| A recreated topic's record had a lower offset than the old tombstone, and stayed null. | A record with the deletion's key follows it by arrival. After a whole entity's deletion, so does any with a later timestamp. |
+| Without `keyed_by_entity`, a row that was inserted again with an earlier time stayed null. | Its key tells it from a correction of an older row. |
+
+The rows of one instant still need an order, and timestamps may tie or go back, so `Stamper` keeps each key's stamps rising. A row that came back with an earlier time can be deleted in turn, so `ValueFinder` now applies the
+later deletions to the row that it finds. `DeletionModelTest`'s oracle had the same fault: in one history it served a row that had been deleted by name. It was mended along with the code, so it is no independent check of that step.
+A `__deleted` row that is dated ahead now gets its stamped nulls too, or it could not come back with a corrected date: `DeletionsTest.soIsOneThatWasDatedAhead`.
+
+We rejected a fence that has the shard turn down a write which a load overtook. It needs a new log format, and breaks every feed at each publication.
+
+**Tests:** in `DeletedRowsTest`, `aReturningRowThatIsOnItsWay...`, `butOneOfALaterTopicDoes` and `soDoesOneWithTheDeletedRowsKey...`. In `DeletionsTest`, `...UndoesNoPatch`, `aDeletedRowIsBackUnderItsKey...` and `aRejectThatMayFollowItsTombstone...`.
+
+**Cost:** each row of a view's topic has one more column; not measured. The hash has 18 bits, so one in 262,143 corrections under another key passes for the deleted row's return. A row without a key, or under another key or in another partition
+than its `__deleted` row, can't be known for the same row, and with an earlier time only corrects history, as in 0.2.0. A reject keeps no key, so one that may follow its entity's deletion is `conflicting`, and needs `--overwrite`.
+
+**Old deletions.** The fifth case: a tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row. Those nulls are the same bytes as a real row of nulls,
+so no rule can give the right value, and the test that asked for it is gone. From the upgrade on, `OldDeletions` marks a value `degraded` where the two readings differ. `WholeOrMarkedTest` has both cases.
+
+The cost: in an upgraded cluster each stored value takes a second search, of the stream from its row on; not measured. A real row of nulls is marked too, as is a deletion that was accepted together with an earlier row. Builds of 0.3.0 up to `70d9035c`
+also wrote no stamps, but nothing dates the change from them, so their deletions are not marked.

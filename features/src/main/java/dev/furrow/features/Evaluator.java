@@ -1,11 +1,13 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.Times;
 import dev.furrow.features.expr.Frame;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Effort;
@@ -65,6 +67,9 @@ public final class Evaluator {
   /** Whether every mode is {@link #AS_SERVED}, as it nearly always is. */
   private boolean allAsServed = true;
 
+  /** The rows of nulls that were accepted before this may be deletions. */
+  private long unstampedBefore;
+
   /** Whether the last read met a row that is sure to be visible. */
   private boolean metARow;
 
@@ -121,7 +126,7 @@ public final class Evaluator {
       long eventTime,
       long asOf,
       Inputs inputs) {
-    Availability availability = begin(plan, catalog, inputs);
+    Availability availability = begin(plan, catalog, asOf, inputs);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     for (Availability.Group group : availability.inDoubt(catalog, eventTime, asOf)) {
       Harm.Read read = new Harm.Read(catalog, reader, store, entity, eventTime);
@@ -181,7 +186,7 @@ public final class Evaluator {
       long time,
       long snapshot,
       Inputs inputs) {
-    Availability availability = begin(plan, catalog, inputs);
+    Availability availability = begin(plan, catalog, snapshot, inputs);
     servedTables.clear();
     simulatedTables.clear();
     Sight served = Sight.at(time, catalog::loadStates);
@@ -244,7 +249,7 @@ public final class Evaluator {
     }
   }
 
-  private Availability begin(Plan plan, Catalog catalog, Inputs inputs) {
+  private Availability begin(Plan plan, Catalog catalog, long knownAt, Inputs inputs) {
     if (modes.length < plan.types.length) {
       modes = new byte[plan.types.length];
     }
@@ -253,6 +258,8 @@ public final class Evaluator {
       allAsServed = true;
     }
     metARow = false;
+    ClusterRecord cluster = catalog.cluster();
+    unstampedBefore = cluster.isUpgraded(knownAt) ? cluster.upgradedAt() : Times.BEGINNING;
     effort.beginRead();
     values.reset(plan);
     inputs.copyTo(values, plan.inputs(), plan.inputIndexes);
@@ -365,6 +372,11 @@ public final class Evaluator {
       values.setNulls(lookup.indexes(), Status.EXPIRED);
     } else {
       values.setFrom(lookup, found.block(), row);
+      if (unstampedBefore != Times.BEGINNING
+          && reader.isInDoubt(
+              found, unstampedBefore, store, lookup.tableId(), entity, time, sight)) {
+        Arrays.stream(lookup.indexes()).forEach(values::markDegraded);
+      }
     }
     if (values.hasTimes()) {
       for (int index : lookup.indexes()) {

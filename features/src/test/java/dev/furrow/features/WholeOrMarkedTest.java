@@ -331,6 +331,37 @@ class WholeOrMarkedTest {
     assertThat(shown(shard.read(plan, 1, origin, shard.now()))).isEqualTo("not_available");
   }
 
+  @Test
+  void aRowMayHaveFollowedAnOldDeletionWithItsOldTime() {
+    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    shard.stream("v@v1", row(1, -5, "a", 5) + row(2, -5, "a", 5) + row(3, -5, "a", 5));
+    shard.stream("v@v1", nulls(1, -1) + nulls(2, -1) + nulls(3, -1) + row(1, -5, "a", 6));
+
+    assertUpgrade(read("v@v1:a", 1), "missing", "missing degraded");
+    long now = shard.stream("v@v1", row(2, -5, "a", 6) + nulls(4, -1) + row(4, -5, "a", 6));
+    assertThat(read("v@v1:a", 2).apply(now)).isEqualTo("missing degraded");
+    assertThat(read("v@v1:a", 3).apply(now)).isEqualTo("missing");
+    assertThat(read("v@v1:a", 4).apply(now)).as("these nulls are no deletion").isEqualTo("missing");
+    assertThat(read("v@v1:a", 2).apply(shard.stream("v@v1", row(2, 0, "a", 7)))).isEqualTo("7");
+  }
+
+  @Test
+  void anOlderLoadMayHaveUndoneAnOldDeletion() {
+    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    String rows = row(1, -5, "a", 5) + row(2, -5, "a", 5);
+    shard.stream("v@v1", rows);
+    long label = shard.stream("v@v1", nulls(1, -5));
+    shard.upgrade();
+
+    long now = batch("v@v1", LOAD, -6, -1, rows);
+    assertThat(read("v@v1:a", 1).apply(now)).isEqualTo("5 degraded");
+    assertThat(train("v@v1:a", now).apply(now)).isEqualTo("5 degraded");
+    assertThat(train("v@v1:a", label).apply(now)).isEqualTo("missing");
+    assertThat(read("v@v1:a", 2).apply(now)).isEqualTo("5");
+    assertThat(read("v@v1:a", 1).apply(shard.load("v@v1", LOAD, since(-6), null, rows)))
+        .isEqualTo("5");
+  }
+
   private void assertUpgrade(LongFunction<String> answerAt, String before, String after) {
     long earlier = shard.now();
     assertThat(answerAt.apply(earlier)).isEqualTo(before);
@@ -397,6 +428,10 @@ class WholeOrMarkedTest {
 
   private static String row(int entity, int day, String field, int value) {
     return rowAt(entity, day(day), field, value);
+  }
+
+  private static String nulls(int entity, int day) {
+    return row(entity, day, "a", 0).replace(":0}", ":null}");
   }
 
   private static String rowAt(int entity, long time, String field, int value) {

@@ -72,4 +72,17 @@ public interface StoreReader {
    */
   @Nullable Slice latest(
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight);
+
+  /**
+   * Whether what {@link #latest} has just found would be wrong, if a row of nulls that was accepted
+   * before {@code upgradedAt} stood for a deletion. The slice stays valid.
+   */
+  boolean isInDoubt(
+      Slice found,
+      long upgradedAt,
+      ShardStore store,
+      int tableId,
+      EntityKey entity,
+      long eventTime,
+      Sight sight);
 }

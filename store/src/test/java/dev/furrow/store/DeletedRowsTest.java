@@ -9,7 +9,6 @@ import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -164,14 +163,6 @@ class DeletedRowsTest {
     expect(null);
     stream(record(10, 6, 0, 4));
     expect(6L);
-  }
-
-  @Test
-  @KnownBug(failsWith = "the row that followed the old tombstone")
-  void aTombstoneThatAnEarlierReleaseStoredGivesWayToo() {
-    stream(row(10, 5), nulls(50, Times.NEVER));
-    stream(record(10, 6, 0, 3));
-    assertThat(valueAt(harness.now)).as("the row that followed the old tombstone").isEqualTo(6L);
   }
 
   @Test

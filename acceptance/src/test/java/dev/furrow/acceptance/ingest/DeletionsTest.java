@@ -176,6 +176,20 @@ class DeletionsTest {
   }
 
   @Test
+  void soIsOneThatWasDatedAhead() {
+    long ahead = Times.wallClock() + 10 * Times.MINUTE;
+    try (TestTopic topic = KAFKA.topic("misdated", 4)) {
+      topic.sendKeyed("Struct{id=1}", Limits.row(0, ahead, "'note':'','amount':1"));
+      topic.sendKeyed("Struct{id=1}", Limits.row(0, ahead, "'__deleted':'true'"));
+      topic.sendKeyed("Struct{id=1}", Limits.row(0, hourAgo, "'note':'','amount':2"));
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        assertIsPlain(limits.amountAt(ahead + Times.MINUTE), 2);
+      }
+    }
+  }
+
+  @Test
   void aRejectThatMayFollowItsTombstoneConflictsAndCountsIfItOverwrites() {
     try (TestTopic topic = KAFKA.topic("tied", 1);
         Limits limits = reading(topic, KEYED)) {

@@ -33,10 +33,22 @@ final class Deletions {
   /**
    * @param time the event time that its record gives it
    * @param writtenAt the earliest that its record can have been written
+   * @param namesRow false for a tombstone
    * @param wholeEntity whether later rows are meant too
    * @param inOrder whether all of the entity's streamed rows so far came before it
    */
-  record Deletion(String entity, long time, long writtenAt, boolean wholeEntity, boolean inOrder) {
+  record Deletion(
+      String entity,
+      long time,
+      long writtenAt,
+      boolean namesRow,
+      boolean wholeEntity,
+      boolean inOrder) {
+    /** A producer's row may well have the record's own millisecond. */
+    long secondTime() {
+      return Math.max(time, writtenAt) + 1;
+    }
+
     long entityHash() {
       return EntityKey.of(entity).hash();
     }
@@ -162,7 +174,8 @@ final class Deletions {
           isStreamed
               ? deletion.inOrder() || Math.min(row.time(), row.acceptedAt()) <= deletion.writtenAt()
               : loadIds.contains(row.loadId());
-      sparesAny |= !isEarlier && row.hasValues();
+      boolean isNamed = isStreamed && row.time() == deletion.time();
+      sparesAny |= !isEarlier && !isNamed && row.hasValues();
       if (isEarlier && !isStreamed) {
         loaded.add(row.time());
       }
@@ -176,10 +189,9 @@ final class Deletions {
         }
       }
     }
-    if (!sparesAny && deletion.writtenAt() > deletion.time()) {
-      // Beyond any load that is yet to come, and can't know of the deletion. A producer's row may
-      // well have the record's own millisecond.
-      times.add(deletion.writtenAt() + 1);
+    if (!sparesAny && (deletion.namesRow() || deletion.writtenAt() > deletion.time())) {
+      // Beyond any load that is yet to come, and can't know of the deletion.
+      times.add(deletion.secondTime());
     }
     List<TimeRange> ranges = owned.ranges();
     // Each row is also nulled at its own time, for when its load is reverted.
@@ -198,9 +210,9 @@ final class Deletions {
    */
   private static Nulls belowLaterRow(Deletion deletion, List<Held> rows) {
     Held last = rows.stream().reduce((a, b) -> b.time() >= a.time() ? b : a).orElseThrow();
-    return last.hasValues() || deletion.writtenAt() <= deletion.time()
+    return last.hasValues()
         ? Nulls.at(deletion.time())
-        : new Nulls(new long[] {deletion.time(), deletion.writtenAt() + 1}, Times.BEGINNING);
+        : new Nulls(new long[] {deletion.time(), deletion.secondTime()}, Times.BEGINNING);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */

@@ -29,7 +29,7 @@ final class PendingDeletions {
 
   private record Pending(Deletion deletion, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     Stamp.Kind kind() {
-      if (record.value() == null) {
+      if (!deletion.namesRow()) {
         return Stamp.Kind.TOMBSTONE;
       }
       return deletion.wholeEntity() ? Stamp.Kind.ENTITY_DELETED : Stamp.Kind.ROW_DELETED;
@@ -37,7 +37,7 @@ final class PendingDeletions {
 
     /** Whether its nulls at that time just take the place of the row that it names. */
     boolean names(long time) {
-      return record.value() != null && time == deletion.time();
+      return deletion.namesRow() && time == deletion.time();
     }
   }
 
@@ -83,7 +83,12 @@ final class PendingDeletions {
                 == record.partition();
     Deletion deletion =
         new Deletion(
-            entity.toString(), row.eventTime(), Math.min(now, writtenAt), wholeEntity, inOrder);
+            entity.toString(),
+            row.eventTime(),
+            Math.min(now, writtenAt),
+            record.value() != null,
+            wholeEntity,
+            inOrder);
     byFeed.computeIfAbsent(feed, _ -> new ArrayList<>()).add(new Pending(deletion, record));
     entities.add(row.entityHash());
   }

@@ -12,6 +12,7 @@ import dev.furrow.store.SummaryRecord;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.read.EventFinder;
+import dev.furrow.store.read.OldDeletions;
 import dev.furrow.store.read.Prefetcher;
 import dev.furrow.store.read.ValueFinder;
 import dev.furrow.store.segment.ExtentFinder.Want;
@@ -35,6 +36,7 @@ public final class Reader implements StoreReader {
   private final boolean residentOnly;
   private EventFinder events;
   private ValueFinder latest;
+  private OldDeletions oldDeletions;
   private SummaryFinder summarised;
   private Runnable onLongWork = () -> {};
 
@@ -63,6 +65,7 @@ public final class Reader implements StoreReader {
   private void makeFinders() {
     events = new EventFinder(residentOnly);
     latest = new ValueFinder(residentOnly);
+    oldDeletions = new OldDeletions(residentOnly);
     summarised = new SummaryFinder(residentOnly, events);
   }
 
@@ -79,7 +82,9 @@ public final class Reader implements StoreReader {
   @Override
   public boolean release() {
     prefetcher.clear();
-    boolean isLarge = events.release() + latest.release() + summarised.release() > KEPT_BYTES;
+    boolean isLarge =
+        events.release() + latest.release() + oldDeletions.release() + summarised.release()
+            > KEPT_BYTES;
     if (isLarge) {
       makeFinders();
     }
@@ -197,5 +202,24 @@ public final class Reader implements StoreReader {
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
     return latest.find(
         ((FolderStore) store).tableAt(tableId, sight), entity, eventTime, sight, onLongWork);
+  }
+
+  @Override
+  public boolean isInDoubt(
+      Slice found,
+      long upgradedAt,
+      ShardStore store,
+      int tableId,
+      EntityKey entity,
+      long eventTime,
+      Sight sight) {
+    return oldDeletions.castDoubtOn(
+        found,
+        upgradedAt,
+        ((FolderStore) store).tableAt(tableId, sight),
+        entity,
+        eventTime,
+        sight,
+        onLongWork);
   }
 }

@@ -18,6 +18,11 @@ record Arrival(long time, long acceptedAt, long loadId, long stamp, boolean hasV
     return new Arrival(block.time(row), acceptedAt, block.loadId, stampOf(block, row), hasValues);
   }
 
+  static Arrival lastOf(BlockSlice slice, int fields) {
+    int row = slice.to() - 1;
+    return of(slice.block(), row, slice.acceptedAt(row), fields);
+  }
+
   static long stampOf(BlockView block, int row) {
     return block.loadId == LoadState.STREAMED && block.columns().isPresent(Columns.AVAILABLE, row)
         ? block.columns().cell(Columns.AVAILABLE, row)

@@ -135,19 +135,14 @@ public final class ValueFinder {
 
   private boolean passNotingDeletion(BlockSlice slice) {
     if (isDeletion(slice)) {
-      deletions.add(lastOf(slice));
+      deletions.add(Arrival.lastOf(slice, fields));
     }
     return true;
   }
 
   private boolean isFromBeforeReturn(BlockSlice slice) {
     return slice.block().loadId == LoadState.STREAMED
-        && !requireNonNull(aftermath).counts(lastOf(slice));
-  }
-
-  private Arrival lastOf(BlockSlice slice) {
-    int row = slice.to() - 1;
-    return Arrival.of(slice.block(), row, slice.acceptedAt(row), fields);
+        && !requireNonNull(aftermath).counts(Arrival.lastOf(slice, fields));
   }
 
   /** Of the slice's last row. */
