@@ -17,3 +17,6 @@ has values, and all are placeholders too: `DeletionsTest.aDeletionWithDebeziumsP
 
 If all declared fields are nullable, the placeholders are nulls, and the deletion was applied to entity 0. A topic's record that names its fields, all as null, is now refused too; the same test shows it. The cost: a real borrower 0 whose
 row has only nulls is marked until a patch retracts that row. A record that names no field is still applied, since Debezium writes none such.
+
+That refusal was the topic reader's alone, so a relay that posted the same record over HTTP had it confirmed, and the deleted row stayed. JSON is now refused alike on every path:
+`JsonRowsTest.soIsOneOfEntityZeroWhoseFieldsAreAllGivenAsNull`. CSV and Parquet are left alone: they can't leave a field out, so a real borrower 0 could not be deleted.

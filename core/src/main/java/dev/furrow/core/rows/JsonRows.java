@@ -264,11 +264,20 @@ public final class JsonRows {
         parser.nextToken();
         parser.skipChildren();
       } else if (index == PropertyNameMatcher.MATCH_END_OBJECT) {
-        return noteNames(reader.finish());
+        Row row = reader.finish();
+        if (reader.isDeletedUpstream() && namesAField()) {
+          reader.requireRealEntity();
+        }
+        return noteNames(row);
       } else {
         throw FurrowException.badInput("the JSON ends early");
       }
     }
+  }
+
+  private boolean namesAField() {
+    return IntStream.range(0, cells.length)
+        .anyMatch(index -> fieldOfCell[index] >= 0 && givenIn[index] == rowsBegun);
   }
 
   private int nextName(JsonParser parser) {

@@ -74,6 +74,14 @@ class JsonRowsTest {
   }
 
   @Test
+  void soIsOneOfEntityZeroWhoseFieldsAreAllGivenAsNull() {
+    String bare = event(",\"__deleted\":true").replace("\"borrower\":7", "\"borrower\":0");
+    assertThat(read(bare).isRetraction(0)).isTrue();
+    assertThatThrownBy(() -> read(bare.replace("}", ",\"type\":null,\"days\":null}")))
+        .hasMessageContaining("is only a placeholder");
+  }
+
+  @Test
   void aRareExtraNameIsNoRenameOfAFieldThatManyRowsLack() {
     read(event(",\"amount\":1") + event("").repeat(9) + event(",\"comment\":1"));
     assertThat(json.renames()).isEmpty();
