@@ -128,7 +128,8 @@ def test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category
     sample = pd.DataFrame({"months": 0.0, "debt": 1.0 * LABELS})
     rows = pd.DataFrame({"months": 0.0, "debt": [1.0, 0.5, -0.5, 2.0]}, index=range(4_000, 4_004))
     client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
-    assert_served_as_its_own(client, make_pipeline(*steps), sample, rows[:1])
+    # It rightly refuses the unknown categories that earlier tests have asked for.
+    assert_served_as_its_own(client, make_pipeline(*steps), sample, rows[:1], accept_refusals=True)
 
     for applicant in rows.index[1:].tolist():
         with pytest.raises(furrow.FurrowError, match="Unknown Category"):
@@ -187,11 +188,17 @@ def test_a_large_category_is_told_from_its_neighbour(client: furrow.Client, enco
 
 
 def assert_served_as_its_own(
-    client: furrow.Client, model: Any, sample: pd.DataFrame, rows: pd.DataFrame = ROWS, **options: Any
+    client: furrow.Client,
+    model: Any,
+    sample: pd.DataFrame,
+    rows: pd.DataFrame = ROWS,
+    *,
+    accept_refusals: bool = False,
+    **options: Any,
 ) -> None:
     version = register(client, model.fit(sample, LABELS, **options), sample)
     client.record("served", version, "review", passed=True)
-    client.promote("served", version, accept_refusals=True, reason="each test has rows of its own")
+    client.promote("served", version, accept_refusals=accept_refusals, reason="each test has rows of its own")
 
     answer = client.post(
         "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(rows.index)}]}
