@@ -62,7 +62,7 @@ class FreshOrMarkedTest {
     assertThat(score.lagMs()).isGreaterThan(21 * Times.DAY / Times.MILLISECOND);
     assertThat(read(amount).degraded()).isTrue();
     assertThat(feastLookup(amount).at("/error/message").asString("")).contains("missed a load");
-    assertThat(feastLookup(List.of(1), amount, "idle:_degraded").at("/results/2/values"))
+    assertThat(feastLookup(List.of(1), amount, "idle:is_degraded").at("/results/2/values"))
         .hasToString("[true]");
     assertThat(train(amount, score.asOf()).path("degraded_rows").asInt()).isOne();
 
@@ -121,11 +121,11 @@ class FreshOrMarkedTest {
     assertThat(answer.at("/results/1/statuses/0").asString(""))
         .as("what Feast's own client sees of %s", answer)
         .isNotEqualTo("PRESENT");
-    assertThat(answer.at("/error/message").asString()).contains(amount, "_degraded");
+    assertThat(answer.at("/error/message").asString()).contains(amount, "is_degraded");
 
-    JsonNode marked = feastLookup(List.of(1, 2), "holed:_degraded", amount);
+    JsonNode marked = feastLookup(List.of(1, 2), "holed:is_degraded", amount);
     assertThat(marked.at("/metadata/feature_names"))
-        .hasToString("[\"borrower\",\"_degraded\",\"amount\"]");
+        .hasToString("[\"borrower\",\"is_degraded\",\"amount\"]");
     assertThat(marked.at("/results/1/values")).hasToString("[true,false]");
     assertThat(marked.at("/results/2/statuses")).hasToString("[\"PRESENT\",\"PRESENT\"]");
     assertThat(feastLookup(List.of(2), amount).at("/results/1/values")).hasToString("[5]");

@@ -15,8 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Furrow's answers for some entities, as the columns that Feast's clients expect. */
 final class FeastAnswer {
-  /** Feast's own client drops the metadata, so `degraded` can reach it only as a feature. */
-  static final String MARK = "_degraded";
+  /** Feast's own client drops the metadata, and any feature whose name starts with `_`. */
+  static final String MARK = "is_degraded";
 
   private static final String NO_TIME = "1970-01-01T00:00:00Z";
 
