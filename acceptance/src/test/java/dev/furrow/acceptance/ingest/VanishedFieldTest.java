@@ -16,6 +16,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A field that a producer renames or drops does not pass for null, and a sparse one does. */
 class VanishedFieldTest {
@@ -362,11 +364,37 @@ class VanishedFieldTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 1.00", "29, 1.00", "28, '\"1.00\"'"})
+  void aNameOfATablesFirstRowsIsARenameIfItsValuesSuitTheField(int firstId, String amount) {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "early" + firstId, "watermark: caught_up")) {
+      String rows =
+          IntStream.range(0, 1_100)
+              .mapToObj(id -> id % 30 == firstId ? renamed(event(id, 0)).replace(":1.00", ":" + amount) : event(id, 0))
+              .collect(joining("\n"));
+      accounts.client.write(accounts.name, Accounts.lines(rows));
+      eventually().until(() -> accounts.totals(0).count() == 1_100);
+      assertThat(isDegraded(accounts)).isTrue();
+
+      accounts.define("watermark: caught_up, optional: [amount]");
+      eventually().until(() -> !isDegraded(accounts));
+    }
+  }
+
+  @Test
+  void aCommonKindOfRowIsNoRenameWhateverItsValues() {
+    try (Accounts accounts = new Accounts(KAFKA.cluster, "mixed", "watermark: caught_up")) {
+      postLogins(accounts, 0, 1_100, json -> json.matches(".*\"id\":\\d*[05]\\D.*") ? renamed(json) : json);
+      eventually().until(() -> accounts.totals(0).count() == 1_100);
+      assertThat(isDegraded(accounts)).isFalse();
+    }
+  }
+
   /** One row in 150 has an address and no amount. */
   private void postLogins(Accounts accounts, int firstId, int endId, UnaryOperator<String> change) {
     String rows =
         IntStream.range(firstId, endId)
-            .mapToObj(id -> id % 150 == 149 ? event(id, 0).replace("amount", "ip") : event(id, 0))
+            .mapToObj(id -> id % 150 == 149 ? login(event(id, 0)) : event(id, 0))
             .map(change)
             .collect(joining("\n"));
     accounts.client.write(accounts.name, Accounts.lines(rows));
@@ -427,6 +455,10 @@ class VanishedFieldTest {
 
   private String dropped(String json) {
     return json.replace(",\"amount\":1.00", "");
+  }
+
+  private String login(String json) {
+    return json.replace("\"amount\":1.00", "\"ip\":\"10.0.0.1\"");
   }
 
   private String renamed(String json) {
