@@ -367,10 +367,15 @@ class VanishedFieldTest {
   @ParameterizedTest
   @CsvSource({"3, 1.00", "29, 1.00", "28, '\"1.00\"'"})
   void aNameOfATablesFirstRowsIsARenameIfItsValuesSuitTheField(int firstId, String amount) {
-    try (Accounts accounts = new Accounts(KAFKA.cluster, "early" + firstId, "watermark: caught_up")) {
+    try (Accounts accounts =
+        new Accounts(KAFKA.cluster, "early" + firstId, "watermark: caught_up")) {
       String rows =
           IntStream.range(0, 1_100)
-              .mapToObj(id -> id % 30 == firstId ? renamed(event(id, 0)).replace(":1.00", ":" + amount) : event(id, 0))
+              .mapToObj(
+                  id ->
+                      id % 30 == firstId
+                          ? renamed(event(id, 0)).replace(":1.00", ":" + amount)
+                          : event(id, 0))
               .collect(joining("\n"));
       accounts.client.write(accounts.name, Accounts.lines(rows));
       eventually().until(() -> accounts.totals(0).count() == 1_100);
@@ -384,7 +389,11 @@ class VanishedFieldTest {
   @Test
   void aCommonKindOfRowIsNoRenameWhateverItsValues() {
     try (Accounts accounts = new Accounts(KAFKA.cluster, "mixed", "watermark: caught_up")) {
-      postLogins(accounts, 0, 1_100, json -> json.matches(".*\"id\":\\d*[05]\\D.*") ? renamed(json) : json);
+      postLogins(
+          accounts,
+          0,
+          1_100,
+          json -> json.matches(".*\"id\":\\d*[05]\\D.*") ? renamed(json) : json);
       eventually().until(() -> accounts.totals(0).count() == 1_100);
       assertThat(isDegraded(accounts)).isFalse();
     }

@@ -70,6 +70,8 @@ public final class StandIns {
   }
 
   /**
+   * Takes in another's rows.
+   *
    * @param old the names that the stream has had from its start. They may belong to another kind of
    *     row, and so stand only for a field that their values suit.
    */

@@ -11,7 +11,8 @@ import tools.jackson.core.JsonParser;
 
 /** Tells which of a table's fields a JSON value looks like a value of. */
 final class SuitedFields {
-  private static final Pattern NUMERAL = Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
+  private static final Pattern NUMERAL =
+      Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
 
   private final BitSet byNothing = new BitSet();
   private final BitSet byFlag;
