@@ -94,6 +94,10 @@ We rejected a fence that has the shard turn down a write which a load overtook. 
 **Cost:** each row of a view's topic has one more column; not measured. The hash has 18 bits, so one in 262,143 corrections under another key passes for the deleted row's return. A row without a key, or under another key or in another partition
 than its `__deleted` row, can't be known for the same row, and with an earlier time only corrects history, as in 0.2.0. A reject keeps no key, so one that may follow its entity's deletion is `conflicting`, and needs `--overwrite`.
 
+**Dated ahead.** A tester (a model) deleted a keyed entity by a `__deleted` row that was dated ahead. Its older value was served until that time, and a row that had come back then turned null: the nulls lay in the future alone.
+Such a deletion now works as a tombstone does. By reading, a tombstone's nulls for a row dated ahead also hid a later row from HTTP; any row that is dated after the tombstone now outlives them. The tests are
+`DeletionsTest.anEntityIsDeletedAtOnceThoughItsRowIsDatedAhead` and `DeletedRowsTest.anyRowThatIsDatedAfterATombstone...`. Neither fix costs anything.
+
 **Old deletions.** The fifth case: a tester (a model) deleted entities under 0.2.0, and upgraded. A row that followed such a tombstone stayed null, and an older load revived such a `__deleted` row. Those nulls are the same bytes as a real row of nulls,
 so no rule can give the right value, and the test that asked for it is gone. From the upgrade on, `OldDeletions` marks a value `degraded` where the two readings differ. `WholeOrMarkedTest` has both cases.
 

@@ -189,6 +189,16 @@ class DeletedRowsTest {
   }
 
   @Test
+  void anyRowThatIsDatedAfterATombstoneOutlivesItsNullsForARowThatWasDatedAhead() {
+    long written = harness.now;
+    stream(row(written + Times.MINUTE, 5));
+    stream(tombstone(written, 0), tombstone(written + Times.MINUTE, 0));
+    expect(null);
+    stream(row(written + Times.SECOND, 6));
+    expect(6L);
+  }
+
+  @Test
   void anOldDaysLoadDoesNotBringBackWhatASnapshotLacked() {
     stream(row(10, 5), tombstone(50, 2));
     batch(Kind.LOAD, new TimeRange(0, 60));

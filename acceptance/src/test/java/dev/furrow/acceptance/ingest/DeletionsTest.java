@@ -190,6 +190,24 @@ class DeletionsTest {
   }
 
   @Test
+  void anEntityIsDeletedAtOnceThoughItsRowIsDatedAhead() {
+    long ahead = Times.wallClock() + 10 * Times.MINUTE;
+    try (TestTopic topic = KAFKA.topic("premature", 1);
+        Limits limits = reading(topic, KEYED)) {
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'note':'','amount':1"));
+      topic.sendKeyed("0", Limits.row(0, ahead, "'note':'','amount':2"));
+      topic.sendKeyed("0", Limits.row(0, ahead, "'__deleted':'true'"));
+      limits.awaitCaughtUp();
+      assertIsGone(limits.amount());
+      assertIsGone(limits.amountAt(ahead));
+
+      topic.sendKeyed("0", Limits.row(0, limits.now(), "'note':'','amount':3"));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amountAt(ahead), 3);
+    }
+  }
+
+  @Test
   void aRejectThatMayFollowItsTombstoneConflictsAndCountsIfItOverwrites() {
     try (TestTopic topic = KAFKA.topic("tied", 1);
         Limits limits = reading(topic, KEYED)) {

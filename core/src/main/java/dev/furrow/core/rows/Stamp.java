@@ -8,14 +8,20 @@ import dev.furrow.core.Times;
  * available_at}, so a streamed row keeps its stamp in that cell.
  */
 public final class Stamp {
-  /** What the row stands for. The order is stored. */
+  /** What the row stands for. */
   public enum Kind {
-    RECORD,
-    TOMBSTONE,
+    RECORD(0),
+    TOMBSTONE(1),
     /** Nulls for the deletion of an earlier row, which spare the rows after that. */
-    ROW_DELETED,
+    ROW_DELETED(2),
     /** Nulls for the deletion of an earlier row, and of all after it. */
-    ENTITY_DELETED
+    ENTITY_DELETED(3);
+
+    private final int code;
+
+    Kind(int code) {
+      this.code = code;
+    }
   }
 
   /** Is the same as no other key, nor as itself. */
@@ -34,12 +40,13 @@ public final class Stamp {
   private Stamp() {}
 
   /**
-   * @param writtenAt is kept to the millisecond, as a record's timestamp is
+   * Keeps the time to the millisecond, as a record's timestamp does.
+   *
    * @param key from {@link #key}, or {@link #NO_KEY}
    */
   public static long of(Kind kind, long writtenAt, int key) {
     long millis = Math.max(0, Math.min(writtenAt / Times.MILLISECOND, LAST_MILLI));
-    return LEAST + (millis << TIME_SHIFT) + ((long) key << KIND_BITS) + kind.ordinal();
+    return LEAST + (millis << TIME_SHIFT) + ((long) key << KIND_BITS) + kind.code;
   }
 
   /** Shortens the hash of a record's partition and key. */
@@ -48,7 +55,7 @@ public final class Stamp {
   }
 
   public static boolean is(Kind kind, long stamp) {
-    return isStamp(stamp) && (stamp & ((1 << KIND_BITS) - 1)) == kind.ordinal();
+    return isStamp(stamp) && (stamp & ((1 << KIND_BITS) - 1)) == kind.code;
   }
 
   public static boolean isDeletion(long stamp) {

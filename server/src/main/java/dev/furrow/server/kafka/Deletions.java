@@ -31,9 +31,9 @@ import java.util.stream.LongStream;
  */
 final class Deletions {
   /**
-   * @param time the event time that its record gives it
+   * @param time the event time from which it counts
    * @param writtenAt the earliest that its record can have been written
-   * @param namesRow false for a tombstone
+   * @param rowTime that of the row which its record names, or {@link Times#NEVER} for a tombstone
    * @param wholeEntity whether later rows are meant too
    * @param inOrder whether all of the entity's streamed rows so far came before it
    */
@@ -41,9 +41,14 @@ final class Deletions {
       String entity,
       long time,
       long writtenAt,
-      boolean namesRow,
+      long rowTime,
       boolean wholeEntity,
       boolean inOrder) {
+    /** If not, it works as a tombstone does. */
+    boolean isAtItsRow() {
+      return time == rowTime;
+    }
+
     /** A producer's row may well have the record's own millisecond. */
     long secondTime() {
       return Math.max(time, writtenAt) + 1;
@@ -172,10 +177,11 @@ final class Deletions {
       boolean isStreamed = row.loadId() == LoadState.STREAMED;
       boolean isEarlier =
           isStreamed
-              ? deletion.inOrder() || Math.min(row.time(), row.acceptedAt()) <= deletion.writtenAt()
+              ? deletion.inOrder()
+                  || row.time() == deletion.rowTime()
+                  || Math.min(row.time(), row.acceptedAt()) <= deletion.writtenAt()
               : loadIds.contains(row.loadId());
-      boolean isNamed = isStreamed && row.time() == deletion.time();
-      sparesAny |= !isEarlier && !isNamed && row.hasValues();
+      sparesAny |= !isEarlier && row.hasValues();
       if (isEarlier && !isStreamed) {
         loaded.add(row.time());
       }
@@ -189,7 +195,7 @@ final class Deletions {
         }
       }
     }
-    if (!sparesAny && (deletion.namesRow() || deletion.writtenAt() > deletion.time())) {
+    if (!sparesAny && (deletion.isAtItsRow() || deletion.writtenAt() > deletion.time())) {
       // Beyond any load that is yet to come, and can't know of the deletion.
       times.add(deletion.secondTime());
     }

@@ -29,7 +29,7 @@ final class PendingDeletions {
 
   private record Pending(Deletion deletion, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     Stamp.Kind kind() {
-      if (!deletion.namesRow()) {
+      if (!deletion.isAtItsRow()) {
         return Stamp.Kind.TOMBSTONE;
       }
       return deletion.wholeEntity() ? Stamp.Kind.ENTITY_DELETED : Stamp.Kind.ROW_DELETED;
@@ -37,7 +37,7 @@ final class PendingDeletions {
 
     /** Whether its nulls at that time just take the place of the row that it names. */
     boolean names(long time) {
-      return deletion.namesRow() && time == deletion.time();
+      return deletion.isAtItsRow() && time == deletion.time();
     }
   }
 
@@ -75,20 +75,17 @@ final class PendingDeletions {
       long now) {
     this.now = now;
     EntityKey entity = row.entityKey();
-    long writtenAt = feed.earliestWriteOf(record);
+    long writtenAt = Math.min(now, feed.earliestWriteOf(record));
+    long rowTime = record.value() == null ? Times.NEVER : row.eventTime();
+    // An entity is gone at once, though the row that its record names is dated ahead.
+    long time = wholeEntity && row.eventTime() > now ? writtenAt : row.eventTime();
     // Outside its own partition, it may be from before the topic grew.
     boolean inOrder =
         isAllFromTheTopic
             && Watermarks.partitionOf(entity, context.topic().partitionCount())
                 == record.partition();
     Deletion deletion =
-        new Deletion(
-            entity.toString(),
-            row.eventTime(),
-            Math.min(now, writtenAt),
-            record.value() != null,
-            wholeEntity,
-            inOrder);
+        new Deletion(entity.toString(), time, writtenAt, rowTime, wholeEntity, inOrder);
     byFeed.computeIfAbsent(feed, _ -> new ArrayList<>()).add(new Pending(deletion, record));
     entities.add(row.entityHash());
   }

@@ -15,7 +15,7 @@ final class Aftermath {
   private final LoadIndex loads;
   private final long acceptedBy;
 
-  /** The event time of the row that a {@code __deleted} record named. A tombstone names none. */
+  /** The event time of the row that a {@code __deleted} record named, or just after a tombstone. */
   private final long rowTime;
 
   private final long deletedAt;
@@ -31,14 +31,15 @@ final class Aftermath {
     deletedAt = Math.min(deletion.time(), deletion.writtenAt());
     // The named row's nulls are written along with the deletion.
     rowTime =
-        arrivals.stream()
-            .filter(this::cameWithIt)
-            .filter(row -> !Stamp.isDeletion(row.stamp()) && !row.hasValues())
-            .filter(
-                row -> !Stamp.is(Kind.TOMBSTONE, deletion.stamp()) && row.time() < deletion.time())
-            .mapToLong(Arrival::time)
-            .max()
-            .orElse(Times.NEVER);
+        Stamp.is(Kind.TOMBSTONE, deletion.stamp())
+            ? deletedAt + 1
+            : arrivals.stream()
+                .filter(this::cameWithIt)
+                .filter(row -> !Stamp.isDeletion(row.stamp()) && !row.hasValues())
+                .filter(row -> row.time() < deletion.time())
+                .mapToLong(Arrival::time)
+                .max()
+                .orElse(Times.NEVER);
     // Where rows have no stamps, only those nulls show which rows of that instant came first.
     Map<Long, Arrival> lastWithIt = new HashMap<>();
     arrivals.stream().filter(this::cameWithIt).forEach(row -> lastWithIt.put(row.time(), row));

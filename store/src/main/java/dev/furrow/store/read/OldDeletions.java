@@ -22,6 +22,8 @@ public final class OldDeletions {
   }
 
   /**
+   * Whether a deletion would change the value.
+   *
    * @param found what {@link ValueFinder} gave for this read
    */
   public boolean castDoubtOn(
