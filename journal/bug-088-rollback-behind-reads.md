@@ -16,3 +16,6 @@ for at most 10 ms after it has started.
 **Cost.** One more change of thread for those reads, which can now get 429. While all of them wait, a node starts about 75 a second for each core and team. Speed was not measured.
 
 **Tried since.** A tester (a model) reran the reproduction, and had 60 Feast callers ask one node of two processors while another froze. All 5,137 lookups got 200.
+
+**On a busy machine.** The reproduction's rollback took 5 to 13 s beside 2,000 callers. An engineer (a model) found that it times its probes in the Python process that runs those 2,000 threads. With the callers in four
+other processes, at a load average of 55, seven rollbacks took at most 0.2 s each, while the node refused 29,000 of the callers' requests a second. So the wait was the script's own.
