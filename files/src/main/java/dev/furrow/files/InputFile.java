@@ -40,6 +40,7 @@ public record InputFile(
     List<InputFile> found = new ArrayList<>();
     Map<Path, List<InputFile>> namesOfFile = new HashMap<>();
     Set<Path> plainFolders = new HashSet<>();
+    SinkLogs sinks = new SinkLogs();
     try {
       for (Path path : paths) {
         List<Path> files = Files.isDirectory(path) ? Folders.visibleFiles(path) : List.of(path);
@@ -55,6 +56,7 @@ public record InputFile(
           }
           Path real = file.toRealPath();
           Format format = Format.of(file);
+          sinks.refuseUncommitted(real);
           if (format == Format.PARQUET
               && real.getParent() instanceof Path folder
               && plainFolders.add(folder)) {

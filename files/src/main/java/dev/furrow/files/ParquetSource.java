@@ -3,6 +3,7 @@ package dev.furrow.files;
 import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.rows.Cell;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -10,15 +11,20 @@ import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** A Parquet file as its writer meant it, which the columns' Parquet types don't always say. */
 final class ParquetSource {
@@ -30,6 +36,16 @@ final class ParquetSource {
       SELECT name, coalesce(num_children, 0) AS children, coalesce(precision, 0) AS digits,
         type = 'INT96' AS int96, converted_type ^@ 'TIMESTAMP' AND logical_type IS NULL AS converted
       FROM parquet_schema(%s)""";
+
+  /** Some writers give 0 as the offset of a dictionary that is not there. */
+  private static final String CHUNKS =
+      """
+      SELECT path_in_schema, least(nullif(dictionary_page_offset, 0), data_page_offset) AS start, num_values
+      FROM parquet_metadata(%s) WHERE num_values > 0""";
+
+  /** As a type in Spark's schema, however deep it lies. */
+  private static final Pattern INTERVAL =
+      Pattern.compile("\"interval (year|month|day|hour|minute|second)( to \\w+)?\"");
 
   /**
    * A column by its own name. DuckDB renames one that differs from another only in case.
@@ -50,12 +66,31 @@ final class ParquetSource {
   /** What pandas and other Arrow programs note about each column. */
   private final Map<String, Field> arrowFields = new HashMap<>();
 
+  /** The columns that Spark notes as intervals, and saves as bare counts. */
+  private final Set<String> sparkIntervals = new HashSet<>();
+
   ParquetSource(Duck duck, InputFile file) {
     this.duck = duck;
     this.file = duck.source(file.path());
-    texts("SELECT decode(value) FROM parquet_kv_metadata(%s) WHERE key = 'ARROW:schema'")
-        .forEach(this::readArrowSchema);
+    notes("ARROW:schema").forEach(this::readArrowSchema);
+    notes("org.apache.spark.sql.parquet.row.metadata").forEach(this::readSparkSchema);
     readColumns();
+    PageChecksums.verify(file.path(), chunks());
+  }
+
+  private List<String> notes(String key) {
+    return texts(
+        "SELECT decode(value) FROM parquet_kv_metadata(%s) WHERE key = " + Duck.literal(key));
+  }
+
+  private List<PageChecksums.Chunk> chunks() {
+    return texts(CHUNKS).stream()
+        .gather(Gatherers.windowFixed(3))
+        .map(
+            row ->
+                new PageChecksums.Chunk(
+                    row.get(0), Long.parseLong(row.get(1)), Long.parseLong(row.get(2))))
+        .toList();
   }
 
   /** The footer lists a tree of columns depth first, from its root. */
@@ -125,6 +160,11 @@ final class ParquetSource {
           "the column %s holds decimals of over %d digits, such as BIGNUMERIC; cast it to a narrower decimal, or to text"
               .formatted(column, MOST_DIGITS));
     }
+    if (sparkIntervals.contains(column)) {
+      throw FurrowException.badInput(
+          "the column %s holds Spark intervals, which are saved without their unit; cast it to a number"
+              .formatted(column));
+    }
     Field field = arrowFields.get(column);
     if (field == null) {
       return;
@@ -180,6 +220,18 @@ final class ParquetSource {
           .forEach(field -> arrowFields.put(field.getName(), field));
     } catch (IOException | RuntimeException e) {
       throw FurrowException.badInput("the Arrow schema in the file's footer can't be read: " + e);
+    }
+  }
+
+  private void readSparkSchema(String json) {
+    try {
+      for (JsonNode field : Json.MAPPER.readTree(json).path("fields")) {
+        if (INTERVAL.matcher(field.path("type").toString()).find()) {
+          sparkIntervals.add(field.path("name").asString());
+        }
+      }
+    } catch (JacksonException e) {
+      throw FurrowException.badInput("the Spark schema in the file's footer can't be read: " + e);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,50 @@ class ParquetTest {
     Samples.parquet(dir.resolve("it's a1.parquet"), "SELECT 1 AS other");
     Path file = Samples.parquet(dir.resolve("it's [a]*.parquet"), ROWS);
     assertThat(Samples.read(file)).isEqualTo(Samples.ROWS);
+  }
+
+  @Test
+  void aFileThatAStreamingQueryHasNotCommittedIsRefused() throws IOException {
+    Samples.parquet(dir.resolve("day=1/part-0-a.parquet"), ROWS);
+    Files.writeString(
+        Files.createDirectory(dir.resolve("_spark_metadata")).resolve("9.compact"),
+        "v1\n{\"path\":\"file:///moved/day=1/part-0-a.parquet\",\"action\":\"add\"}");
+    assertThat(Samples.read(dir)).isEqualTo(Samples.ROWS);
+
+    Path orphan = Samples.parquet(dir.resolve("day=1/part-0-b.parquet"), ROWS);
+
+    for (Path named : List.of(dir, orphan)) {
+      assertThatThrownBy(() -> Samples.read(named))
+          .hasMessageContainingAll("part-0-b.parquet", "has not committed");
+    }
+  }
+
+  @Test
+  void sparksIntervalsAreRefused() {
+    Path file = dir.resolve("rows.parquet");
+    String schema =
+        "{\"type\":\"struct\",\"fields\":[{\"name\":\"amount\",\"type\":\"interval day\"}]}";
+    try (Duck duck = new Duck()) {
+      duck.execute(
+          "COPY (SELECT * REPLACE (259200000000 AS amount) %s) TO %s (KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '%s'})"
+              .formatted(ROWS, Duck.literal(file), schema));
+    }
+
+    assertThatThrownBy(() -> Samples.read(file))
+        .hasMessageContaining("amount holds Spark intervals");
+  }
+
+  /** Each file is uncompressed, with a page for each row, and a dictionary of types. */
+  @ParameterizedTest
+  @CsvSource({"checksums-v1, caf", "checksums-v1, 007", "checksums-v2, 007"})
+  void aPageThatFailsItsChecksumIsRefused(String name, String text) throws IOException {
+    Path whole = FROM_PYARROW.resolve(name + ".parquet");
+    assertThat(Samples.read(whole)).isEqualTo(Samples.ROWS);
+    byte[] bytes = Files.readAllBytes(whole);
+    bytes[new String(bytes, ISO_8859_1).indexOf(text)] ^= 1;
+    Path damaged = Files.write(dir.resolve("rows.parquet"), bytes);
+
+    assertThatThrownBy(() -> Samples.read(damaged)).hasMessageContaining("fails its checksum");
   }
 
   @Test
