@@ -23,7 +23,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
   }
 
   /** Raise it whenever an earlier release would misread a message, or decide an entry otherwise. */
-  private static final int PROTOCOL_VERSION = 4;
+  private static final int PROTOCOL_VERSION = 5;
 
   private static final int TIMEOUT_SECONDS = 5;
 

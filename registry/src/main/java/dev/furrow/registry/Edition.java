@@ -9,7 +9,10 @@ public enum Edition {
   FIRST,
   /** Builds between 0.2.0 and 0.3.0. */
   SECOND,
-  THIRD;
+  /** Early builds of 0.3.0, such as commit 70d9035c. */
+  THIRD,
+  /** Its ticks are logged as those of the third, since they do the same. */
+  FOURTH;
 
-  public static final Edition CURRENT = THIRD;
+  public static final Edition CURRENT = FOURTH;
 }

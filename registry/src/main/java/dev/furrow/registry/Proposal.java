@@ -35,7 +35,7 @@ public record Proposal(
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer().int8(FORMAT).int64(proposedTime);
     if (command instanceof Command.Tick(var progress) && actor.equals(Actor.CLUSTER)) {
-      out.int8(edition == Edition.CURRENT ? TICK : EARLIER_TICK).varint(progress.size());
+      out.int8(edition.compareTo(Edition.THIRD) >= 0 ? TICK : EARLIER_TICK).varint(progress.size());
       for (ShardProgress shard : progress) {
         out.varint(shard.shard()).varint(shard.epoch());
         out.varint(shard.durablePosition()).varint(shard.timesSyncedThrough());

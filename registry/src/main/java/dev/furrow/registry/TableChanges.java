@@ -220,7 +220,7 @@ final class TableChanges {
     addedAt.addAll(Collections.nCopies(schema.fields().size() - addedAt.size(), wholeFrom));
     Duration maxLag = setting("max_lag", before.maxLag(), declared.maxLag(), edits);
     boolean lowersMaxFuture =
-        decision.since(Edition.THIRD)
+        decision.since(Edition.FOURTH)
             && schema.maxFuture().compareTo(before.greatestMaxFuture()) < 0;
     return new Table(
         schema,
@@ -301,7 +301,9 @@ final class TableChanges {
         && kafka.startTime(before.createdAt()) < old.kafka().startTime(before.createdAt())) {
       requireNothingSkipped(before);
     }
-    boolean isOld = !decision.catalog.cluster().isUpgraded(before.createdAt());
+    boolean isOld =
+        decision.since(Edition.FOURTH)
+            && !decision.catalog.cluster().isUpgraded(before.createdAt());
     return old.followedBy(kafka, rule, decision.time, isOld)
         .withOptional(setting("optional", old.optional(), declared.optional(), edits));
   }

@@ -20,7 +20,7 @@ class FormerProducersTest {
 
   @Test
   void aNewProducerGetsALaneOfItsOwn() {
-    assertNoLaneIsInherited(Edition.THIRD);
+    assertNoLaneIsInherited(Edition.CURRENT);
   }
 
   @Test
@@ -28,13 +28,22 @@ class FormerProducersTest {
     assertNoLaneIsInherited(Edition.SECOND);
   }
 
+  @Test
+  void aProducerThatTheThirdEditionAddedKeepsTheLaneThatHasItsHeartbeats() {
+    submit(Actor.CLUSTER, CREATE, Edition.SECOND);
+    laneOfLast(Edition.SECOND, "cards");
+    submit(Actor.CLUSTER, new Command.Tick(List.of()), Edition.THIRD);
+
+    assertThat(laneOfLast(Edition.THIRD, "cards", "atm")).isEqualTo(1);
+  }
+
   private void assertNoLaneIsInherited(Edition dropping) {
     submit(Actor.CLUSTER, CREATE, dropping);
     int dropped = laneOfLast(dropping, "cards", "bank");
     laneOfLast(dropping, "cards");
-    submit(Actor.CLUSTER, new Command.Tick(List.of()), Edition.THIRD);
+    submit(Actor.CLUSTER, new Command.Tick(List.of()), Edition.CURRENT);
 
-    assertThat(laneOfLast(Edition.THIRD, "cards", "atm"))
+    assertThat(laneOfLast(Edition.CURRENT, "cards", "atm"))
         .as("the new producer's lane")
         .isNotEqualTo(dropped);
   }
