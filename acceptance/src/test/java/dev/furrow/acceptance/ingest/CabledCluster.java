@@ -45,8 +45,9 @@ final class CabledCluster implements AutoCloseable {
     token =
         ClusterInit.run(
             List.of("--dir=" + identity, "--nodes=" + founders, "--shards=" + 2 * names.size()));
+    // First, so that a port that is taken leaves no node running.
+    names.forEach(name -> cables.lay(url(name).getPort()));
     for (String name : names) {
-      cables.lay(url(name).getPort());
       List<String> arguments =
           List.of(
               "node",
