@@ -86,17 +86,18 @@ survivor had logged, but not seen cut, passed for the new epoch's entry at that 
 All four now go on from one number, which a recovery or restore raises by a million and by the seconds that were lost. The seconds keep two restores of one backup
 apart, unless the first gave out more numbers than there were seconds between them. Table ids and gate versions don't skip: no caller holds one, and rows that name a lost table are dropped.
 
-A fifth tester (a model) changed a gate after a restore, and its model then started at 1 again, because the gate's last change was taken for its age. The restore then noted
-which models have gates.
+A fifth tester (a model) changed a gate after a restore, and its model then started at 1 again, because the gate's last change was taken for its age. The restore now notes
+which models have gates (`RestoreTest.aGateThatIsChangedAfterARestoreStillKeepsItsModelOffLostNumbers`).
 
-That left one case. After a restore, a model of which the backup had neither a version nor a gate started at 1, so that programs could go on assuming so. But the original may have
-had such a model, and the backup is the same whether or not it did. Now every model skips, as after a recovery (`RestoreTest.noNewModelTakesTheNumberOfOneThatARestoreLost`).
-The entry that restores says so, and one that an earlier build logged applies as it did, since later entries name its numbers.
+**Cost.** Versions such as 1000124. After a recovery, even a new model starts there. A program must take numbers from the answers, as `BackupTest` now does.
 
-Keeping 1, and asking such a version's reviewers for its digest, was considered. It would need a new argument in every client, and refuse as many programs.
+**Still open.** After a restore, a model of which the backup has neither a version nor a gate starts at 1, and the original may have had such a model. Skipping there would break every
+program that registers a new model and promotes version 1, on every restored cluster for good. The backup is the same whether or not there was one; see
+[the argument for batches](bug-011-restore-loses-late-rows.md#why-a-restore-cant-mark-lost-batches). `RestoreTest` has the expected failure.
 
-**Cost.** Versions such as 1000124, also for a new model, for as long as that cluster lives. A program must take numbers from the answers, as `BackupTest` now does. One that assumes 1 gets 404.
-The check of random histories assumed so, and now takes the number from the answer.
+**Failed attempt.** Every model was made to skip after a restore, as after a recovery. The expected failure then passed, but an independent check of random histories
+got 404 on a restored cluster: like the README's first model, it registers a new model and reviews version 1. That breaks plain use for good, to stop a review that must outlive a restore and meet a different model of the same name, so it was undone.
+Asking reviewers for the version's digest would refuse the same programs.
 
 ## Tables that got no gap
 

@@ -13,5 +13,9 @@
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-catalog</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -76,7 +76,6 @@ public sealed interface Command {
    * Creates the cluster around a restored catalog, with each shard where it was at {@code time}.
    *
    * @param thorough false in the entries of earlier builds, which gave up no numbers
-   * @param ofNewModels false in the entries of builds that let a new model start at version 1
    * @param answers the backup's {@link Result.Answers}, unless it is too old to have them
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -86,7 +85,6 @@ public sealed interface Command {
       @Micros long time,
       List<Long> positions,
       boolean thorough,
-      boolean ofNewModels,
       byte @Nullable [] answers)
       implements Internal {}
 

@@ -29,13 +29,7 @@ public final class RestorePlan {
     changes = backup.asChanges().stream().flatMap(RestorePlan::withoutOldNodes).toList();
     last =
         new Command.RestoreCluster(
-            create,
-            backup.cluster(),
-            time,
-            positions,
-            /* thorough= */ true,
-            /* ofNewModels= */ true,
-            answers);
+            create, backup.cluster(), time, positions, /* thorough= */ true, answers);
   }
 
   private static Stream<Change> withoutOldNodes(Change change) {

@@ -63,9 +63,8 @@ final class RestoreRules {
                 command.origin().upgradedAt(),
                 decision.since(Edition.THIRD) ? decision.time : Times.NEVER),
             null);
-    if (command.ofNewModels()) {
-      cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
-    } else if (command.thorough()) {
+    if (command.thorough()) {
+      // Programs count on a restored cluster's new models to start at version 1.
       List<String> gated =
           decision.catalog.gates().stream().map(gate -> gate.definition().model()).toList();
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ false, gated);
