@@ -44,7 +44,6 @@ export async function decisionPage({ path: [id = ""] }) {
       requestCard(decision),
     ];
   }
-  const changed = answer.features.filter(wasCorrected);
   return [
     top,
     decision.unknown_entity &&
@@ -68,13 +67,7 @@ export async function decisionPage({ path: [id = ""] }) {
             answer.reproduced ? badge("good", "reproduced") : badge("bad", "differs"),
             "Computed again from the rows of the time",
           ],
-      [
-        "With today's knowledge",
-        score(answer.corrected_score),
-        changed.length > 0
-          ? `${plural(changed.length, "feature")} corrected since`
-          : "Nothing was corrected since",
-      ],
+      ["With today's knowledge", score(answer.corrected_score), changesSince(answer.features)],
     ]),
     featuresCard(answer),
     gapsCard(answer.gaps ?? []),
@@ -100,6 +93,20 @@ const shown = ({ value, status, degraded }) => [
 const wasCorrected = ({ then, corrected }) =>
   corrected.status !== "not_available" &&
   (then.value !== corrected.value || then.status !== corrected.status);
+
+/** @param {ExplainedFeature[]} features */
+function changesSince(features) {
+  const changed = features.filter(wasCorrected).length;
+  const withheld = features.filter(
+    ({ then, corrected }) =>
+      corrected.status === "not_available" && then.status !== "not_available",
+  ).length;
+  const changes = [
+    changed > 0 && `${plural(changed, "feature")} corrected since`,
+    withheld > 0 && `${plural(withheld, "feature")} no longer available`,
+  ];
+  return changes.filter(Boolean).join(", ") || "Nothing was corrected since";
+}
 
 /** @param {ExplainedFeature} feature */
 function correction(feature) {

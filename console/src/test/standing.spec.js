@@ -70,3 +70,18 @@ test("a value whose mark has changed does not count as corrected", async ({ page
   await expect(row(page, "total_30d").getByRole("cell").nth(2)).toContainText("Degraded");
   await expect(page.getByRole("main")).toContainText("Nothing was corrected since");
 });
+
+test("a value that is withheld now does not pass for an unchanged one", async ({ page }) => {
+  const { decision_id } = await decideThenCorrect("applicant-withheld");
+  await page.route(`**/v1/decisions/${decision_id}*`, async (route) => {
+    const explained = await (await route.fetch()).json();
+    for (const feature of explained.features) {
+      feature.corrected = { value: null, status: "not_available" };
+    }
+    await route.fulfill({ json: explained });
+  });
+
+  await open(page, `decisions/${decision_id}`);
+  await expect(page.getByRole("main")).toContainText(/features? no longer available/);
+  await expect(page.getByRole("main")).not.toContainText("Nothing was corrected since");
+});
