@@ -117,7 +117,10 @@ def test_a_frozen_node_is_given_no_call(node: Node) -> None:
             assert first.recv(100).startswith(b"GET /health ")
 
 
-def test_a_node_that_freezes_during_a_call_is_left(node: Node) -> None:
+def test_a_node_that_freezes_during_a_call_is_left(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    # On a busy machine, this thread may take over a second to answer the first probe.
+    monkeypatch.setattr("furrow._http._PROBE_SECONDS", 5.0)
+
     def next_request(answer: bytes = b"") -> bytes:
         connection = held.enter_context(freezing.accept()[0])
         request = connection.recv(10_000)

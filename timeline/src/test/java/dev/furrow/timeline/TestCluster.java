@@ -234,7 +234,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Watches for three seconds. Awaitility's {@code during} alone would start over at a lapse. */
   static void assertNever(String what, Callable<Boolean> happens) {
-    await().during(Duration.ofSeconds(3)).failFast(what, happens).until(() -> true);
+    await()
+        .atMost(PATIENCE)
+        .during(Duration.ofSeconds(3))
+        .failFast(what, happens)
+        .until(() -> true);
   }
 
   /** Until then, a member that goes down leaves another waiting for its answer. */

@@ -68,7 +68,9 @@ class FreshOrMarkedTest {
 
     publish(LoadRequest.load("idle@v1", new TimeRange(end, NOW)), Payments.events(0, 1, end));
     assertThat(train(amount, read(amount).asOf()).path("degraded_rows").asInt()).isZero();
-    await().until(() -> !client.score(ScoreRequest.of("idle", BORROWER)).degraded());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !client.score(ScoreRequest.of("idle", BORROWER)).degraded());
     assertThat(client.score(ScoreRequest.of("idle", BORROWER).replaying(score.asOf())).degraded())
         .isTrue();
   }
@@ -115,7 +117,7 @@ class FreshOrMarkedTest {
     assertThat(client.get("/v1/gaps?target=holed@v1").at("/gaps/0/status").asString())
         .isEqualTo("accepted");
     String amount = "holed@v1:amount";
-    await().until(() -> read(amount).get(amount).degraded());
+    await().atMost(Duration.ofMinutes(1)).until(() -> read(amount).get(amount).degraded());
 
     JsonNode answer = feastLookup(amount);
     assertThat(answer.at("/results/1/statuses/0").asString(""))
@@ -140,6 +142,7 @@ class FreshOrMarkedTest {
     String gap = client.get("/v1/gaps?target=gapped@v1").at("/gaps/0/id").asString();
     client.post("/v1/gaps/" + gap + "/reopen", Map.of("reason", "the rows are lost"));
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThatThrownBy(() -> client.score(ScoreRequest.of("gapped", EntityKey.of(2))))

@@ -70,15 +70,17 @@ class PartialSplitTest {
   @Test
   @Order(1)
   void aTopicIsReadThoughTwoPairsHaveLostEachOther(@TempDir Path dir) throws IOException {
-    List<String> pair =
-        cluster.client.topology().placement().stream()
-            .filter(copies -> !copies.contains(leader))
-            .findFirst()
-            .orElseThrow()
-            .subList(0, 2);
     try (KafkaBroker broker = KafkaBroker.start(dir);
         TestTopic topic = new TestTopic(broker, "payments", 10)) {
       topic.send(rows);
+      // Starting the broker can cause an election on a small machine.
+      awaitEveryShard();
+      List<String> pair =
+          cluster.client.topology().placement().stream()
+              .filter(copies -> !copies.contains(leader))
+              .findFirst()
+              .orElseThrow()
+              .subList(0, 2);
       cut((one, other) -> pair.contains(one) != pair.contains(other));
       String source =
           BrokenLinkTest.SOURCE

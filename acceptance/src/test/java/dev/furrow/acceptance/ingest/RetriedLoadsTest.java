@@ -96,6 +96,7 @@ class RetriedLoadsTest {
     Request publish = once(load + "/publish", Map.of());
     assertThat(writer.send(revert).status()).isEqualTo(409);
     JsonNode refusal = writer.send(publish).json();
+    assertThat(refusal.at("/error/code").asString()).isEqualTo("refused");
 
     writer.post(load + "/publish", Map.of("rows", 1));
     assertThat(writer.send(revert).status()).isEqualTo(409);
