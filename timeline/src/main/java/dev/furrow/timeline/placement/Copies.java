@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +112,7 @@ final class Copies {
   @Nullable String recruitAtOnce(ShardPlacement placement) {
     List<String> live = placement.hosts().stream().filter(roster::isLive).toList();
     String chosen =
-        catalog.nodes().stream()
-            .map(NodeRecord::name)
-            .filter(node -> roster.isSettled(node) && !isLeaving(node) && !placement.hosts(node))
+        available(placement)
             .min(
                 comparingInt((String node) -> sharing(node, live))
                     .thenComparingInt(incoming::of)
@@ -123,6 +122,13 @@ final class Copies {
       plan(placement, chosen);
     }
     return chosen;
+  }
+
+  /** The nodes that could take a copy of the shard, however busy they are. */
+  Stream<String> available(ShardPlacement placement) {
+    return catalog.nodes().stream()
+        .map(NodeRecord::name)
+        .filter(node -> roster.isSettled(node) && !isLeaving(node) && !placement.hosts(node));
   }
 
   /** Whether this very node can take a copy now. It then counts as on its way. */

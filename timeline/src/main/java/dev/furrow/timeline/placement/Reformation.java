@@ -6,6 +6,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.registry.PlacementStep;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,9 @@ final class Reformation {
   /** The live copies, in any role, that hold everything up to the last cut. */
   private final Map<String, Long> whole = new TreeMap<>();
 
+  /** Whether the nodes that are up can make a majority which is not all in one zone. */
+  private final boolean spansZones;
+
   Reformation(
       ShardPlacement placement, long cut, Roster roster, Copies copies, Primaries primaries) {
     this.placement = placement;
@@ -40,6 +44,9 @@ final class Reformation {
         whole.put(node, report.heldThrough());
       }
     }
+    List<String> possible = new ArrayList<>(hopeful());
+    copies.available(placement).forEach(possible::add);
+    spansZones = hasMajority(possible, true);
   }
 
   static boolean isNeeded(ShardPlacement placement, Roster roster) {
@@ -50,19 +57,10 @@ final class Reformation {
 
   /** The new epoch, once enough copies are whole to be a majority in it. */
   @Nullable PlacementStep reform() {
-    if (whole.size() < placement.majority()) {
+    if (!hasMajority(whole.keySet(), spansZones)) {
       return null;
     }
-    List<String> members =
-        placement.hosts().stream()
-            .filter(node -> whole.containsKey(node) || placement.members().contains(node))
-            .sorted(
-                comparing((String node) -> !whole.containsKey(node))
-                    .thenComparing(roster::isDead)
-                    .thenComparingInt(node -> copies.sharing(node, List.copyOf(whole.keySet())))
-                    .thenComparing(copies::isLeaving))
-            .limit(placement.members().size())
-            .toList();
+    List<String> members = nextMembers();
     String primary =
         primaries.best(placement.shard(), members.stream().filter(whole::containsKey).toList());
     if (primary == null) {
@@ -78,17 +76,54 @@ final class Reformation {
         whole);
   }
 
+  private List<String> nextMembers() {
+    List<String> members = new ArrayList<>();
+    List<String> wholeNodes = List.copyOf(whole.keySet());
+    while (members.size() < placement.members().size()) {
+      members.add(
+          placement.hosts().stream()
+              .filter(node -> whole.containsKey(node) || placement.members().contains(node))
+              .filter(node -> !members.contains(node))
+              .min(
+                  comparing((String node) -> spansZones && givesItsZoneAMajority(node, members))
+                      .thenComparing(node -> !whole.containsKey(node))
+                      .thenComparing(roster::isDead)
+                      .thenComparingInt(node -> copies.sharing(node, wholeNodes))
+                      .thenComparing(copies::isLeaving))
+              .orElseThrow());
+    }
+    return members;
+  }
+
+  private boolean hasMajority(Collection<String> nodes, boolean acrossZones) {
+    List<String> counted = new ArrayList<>();
+    for (String node : nodes) {
+      if (counted.size() < placement.majority()
+          && !(acrossZones && givesItsZoneAMajority(node, counted))) {
+        counted.add(node);
+      }
+    }
+    return counted.size() == placement.majority();
+  }
+
+  private boolean givesItsZoneAMajority(String node, List<String> others) {
+    return copies.sharing(node, others) + 1 >= placement.majority();
+  }
+
   /** One more learner, if too few are on their way. None is dropped: it may hold the last copy. */
   @Nullable PlacementStep recruit() {
-    long hopeful = placement.hosts().stream().filter(this::isOrWillBeWhole).count();
     String recruit =
-        whole.isEmpty() || hopeful >= placement.majority() ? null : copies.recruitAtOnce(placement);
+        whole.isEmpty() || hasMajority(hopeful(), spansZones) ? null : copies.recruitAtOnce(placement);
     if (recruit == null) {
       return null;
     }
     List<String> learners = new ArrayList<>(placement.learners());
     learners.add(recruit);
     return new PlacementStep.SetLearners(placement.shard(), placement.epochNumber(), learners);
+  }
+
+  private List<String> hopeful() {
+    return placement.hosts().stream().filter(this::isOrWillBeWhole).toList();
   }
 
   private boolean isOrWillBeWhole(String node) {

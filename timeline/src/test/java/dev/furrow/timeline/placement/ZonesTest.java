@@ -109,4 +109,28 @@ class ZonesTest {
     cluster.run(ofSeconds(90));
     assertThat(cluster.hosted("n1") + cluster.hosted("n2")).isZero();
   }
+
+  /** The survivor's successor is in its zone, and has everything first. */
+  @Test
+  void whenAShardLosesItsMajorityWhileItsLastMemberIsDrained() {
+    var cluster = watched(6, 3, 3, "drained");
+    cluster.apply(new Command.DrainNode("n3", true));
+    List.of("n1", "n2").forEach(cluster::kill);
+
+    cluster.run(ofSeconds(15));
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+    cluster.run(ofSeconds(90));
+    assertThat(cluster.hosted("n1") + cluster.hosted("n2") + cluster.hosted("n3")).isZero();
+  }
+
+  @Test
+  void butTheOnlyZoneThatIsLeftTakesWrites() {
+    var cluster = new PlacedCluster(6, 3, 24);
+    cluster.write();
+    List.of("n1", "n2", "n4", "n5").forEach(cluster::kill);
+
+    cluster.run(ofSeconds(15));
+
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+  }
 }
