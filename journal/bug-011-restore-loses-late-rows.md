@@ -57,6 +57,15 @@ The same holds with "its first HTTP row" for a Kafka table in place of the patch
 makes values whole at once: no load may reach into the future, so the operator's load is the same in both. Only a new kind of load, which adds rows past the range that it owns, would escape that.
 The store's summaries, comparisons and counts of hidden rows all assume that there is none, so it was not built.
 
+Two narrower marks were then built, and taken out again. Each fails in A, as the argument says that it must:
+
+| Mark | Result |
+|---|---|
+| An accepted gap only on tables that take no HTTP rows | The random histories, which lose no batch, found whole values of batch views `degraded` on 10 of 16 seeds. |
+| The gap for rows ahead on every table that takes HTTP rows | They found whole values marked on 14 of 16 seeds. A script that fills the table's one gap, as the released manual says, broke on finding two. |
+
+Marking only after a long lost time would pass those checks, since they restore within seconds. But a patch takes less than a second, so it would be wrong in both A and B, only at other times.
+
 A recovery from one disk is new in 0.3.0, so nothing was promised for its A, and it marks both.
 
 This is a trade-off, and [the guarantees](../docs/guarantees.md#their-limits) state it: a restore goes back to the backup's instant, and whoever published a later batch repeats it.

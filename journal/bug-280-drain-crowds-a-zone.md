@@ -13,4 +13,13 @@ is dropped for one that can, unless it is the bridge, which replaces its zone-ma
 **Test.** `ZonesTest` checks every placement of 90 seeded runs of joins, drains, restarts, deaths and removals, and the other paths one by one. All its cases failed before.
 
 **Cost.** A drain or rebuild goes only as fast as the right zone takes copies, so a lost node's shards have two copies for longer. A zone-mate that is heard but never finishes a copy holds them up until it is drained too.
-A shard that has lost its majority still takes the copies at hand, whatever their zones: waiting for a better one would stop its writes for as long as a copy takes.
+
+## A re-formed shard
+
+At first a shard that had lost its majority took the copies at hand, whatever their zones. If its last member was being drained, that member and its successor in the same zone
+became the majority, though other zones had free nodes. An engineer (a model) showed it with the real placer in simulated time.
+
+Now copies count towards the new majority only as far as they leave every zone short of one, provided that the nodes which are up can do so. Otherwise the one zone carries on.
+`ZonesTest.whenAShardLosesItsMajorityWhileItsLastMemberIsDrained` failed before, and `butTheOnlyZoneThatIsLeftTakesWrites` shows the exception.
+
+**Cost.** Such a shard takes no writes until another zone has a copy, like any other that has lost its majority. A node there that is heard but never finishes holds it up until it is drained.

@@ -113,7 +113,9 @@ final class Reformation {
   /** One more learner, if too few are on their way. None is dropped: it may hold the last copy. */
   @Nullable PlacementStep recruit() {
     String recruit =
-        whole.isEmpty() || hasMajority(hopeful(), spansZones) ? null : copies.recruitAtOnce(placement);
+        whole.isEmpty() || hasMajority(hopeful(), spansZones)
+            ? null
+            : copies.recruitAtOnce(placement);
     if (recruit == null) {
       return null;
     }
