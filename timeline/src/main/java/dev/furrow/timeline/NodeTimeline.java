@@ -17,6 +17,7 @@ import dev.furrow.timeline.feed.Feed;
 import dev.furrow.timeline.feed.LeaderLocator;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.feed.Pulse;
+import dev.furrow.timeline.feed.Sighting;
 import dev.furrow.timeline.feed.Submitter;
 import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
@@ -146,7 +147,8 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
         feed.restarts(),
         applied.time(),
         seen(),
-        reports.get());
+        reports.get(),
+        memory.sighting(feed) instanceof Sighting sighting ? sighting.asArrival() : null);
   }
 
   private void onUpdate(String from, byte[] body) {

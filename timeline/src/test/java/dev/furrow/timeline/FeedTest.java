@@ -14,7 +14,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Files;
@@ -208,7 +207,6 @@ class FeedTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the time that dropped out")
   void soDoesAnOutageThatOnlyAFollowerHasMeasured() throws Exception {
     Set<String> behind = ConcurrentHashMap.newKeySet();
     try (var cluster =

@@ -191,7 +191,8 @@ final class ManyNodesTrial {
               0,
               seen.time(),
               seen,
-              reports);
+              reports,
+              null);
       heartbeatHandlers.get(leader).handle(self.name(), heartbeat.encode());
     }
 

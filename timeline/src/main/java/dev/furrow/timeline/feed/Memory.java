@@ -55,6 +55,11 @@ public final class Memory {
     return sighting != null && sighting.wasByThisClock() ? sighting : null;
   }
 
+  /** The feed's, or else the one on disk. */
+  public @Nullable Sighting sighting(Feed feed) {
+    return feed.sighting() instanceof Sighting newer ? newer : sighting();
+  }
+
   /** The feed's, or else what an earlier process was told. */
   public @Nullable Membership membership(Feed feed) {
     return feed.membership() instanceof Membership told ? told : saved.membership();
@@ -86,8 +91,7 @@ public final class Memory {
     due |= entry.equals(offered) || !Objects.equals(membership, saved.membership());
     offered = entry;
     if (due && entry.time() > entry().time()) {
-      Sighting sighting = feed.sighting() instanceof Sighting newer ? newer : saved.sighting();
-      Seen seen = new Seen(entry, addresses, sighting, membership);
+      Seen seen = new Seen(entry, addresses, sighting(feed), membership);
       writingSince = System.nanoTime();
       try {
         markFounded();

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.feed;
 
+import dev.furrow.timeline.wire.Heartbeat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,11 @@ public record Sighting(long time, String clock, long monotonic) {
 
   static Sighting of(long time, long nanos) {
     return new Sighting(time, THIS_CLOCK, nanos / 1_000);
+  }
+
+  /** For another machine, whose steady clock reads differently. */
+  public Heartbeat.Arrival asArrival() {
+    return new Heartbeat.Arrival(time, System.nanoTime() / 1_000 - monotonic);
   }
 
   boolean wasByThisClock() {

@@ -49,6 +49,10 @@ final class Clocks {
     return offsets.size();
   }
 
+  boolean areAllHeard() {
+    return offsets.keySet().containsAll(nodes);
+  }
+
   Bounds bounds(long monotonic) {
     long[] sorted = sorted();
     return sorted.length < majority()

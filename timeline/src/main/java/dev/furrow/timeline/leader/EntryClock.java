@@ -31,6 +31,7 @@ final class EntryClock {
   private long lastMonotonic;
   private boolean ready;
   private boolean begun;
+  private boolean awaitsWitness;
   private long recordedAhead;
   private long longestLeap = ClockHistory.FAR;
   private long longestGap = Long.MAX_VALUE / 4;
@@ -67,8 +68,28 @@ final class EntryClock {
   }
 
   boolean isReady() {
-    ready = ready || (clocks.heard() >= quorum && (gapKnown || clocks.areConclusive()));
+    ready = ready || (clocks.heard() >= quorum && (gapKnown || areClocksAllThereIs()));
     return ready;
+  }
+
+  private boolean areClocksAllThereIs() {
+    return clocks.areConclusive() && (!awaitsWitness || clocks.areAllHeard());
+  }
+
+  /** Whether to wait for the nodes not yet heard, as one may have measured an unknown gap. */
+  void awaitWitness(boolean waits) {
+    awaitsWitness = waits;
+  }
+
+  /**
+   * Takes another node's word that the log's newest entry was stamped by then. It can only lengthen
+   * an unknown gap, since that node's machine may have been suspended.
+   */
+  void witness(long stampedBy) {
+    if (!gapKnown && !begun) {
+      lastMonotonic = Math.min(lastMonotonic, stampedBy);
+      awaitsWitness = false;
+    }
   }
 
   /** Lets time leap by this much more than it always may. */

@@ -129,7 +129,7 @@ final class Leader {
     advanceRoster();
     boolean follows = heartbeat.applied() > state.time() - FOLLOWS_WITHIN;
     roster.heard(from, heartbeat.processId(), heartbeat.disk(), follows, heartbeat.reports());
-    timekeeper.observe(from, heartbeat.wallClock(), receivedAt);
+    timekeeper.observe(from, heartbeat, receivedAt);
     if (fanout.heard(from, heartbeat)) {
       ticker.tickSoon();
     }

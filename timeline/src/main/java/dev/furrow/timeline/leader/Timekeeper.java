@@ -8,6 +8,8 @@ import dev.furrow.net.ClusterIdentity;
 import dev.furrow.registry.Command;
 import dev.furrow.timeline.feed.Sighting;
 import dev.furrow.timeline.raft.RaftGroup;
+import dev.furrow.timeline.wire.Heartbeat;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,9 @@ final class Timekeeper {
 
   /** A sighting from further before the log's end says too little about when that was. */
   private static final long SIGHTING_REACH = 30 * Times.SECOND;
+
+  /** Twice as long as a running node may be silent. */
+  private static final long WITNESS_WAIT = 3 * Times.SECOND;
 
   private static final long PATIENCE = 5 * Times.SECOND;
 
@@ -34,28 +39,18 @@ final class Timekeeper {
     this.group = group;
     this.state = state;
     // The time without a leader must pass even if the clocks are behind, or lag would read too low.
-    long stampedBy = state.stampedBy();
     Sighting sighting = node.memory().sighting();
-    boolean gapKnown = false;
-    if (sighting != null) {
-      long unseen = state.time() - sighting.time();
-      gapKnown = unseen >= 0 && unseen <= SIGHTING_REACH;
-      if (gapKnown) {
-        long real =
-            state.catalog().created()
-                ? state.catalog().cluster().clock().realLag(unseen, state.time())
-                : unseen;
-        stampedBy = Math.min(stampedBy, sighting.monotonic() + real);
-      }
-    }
+    OptionalLong sighted =
+        sighting == null ? OptionalLong.empty() : stampedBy(sighting.time(), sighting.monotonic());
     clock =
         new EntryClock(
             clocks,
             group.voters().size() / 2 + 1,
             state.time(),
-            stampedBy,
-            gapKnown,
+            Math.min(state.stampedBy(), sighted.orElse(Long.MAX_VALUE)),
+            sighted.isPresent(),
             state.ahead());
+    clock.awaitWitness(state.catalog().created());
     if (sighting != null && sighting.time() <= state.time()) {
       clock.limitGap(monotonic() - sighting.monotonic());
     }
@@ -63,12 +58,28 @@ final class Timekeeper {
     allowLeap();
   }
 
+  /** When the log's newest entry was stamped at the latest, given when an earlier one arrived. */
+  private OptionalLong stampedBy(long entryTime, long arrivedAt) {
+    long unseen = state.time() - entryTime;
+    if (unseen < 0 || unseen > SIGHTING_REACH) {
+      return OptionalLong.empty();
+    }
+    Catalog catalog = state.catalog();
+    return OptionalLong.of(
+        arrivedAt
+            + (catalog.created() ? catalog.cluster().clock().realLag(unseen, state.time()) : unseen));
+  }
+
   EntryClock clock() {
     return clock;
   }
 
-  void observe(String from, long wallClock, long receivedNanos) {
-    clocks.observe(from, wallClock, receivedNanos / 1_000);
+  void observe(String from, Heartbeat heartbeat, long receivedNanos) {
+    long receivedAt = receivedNanos / 1_000;
+    clocks.observe(from, heartbeat.wallClock(), receivedAt);
+    if (heartbeat.arrival() instanceof Heartbeat.Arrival arrival) {
+      stampedBy(arrival.time(), receivedAt - arrival.microsAgo()).ifPresent(clock::witness);
+    }
   }
 
   void forget(String silent) {
@@ -78,6 +89,9 @@ final class Timekeeper {
   void step(Proposer proposer) {
     countNodes();
     allowLeap();
+    if (monotonic() - waitingSince > WITNESS_WAIT) {
+      clock.awaitWitness(false);
+    }
     if (!clock.isReady()) {
       giveWayInTime();
     } else if (state.catalog().created() && recording.isDone()) {

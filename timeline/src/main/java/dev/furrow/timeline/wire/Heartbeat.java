@@ -5,6 +5,7 @@ import dev.furrow.core.Bytes;
 import dev.furrow.net.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a leader needs to know of a node, so that any one heartbeat will do for a new
@@ -16,6 +17,7 @@ import java.util.List;
  * @param restarts rises whenever the node finds a gap in its feed
  * @param applied the time of the newest entry that this process has applied
  * @param seen the newest entry that the node has seen, in this process or an earlier one
+ * @param arrival of a recent entry; null if the node has had none since its machine started
  */
 public record Heartbeat(
     long processId,
@@ -28,7 +30,11 @@ public record Heartbeat(
     int restarts,
     long applied,
     Bookmark seen,
-    List<ShardReport> reports) {
+    List<ShardReport> reports,
+    @Nullable Arrival arrival) {
+
+  /** The entry of this time came {@code microsAgo}, by the node's steady clock. */
+  public record Arrival(long time, long microsAgo) {}
 
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer(128 + 16 * reports.size()).int8(Messages.VERSION);
@@ -40,6 +46,9 @@ public record Heartbeat(
       out.varint(report.shard()).varint(report.epoch()).varint(report.durablePosition());
       out.varint(report.timesSyncedThrough()).varint(report.heldThrough());
       out.varint(report.lagMillis()).int8(report.healthy() ? 1 : 0);
+    }
+    if (arrival != null) {
+      out.int64(arrival.time()).int64(arrival.microsAgo());
     }
     return out.toArray();
   }
@@ -57,7 +66,8 @@ public record Heartbeat(
         in.count(),
         in.int64(),
         Bookmark.read(in),
-        readReports(in));
+        readReports(in),
+        in.remaining() == 0 ? null : new Arrival(in.int64(), in.int64()));
   }
 
   private static List<ShardReport> readReports(Bytes.Reader in) {

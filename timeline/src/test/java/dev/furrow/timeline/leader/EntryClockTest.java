@@ -277,6 +277,27 @@ class EntryClockTest {
   }
 
   @Test
+  void afterARestartTheNodeThatMeasuredTheGapIsWaitedFor() {
+    Term term = new Term(3, false);
+    term.clock.awaitWitness(true);
+    term.hear(-MINUTE, -MINUTE, SILENT);
+    assertThat(term.clock.isReady()).isFalse();
+
+    term.clock.witness(-6 * SECOND);
+    assertThat(term.clock.isReady()).isTrue();
+    assertThat(term.clock.next(0)).isEqualTo(NOON + 6 * SECOND);
+  }
+
+  @Test
+  void aWitnessThatWasSuspendedHoldsNoTimeBack() {
+    Term term = new Term(3, false);
+    term.clock.witness(-6 * SECOND);
+    term.hear(DAY, DAY, DAY);
+
+    assertThat(term.clock.next(0)).isEqualTo(NOON + DAY);
+  }
+
+  @Test
   void clocksThatAllDisagreeGiveTheirMedian() {
     Term term = new Term(3, false);
     term.hear(MINUTE, HOUR, DAY);
