@@ -16,6 +16,12 @@ a second once it was forgotten.
 the watermark that a copy remembers was too early to count under [the new rule](bug-020-producers-change.md). A watermark is now judged by what is kept of it from
 the start, which keeps such a topic stale for a second more. `WatermarkChangesTest.replaysFromJustAfterATopicGainedAProducerNeverChange` shows it.
 
-**What remains.** A tester (a model) upgraded 7a663c9 under load. Replays of its last 4 s gave their small lag at first, and 1,000 once the new release had taken 16 more steps. No value, version or score changed.
-Giving 1,000 for all instants before the upgrade would change far more: a step that came to lag by over a second is on disk, so its small lags are exact for good. Ignoring the steps in memory would only bring the change forward, since the old release
-has already given the small lag, and after a flush no disk has it. `ReleasedFormatsTest.aReplayKeepsTheSmallLagThatTheOldReleaseGave` is marked as a known bug.
+**Across the upgrade.** A tester (a model) upgraded 7a663c9 under load. Replays of its last 4 s gave their small lag at first, and 1,000 once the new release had taken 16 more steps:
+the log's replay had brought those steps back to memory. No value, version or score changed.
+
+Replays and training rows now read `keptWatermarks`, which pass over a step that will be forgotten. So this release gives one answer, on every copy, and it is the one at which the old release
+would have arrived. Two other ways were rejected. Giving 1,000 for all instants before the upgrade would change far more: a step that came to lag by over a second is on disk, so its small lags are exact for good.
+Saving the last 16 steps would make copies disagree for ever, since one that flushed meanwhile no longer has them.
+
+A small lag that the old release gave can't be kept, as it changes that answer itself: on the test's fixture, 7a663c9 gives 11, and 1,000 after 20 heartbeats. The test had asked for 11 to last.
+It is now `ReleasedFormatsTest.aReplayFromJustBeforeTheUpgradeHasItsLastingLagFromTheStart`, and `MarksTest` has a case too. This costs nothing.

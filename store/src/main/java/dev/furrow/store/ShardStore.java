@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * replays the rest. One thread at a time calls {@link #apply} and {@link #advance}. Everything else
  * may be called from any thread, and requests read through a {@link StoreReader}.
  */
-public interface ShardStore extends AutoCloseable {
+public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** The watermark of a lane or table that has promised nothing yet. */
   long NO_WATERMARK = Long.MIN_VALUE;
 
@@ -64,13 +64,10 @@ public interface ShardStore extends AutoCloseable {
   LanePosition position(int tableId, int lane);
 
   /**
-   * The least watermark among a table's lanes, as it stood at an acceptance time. It is exact for
-   * recent times and wherever it lagged by over a second. Elsewhere it is {@code at} less a second.
+   * The watermarks as every copy gives them for good. The store's own are also exact for the last
+   * few steps, which it will forget.
    */
-  long watermark(int tableId, long at);
-
-  /** Like {@link #watermark(int, long)}, for one lane. */
-  long watermark(int tableId, int lane, long at);
+  WatermarkHistory keptWatermarks();
 
   /** How many lanes the table's marks declare, or 0. */
   int laneCount(int tableId);

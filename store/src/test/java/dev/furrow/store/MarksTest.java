@@ -12,6 +12,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -112,6 +113,24 @@ class MarksTest {
       }
     }
     assertThat(lagging).isBetween(500, 5000);
+  }
+
+  @Test
+  void keptWatermarksReadAsTheyWillOnceTheirStepsAreForgotten() {
+    List<Long> instants = new ArrayList<>();
+    for (long pause : new long[] {100 * MILLISECOND, 3 * SECOND, 100 * MILLISECOND}) {
+      write(0, Mark.watermark(0, 1, harness.now));
+      instants.add(harness.now);
+      harness.tick(pause);
+    }
+    write(0, Mark.watermark(0, 1, harness.now));
+    WatermarkHistory kept = harness.store.keptWatermarks();
+    List<Long> atFirst = instants.stream().map(at -> kept.watermark(TABLE, at)).toList();
+
+    harness.flush();
+    harness.restart();
+    assertThat(instants.stream().map(at -> harness.store.watermark(TABLE, at))).isEqualTo(atFirst);
+    assertThat(atFirst.get(1)).as("a step that came to lag").isGreaterThan(instants.get(1) - SECOND);
   }
 
   private static int check(long found, long expected, long at) {

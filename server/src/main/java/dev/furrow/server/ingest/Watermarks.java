@@ -8,6 +8,7 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.WatermarkHistory;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class Watermarks {
    * How far a shard's copy of a stream was complete at {@code asOf}; {@link TableHistory#lag} adds
    * loads to that. Allocates nothing.
    */
-  public static long of(Table table, ShardStore store, long asOf) {
+  public static long of(Table table, WatermarkHistory store, long asOf) {
     List<Integer> lanes =
         table.stream() instanceof StreamSettings stream ? stream.lanesAt(asOf) : List.of();
     long least = lanes.isEmpty() ? store.watermark(table.id(), asOf) : Times.NEVER;
@@ -35,7 +36,7 @@ public final class Watermarks {
 
   /** The same for one entity, which needs only its own partition if the topic was keyed then. */
   public static long of(
-      Catalog catalog, Table table, ShardStore store, @Nullable EntityKey entity, long asOf) {
+      Catalog catalog, Table table, WatermarkHistory store, @Nullable EntityKey entity, long asOf) {
     int partitions = catalog.keyedPartitions(table, asOf);
     long own =
         entity == null || partitions == 0
@@ -55,7 +56,7 @@ public final class Watermarks {
 
   /** An entity's partitions from before the topic grew count while they may hold its records. */
   private static long ofOwnPartitions(
-      Table table, ShardStore store, EntityKey entity, int partitions, long asOf) {
+      Table table, WatermarkHistory store, EntityKey entity, int partitions, long asOf) {
     long least = store.watermark(table.id(), partitionOf(entity, partitions), asOf);
     for (LagRules former : table.formerRules()) {
       if (former.grew() && former.until() <= asOf && former.partitions() < partitions) {

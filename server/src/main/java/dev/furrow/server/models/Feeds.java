@@ -14,6 +14,7 @@ import dev.furrow.features.Evaluator;
 import dev.furrow.features.Plan;
 import dev.furrow.server.ingest.Watermarks;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.WatermarkHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,11 +72,11 @@ public final class Feeds {
 
   /** As it stood at {@code asOf}, which may be long ago. It never changes. */
   public Lag replayedLag(Catalog catalog, ShardStore store, EntityKey entity, long asOf) {
-    return lag(catalog, store, entity, asOf, catalog.cluster().isUpgraded(asOf));
+    return lag(catalog, store.keptWatermarks(), entity, asOf, catalog.cluster().isUpgraded(asOf));
   }
 
   private Lag lag(
-      Catalog catalog, ShardStore store, @Nullable EntityKey entity, long asOf, boolean lasting) {
+      Catalog catalog, WatermarkHistory store, @Nullable EntityKey entity, long asOf, boolean lasting) {
     Lag worst = ofClocks(catalog, asOf);
     for (int feed = 0; feed < tableIds.length; feed++) {
       Extent extent = catalog.history(tableIds[feed]).at(asOf);
@@ -100,7 +101,7 @@ public final class Feeds {
     boolean upgraded = catalog.cluster().isUpgraded(snapshot);
     for (int feed = 0; feed < tableIds.length; feed++) {
       TableHistory history = catalog.history(tableIds[feed]);
-      long watermark = watermark(catalog, feed, store, entity, time, upgraded);
+      long watermark = watermark(catalog, feed, store.keptWatermarks(), entity, time, upgraded);
       Extent served = history.inHindsight(time, snapshot);
       long age = served.lag(watermark, time);
       if (!upgraded) {
@@ -124,11 +125,14 @@ public final class Feeds {
     return ahead == 0 ? Lag.NONE : new Lag("", Math.abs(ahead), ahead < 0, 0);
   }
 
-  /** A {@code lasting} one leaves out what a copy will forget: how small a small lag was. */
+  /**
+   * A {@code lasting} one lags by at least a second, since a step that has not ended may yet be
+   * forgotten. Those from before the upgrade are all kept or forgotten by now: a restart lies between.
+   */
   private long watermark(
       Catalog catalog,
       int feed,
-      ShardStore store,
+      WatermarkHistory store,
       @Nullable EntityKey entity,
       long asOf,
       boolean lasting) {

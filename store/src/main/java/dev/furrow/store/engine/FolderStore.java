@@ -31,7 +31,9 @@ import dev.furrow.store.summary.SummaryShelf;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import dev.furrow.store.write.Flusher;
+import dev.furrow.store.WatermarkHistory;
 import dev.furrow.store.write.Lanes;
+import dev.furrow.store.write.LaneWatermarks;
 import dev.furrow.store.write.LogApplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,6 +58,8 @@ public final class FolderStore implements ShardStore {
 
   private final Segments segments;
   private final LogApplier applier;
+  private final WatermarkHistory recentWatermarks;
+  private final WatermarkHistory keptWatermarks;
   private final Compactor compactor;
   private final SummaryShelf summaries;
 
@@ -73,6 +77,8 @@ public final class FolderStore implements ShardStore {
             storage.fileBytes());
     Flusher flusher = new Flusher(segments, jobs, health, loads, storage.flushThreads());
     applier = new LogApplier(segments.state(), tables, loads, flusher, storage.budget(), health);
+    recentWatermarks = new LaneWatermarks(applier, false);
+    keptWatermarks = new LaneWatermarks(applier, true);
     compactor = new Compactor(segments, tables, jobs, health, loads, storage::threadsFor);
     summaries = new SummaryShelf(path, flushed().time(), storage.fileBytes(), health);
     health.reportTo(listener);
@@ -148,14 +154,17 @@ public final class FolderStore implements ShardStore {
 
   @Override
   public long watermark(int tableId, long at) {
-    Lanes lanes = applier.lanes(tableId);
-    return lanes == null ? NO_WATERMARK : lanes.watermark(at);
+    return recentWatermarks.watermark(tableId, at);
   }
 
   @Override
   public long watermark(int tableId, int lane, long at) {
-    Lanes lanes = applier.lanes(tableId);
-    return lanes == null ? NO_WATERMARK : lanes.watermark(lane, at);
+    return recentWatermarks.watermark(tableId, lane, at);
+  }
+
+  @Override
+  public WatermarkHistory keptWatermarks() {
+    return keptWatermarks;
   }
 
   @Override

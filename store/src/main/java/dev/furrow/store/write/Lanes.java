@@ -98,13 +98,13 @@ public final class Lanes {
     return lane < known.length ? known[lane].position : LanePosition.NONE;
   }
 
-  public long watermark(long at) {
-    return least.at(at);
+  long watermark(long at, boolean onlyKept) {
+    return least.at(at, onlyKept);
   }
 
-  public long watermark(int lane, long at) {
+  long watermark(int lane, long at, boolean onlyKept) {
     Lane[] known = lanes;
-    return lane < known.length ? known[lane].watermark.at(at) : ShardStore.NO_WATERMARK;
+    return lane < known.length ? known[lane].watermark.at(at, onlyKept) : ShardStore.NO_WATERMARK;
   }
 
   public int laneCount() {

@@ -46,7 +46,7 @@ final class Watermark {
       return;
     }
     if (ended.since() < acceptedAt) {
-      if (ended.value() < acceptedAt - ShardStore.LEAST_KEPT_LAG) {
+      if (isKept(ended, acceptedAt)) {
         appender.append(history, key, ended.since(), acceptedAt, ended.value(), acceptedAt);
       }
       synchronized (recent) {
@@ -59,16 +59,23 @@ final class Watermark {
     current = new Step(acceptedAt, value);
   }
 
-  long at(long time) {
+  private static boolean isKept(Step step, long until) {
+    return step.value() < until - ShardStore.LEAST_KEPT_LAG;
+  }
+
+  /** With {@code onlyKept}, a step that will be forgotten reads as it will then. */
+  long at(long time, boolean onlyKept) {
     Step newest = current;
     if (newest.since() <= time) {
       return newest.value();
     }
     synchronized (recent) {
+      long until = newest.since();
       for (Step step : recent) {
         if (step.since() <= time) {
-          return step.value();
+          return onlyKept && !isKept(step, until) ? time - ShardStore.LEAST_KEPT_LAG : step.value();
         }
+        until = step.since();
       }
     }
     Slice lagging = FINDER.get().find(history, key, time, EVERYTHING, () -> {});
