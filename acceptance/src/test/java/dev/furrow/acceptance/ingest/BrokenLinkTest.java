@@ -23,7 +23,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The registry hears from every node, but writes don't get through to a primary, or out of a
  * reader.
  */
+@TestMethodOrder(OrderAnnotation.class)
 class BrokenLinkTest {
   static final String SOURCE =
       """
@@ -96,7 +100,9 @@ class BrokenLinkTest {
     }
   }
 
+  /** Last, as the reader fails as a primary too, and then gets none for a while. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void aReaderWhoseWritesDoNotGetOutGivesUpItsPartitionsAndGetsNoneBack(@TempDir Path dir)
       throws IOException {
     long time = Times.wallClock() - Times.MINUTE;

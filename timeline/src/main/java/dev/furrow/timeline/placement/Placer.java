@@ -61,6 +61,7 @@ public final class Placer {
   private final String leader;
   private final Roster roster;
   private final Duration replaceAfter;
+  private final Relapses relapses;
   private final Map<Integer, Watch> watches = new HashMap<>();
   private final Map<String, Duration> behindAt = new HashMap<>();
   private Duration improvedAt = Duration.ZERO;
@@ -77,6 +78,7 @@ public final class Placer {
     this.leader = leader;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
+    relapses = new Relapses(roster);
   }
 
   /**
@@ -202,11 +204,16 @@ public final class Placer {
       }
       List<String> members = placement.members();
       if (primaries.isGone(epoch)) {
+        relapses.noteFailed(epoch.processId());
         return newEpoch(placement, primaries.best(placement.shard(), members), members);
       }
       String abler =
           age(watch).compareTo(watch.patience) >= 0 ? primaries.abler(placement, epoch) : null;
-      if (abler != null && watch.patience.compareTo(MAX_PATIENCE) < 0) {
+      if (abler == null) {
+        return null;
+      }
+      relapses.noteFailed(epoch.processId());
+      if (watch.patience.compareTo(MAX_PATIENCE) < 0) {
         watch.patience = watch.patience.multipliedBy(2);
       }
       return newEpoch(placement, abler, members);
@@ -312,10 +319,16 @@ public final class Placer {
         return null;
       }
       String lighter =
-          primaries.lighter(placement, epoch.primary(), watch.caughtUpAt, Placer.this::keepsUp);
-      return lighter != null && handingOver.add(lighter)
-          ? newEpoch(placement, lighter, placement.members())
-          : null;
+          primaries.lighter(
+              placement,
+              epoch.primary(),
+              watch.caughtUpAt,
+              node -> keepsUp(node) && !relapses.isResting(node));
+      if (lighter == null || !handingOver.add(lighter)) {
+        return null;
+      }
+      relapses.noteTried(lighter);
+      return newEpoch(placement, lighter, placement.members());
     }
 
     private @Nullable PlacementStep newEpoch(

@@ -94,6 +94,12 @@ final class PlacedCluster {
     processes.remove(node);
   }
 
+  void pause(String node, Duration length) {
+    Long process = processes.remove(node);
+    run(length);
+    processes.put(node, process);
+  }
+
   /** Every shard accepts a write. */
   void write() {
     apply(

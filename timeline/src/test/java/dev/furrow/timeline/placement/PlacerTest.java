@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -95,7 +94,6 @@ class PlacerTest {
   }
 
   @Test
-  @KnownBug(failsWith = "to be less than")
   void aNodeThatFailsOnlyWhileItLeadsIsTriedEverMoreRarely() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.write();
@@ -112,6 +110,24 @@ class PlacerTest {
     assertThat(tries).isLessThan(8);
 
     cluster.run(ofSeconds(1_000));
+    assertThat(spread(cluster, cluster::led)).isZero();
+  }
+
+  @Test
+  void soIsOneThatThenFallsSilentUntilItIsRestarted() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    for (int tries = 0; tries < 5; tries++) {
+      for (int second = 0; second < 100 && cluster.led("n1") == 0; second++) {
+        cluster.run(ofSeconds(1));
+      }
+      cluster.pause("n1", ofSeconds(2));
+    }
+    cluster.run(ofSeconds(60));
+    assertThat(cluster.led("n1")).isZero();
+
+    cluster.start("n1");
+    cluster.run(ofSeconds(20));
     assertThat(spread(cluster, cluster::led)).isZero();
   }
 
