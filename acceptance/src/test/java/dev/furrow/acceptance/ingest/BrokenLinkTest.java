@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The registry hears from every node, but writes don't get through to a primary, or out of a
@@ -83,6 +84,14 @@ class BrokenLinkTest {
     try {
       awaitWriteAt(one, 100);
       awaitWriteAt(other, 100);
+      Request status = Request.get("/v1/status").onlyTo(cluster.url(one));
+      eventually()
+          .untilAsserted(
+              () -> {
+                JsonNode seen = cluster.client.send(status).orThrow().json();
+                assertThat(seen.get("shard_problems").toString()).doesNotContain("unwritable");
+                assertThat(seen.get("nodes")).allMatch(node -> node.get("live").asBoolean());
+              });
     } finally {
       cluster.peerCable(one).mend();
       cluster.peerCable(other).mend();

@@ -6,25 +6,20 @@ import dev.furrow.catalog.NightlyRun;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
-import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
-import dev.furrow.net.MessageType;
-import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.registry.RollbackReadiness;
 import dev.furrow.replication.CopyStatus;
+import dev.furrow.server.admin.NodeReports.Report;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.serving.Rehearsals;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -33,14 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the shards are, how the nodes are doing, and taking nodes away. */
 public final class ClusterRoutes {
-  private static final MessageType STATUS = new MessageType(66, MessageType.Lane.CONTROL);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
-
   private record Member(String name, String url, String zone, boolean live) {}
 
   private record Topology(int shards, List<Member> nodes, List<List<String>> placement) {}
-
-  private record Report(boolean leader, boolean fillsItsSeat, List<CopyStatus> copies) {}
 
   private record NodeStatus(
       String name,
@@ -69,20 +59,12 @@ public final class ClusterRoutes {
 
   private final NodeContext node;
   private final Rehearsals rehearsals;
+  private final NodeReports nodeReports;
 
   public ClusterRoutes(NodeContext node, Routes routes, Rehearsals rehearsals) {
     this.node = node;
     this.rehearsals = rehearsals;
-    node.transport()
-        .on(
-            STATUS,
-            (_, _) ->
-                CompletableFuture.completedFuture(
-                    Json.bytes(
-                        new Report(
-                            node.timeline().isLeader(),
-                            node.timeline().fillsItsSeat(),
-                            node.shards().status()))));
+    nodeReports = new NodeReports(node);
     routes.get("/v1/topology", Access.ANY_TOKEN, _ -> topology());
     routes.get("/v1/status", Access.ANY_TOKEN, _ -> status());
     routes.post("/v1/nodes/{name}/drain", Access.role(Role.ADMINISTRATOR), this::drain);
@@ -138,11 +120,9 @@ public final class ClusterRoutes {
     Catalog catalog = node.catalog();
     long time = node.timeline().time();
     List<String> seated = node.timeline().members();
-    Map<String, CompletableFuture<Optional<Report>>> asked =
-        catalog.nodes().stream().collect(Collectors.toMap(NodeRecord::name, this::reportOf));
+    CompletableFuture<Map<String, Report>> asked = nodeReports.ask(catalog);
     List<RollbackReadiness> rollbacks = rehearsals.complete(RollbackReadiness.ofAll(catalog, time));
-    Map<String, Report> reports = new HashMap<>();
-    asked.forEach((name, answer) -> answer.join().ifPresent(report -> reports.put(name, report)));
+    Map<String, Report> reports = asked.join();
     List<NodeStatus> nodes =
         catalog.nodes().stream()
             .map(each -> statusOf(each, reports.get(each.name()), seated.contains(each.name())))
@@ -172,14 +152,6 @@ public final class ClusterRoutes {
             .filter(member -> !member.copies().isEmpty())
             .collect(Collectors.toMap(NodeStatus::name, NodeStatus::copies));
     return ShardProblem.find(catalog, reports.keySet(), reports);
-  }
-
-  private CompletableFuture<Optional<Report>> reportOf(NodeRecord member) {
-    return node.transport()
-        .call(NodeContext.addressOf(member), STATUS, Transport.EMPTY, STATUS_TIMEOUT)
-        .handle(
-            (body, failure) ->
-                failure == null ? Optional.of(Json.read(body, Report.class)) : Optional.empty());
   }
 
   private NodeStatus statusOf(NodeRecord member, @Nullable Report report, boolean seated) {

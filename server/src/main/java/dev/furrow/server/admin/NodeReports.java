@@ -1,0 +1,75 @@
+package dev.furrow.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.core.Json;
+import dev.furrow.net.MessageType;
+import dev.furrow.net.Transport;
+import dev.furrow.replication.CopyStatus;
+import dev.furrow.server.node.NodeContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Asks every node how it is. A broken link from this one must not make another look down. */
+final class NodeReports {
+  private static final MessageType STATUS = new MessageType(66, MessageType.Lane.CONTROL);
+  private static final MessageType STATUS_OF = new MessageType(92, MessageType.Lane.CONTROL);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  record Report(boolean leader, boolean fillsItsSeat, List<CopyStatus> copies) {}
+
+  private final NodeContext node;
+
+  NodeReports(NodeContext node) {
+    this.node = node;
+    node.transport().on(STATUS, (_, _) -> completedFuture(Json.bytes(own())));
+    node.transport()
+        .on(STATUS_OF, (_, name) -> directly(node.catalog().node(new String(name, UTF_8))));
+  }
+
+  private Report own() {
+    return new Report(
+        node.timeline().isLeader(), node.timeline().fillsItsSeat(), node.shards().status());
+  }
+
+  /** By name, of the nodes that answer. */
+  CompletableFuture<Map<String, Report>> ask(Catalog catalog) {
+    Map<String, Report> reports = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            catalog.nodes().stream()
+                .map(
+                    each ->
+                        directly(each)
+                            .exceptionallyCompose(failure -> throughLeader(catalog, each, failure))
+                            .thenAccept(
+                                body -> reports.put(each.name(), Json.read(body, Report.class))))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> reports);
+  }
+
+  private CompletableFuture<byte[]> directly(NodeRecord other) {
+    return node.transport().call(NodeContext.addressOf(other), STATUS, Transport.EMPTY, TIMEOUT);
+  }
+
+  /** The leader reaches every node that it calls live. */
+  private CompletableFuture<byte[]> throughLeader(
+      Catalog catalog, NodeRecord other, Throwable failure) {
+    return node.timeline().leader() instanceof String name
+            && !name.equals(node.self().name())
+            && !name.equals(other.name())
+            && node.timeline().liveNodes().contains(other.name())
+        ? node.transport()
+            .call(
+                NodeContext.addressOf(catalog.node(name)),
+                STATUS_OF,
+                other.name().getBytes(UTF_8),
+                TIMEOUT)
+        : CompletableFuture.failedFuture(failure);
+  }
+}
