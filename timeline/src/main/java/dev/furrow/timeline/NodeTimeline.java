@@ -25,6 +25,7 @@ import dev.furrow.timeline.leader.RegistryReplica;
 import dev.furrow.timeline.leader.Surroundings;
 import dev.furrow.timeline.member.Member;
 import dev.furrow.timeline.placement.Seating;
+import dev.furrow.timeline.wire.Ballast;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Halt;
 import dev.furrow.timeline.wire.Heartbeat;
@@ -108,6 +109,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     listen(Messages.UPDATE, (from, body) -> feedLoop.execute(() -> onUpdate(from, body)));
     listen(Messages.HALT, (_, body) -> feedLoop.execute(() -> onHalt(body)));
     transport.on(Messages.SUBMIT, (_, body) -> onSubmit(body));
+    Ballast.serve(transport);
     transport.onHangUp(this::onHangUp);
     member.start(transport);
     pulse.start();

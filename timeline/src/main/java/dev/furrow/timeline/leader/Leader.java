@@ -11,6 +11,7 @@ import dev.furrow.registry.Proposal;
 import dev.furrow.timeline.placement.Placer;
 import dev.furrow.timeline.placement.Roster;
 import dev.furrow.timeline.raft.RaftGroup;
+import dev.furrow.timeline.wire.Ballast;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Heartbeat;
 import dev.furrow.timeline.wire.Loop;
@@ -77,7 +78,7 @@ final class Leader {
     proposer = new Proposer(group, loop, timekeeper.clock());
     fanout = new Fanout(state, node.peers());
     ticker = new Ticker(state, roster, proposer, fanout, loop, node.settings().tick());
-    placer = new Placer(node.local().name(), roster, node.settings().replaceAfter());
+    placer = new Placer(node.local().name(), roster, node.settings().replaceAfter(), name -> Ballast.fetch(node.peers(), name));
     genesis = new Genesis(node.local().cluster(), node.settings().identityFolder());
     seats = new SeatKeeper(node, group, proposer, loop);
     fitness = new Fitness(group, roster, ticker);

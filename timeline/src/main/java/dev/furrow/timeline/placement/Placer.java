@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +63,7 @@ public final class Placer {
   private final String leader;
   private final Roster roster;
   private final Duration replaceAfter;
-  private final Relapses relapses;
+  private final Probation probation;
   private final Map<Integer, Watch> watches = new HashMap<>();
   private final Map<String, Duration> behindAt = new HashMap<>();
   private Duration improvedAt = Duration.ZERO;
@@ -73,12 +75,13 @@ public final class Placer {
    * A placer for one leader's term.
    *
    * @param replaceAfter how long a node may be silent before its copies are rebuilt elsewhere
+   * @param linkTest starts a test that fails if a node sends too slowly to be a primary
    */
-  public Placer(String leader, Roster roster, Duration replaceAfter) {
+  public Placer(String leader, Roster roster, Duration replaceAfter, Function<String, CompletableFuture<?>> linkTest) {
     this.leader = leader;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
-    relapses = new Relapses(roster);
+    probation = new Probation(roster, linkTest);
   }
 
   /**
@@ -204,7 +207,7 @@ public final class Placer {
       }
       List<String> members = placement.members();
       if (primaries.isGone(epoch)) {
-        relapses.noteFailed(epoch.processId());
+        probation.noteFailed(epoch.processId());
         return newEpoch(placement, primaries.best(placement.shard(), members), members);
       }
       String abler =
@@ -212,7 +215,7 @@ public final class Placer {
       if (abler == null) {
         return null;
       }
-      relapses.noteFailed(epoch.processId());
+      probation.noteFailed(epoch.processId());
       if (watch.patience.compareTo(MAX_PATIENCE) < 0) {
         watch.patience = watch.patience.multipliedBy(2);
       }
@@ -323,11 +326,11 @@ public final class Placer {
               placement,
               epoch.primary(),
               watch.caughtUpAt,
-              node -> keepsUp(node) && !relapses.isResting(node));
+              node -> keepsUp(node) && probation.isOver(node));
       if (lighter == null || !handingOver.add(lighter)) {
         return null;
       }
-      relapses.noteTried(lighter);
+      probation.noteTried(lighter);
       return newEpoch(placement, lighter, placement.members());
     }
 

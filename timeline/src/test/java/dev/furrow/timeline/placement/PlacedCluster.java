@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,6 +40,9 @@ final class PlacedCluster {
   /** Nodes whose copies have not applied what they hold, and by how many milliseconds. */
   final Map<String, Long> lags = new HashMap<>();
 
+  /** Nodes that fail a test of their link. */
+  final Set<String> slow = new HashSet<>();
+
   /** Whether every link is cut but the leader's. */
   boolean onlyTheLeaderIsReached;
 
@@ -45,7 +50,7 @@ final class PlacedCluster {
 
   private final Registry registry = new Registry();
   private Roster roster = new Roster();
-  private Placer placer = new Placer(LEADER, roster, REPLACE_AFTER);
+  private Placer placer = new Placer(LEADER, roster, REPLACE_AFTER, this::testLink);
   private final Map<String, Long> processes = new TreeMap<>();
   private long lastProcess;
 
@@ -86,7 +91,7 @@ final class PlacedCluster {
   /** A new leader, which was told of each node's absence. */
   void elect(Function<String, Duration> absence) {
     roster = new Roster();
-    placer = new Placer(LEADER, roster, REPLACE_AFTER);
+    placer = new Placer(LEADER, roster, REPLACE_AFTER, this::testLink);
     catalog().nodes().forEach(node -> roster.inherit(node.name(), absence.apply(node.name())));
   }
 
@@ -118,6 +123,12 @@ final class PlacedCluster {
       processes.forEach((node, process) -> roster.heard(node, process, 0, true, reports(node)));
       placer.propose(catalog(), registry::position).forEach(this::apply);
     }
+  }
+
+  private CompletableFuture<?> testLink(String node) {
+    return slow.contains(node)
+        ? CompletableFuture.failedFuture(new TimeoutException())
+        : CompletableFuture.completedFuture(null);
   }
 
   private List<ShardReport> reports(String node) {

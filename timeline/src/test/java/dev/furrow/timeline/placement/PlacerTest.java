@@ -114,21 +114,19 @@ class PlacerTest {
   }
 
   @Test
-  void soIsOneThatThenFallsSilentUntilItIsRestarted() {
+  void aNodeWithASlowLinkGetsNoPrimaryBackUntilItIsMendedOrRestarted() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.write();
-    for (int tries = 0; tries < 5; tries++) {
-      for (int second = 0; second < 100 && cluster.led("n1") == 0; second++) {
-        cluster.run(ofSeconds(1));
-      }
+    for (Runnable cure : List.<Runnable>of(cluster.slow::clear, () -> cluster.start("n1"))) {
+      cluster.slow.add("n1");
       cluster.pause("n1", ofSeconds(2));
-    }
-    cluster.run(ofSeconds(60));
-    assertThat(cluster.led("n1")).isZero();
+      cluster.run(ofSeconds(100));
+      assertThat(cluster.led("n1")).isZero();
 
-    cluster.start("n1");
-    cluster.run(ofSeconds(20));
-    assertThat(spread(cluster, cluster::led)).isZero();
+      cure.run();
+      cluster.run(ofSeconds(60));
+      assertThat(spread(cluster, cluster::led)).isZero();
+    }
   }
 
   @Test
