@@ -13,5 +13,5 @@ measures too little, and must not keep time from leaping to right clocks.
 
 **Tests.** `FeedTest.soDoesAnOutageThatOnlyAFollowerHasMeasured`, and two cases in `EntryClockTest`.
 
-**Cost.** 16 bytes at the end of a heartbeat, which earlier builds ignore. After a restart of every machine, the registry starts 3 s later if a node is missing.
+**Cost.** 16 bytes at the end of a heartbeat. After a restart of every machine, the registry starts 3 s later if a node is missing.
 A node that is out of reach for those 3 s is not asked later: the leader can't tell it from one that is down.

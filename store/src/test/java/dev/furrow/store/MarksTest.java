@@ -12,7 +12,6 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -130,7 +129,9 @@ class MarksTest {
     harness.flush();
     harness.restart();
     assertThat(instants.stream().map(at -> harness.store.watermark(TABLE, at))).isEqualTo(atFirst);
-    assertThat(atFirst.get(1)).as("a step that came to lag").isGreaterThan(instants.get(1) - SECOND);
+    assertThat(atFirst.get(1))
+        .as("a step that came to lag")
+        .isGreaterThan(instants.get(1) - SECOND);
   }
 
   private static int check(long found, long expected, long at) {

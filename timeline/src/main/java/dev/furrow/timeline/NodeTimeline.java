@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.FurrowException;
@@ -77,6 +78,10 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private volatile boolean started;
   private volatile boolean heardOfHistory;
   private volatile boolean halted;
+
+  /** A vacancy then leaves it ready, or all of a large cluster would stop serving at once. */
+  private volatile boolean wasSpare;
+
   private long strayHistory;
 
   /** Reads the node's disk, and does no more than listen until {@link #start}. */
@@ -161,6 +166,9 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     if (result == Feed.Result.APPLIED || result == Feed.Result.CHANGED) {
       locator.fedBy(from, System.nanoTime());
       absences.told(update.roll(), System.nanoTime());
+      if (update.roll() != null && isSpareBeside(feed.voters())) {
+        wasSpare = true;
+      }
     }
     // The leader waits to hear of a change, a gap, and a node that has begun to follow it.
     if (result != Feed.Result.IGNORED && (result != Feed.Result.APPLIED || update.first())) {
@@ -278,10 +286,23 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
 
   @Override
   public boolean fillsItsSeat() {
-    return !feed.voters().isEmpty()
-        && feed.voters().stream()
-            .filter(voter -> voter.node().equals(local.name()))
-            .allMatch(member::votesAs);
+    List<Voter> voters = feed.voters();
+    List<Voter> own = voters.stream().filter(voter -> voter.node().equals(local.name())).toList();
+    return own.isEmpty()
+        ? wasSpare || isSpareBeside(voters)
+        : own.stream().allMatch(member::votesAs);
+  }
+
+  /** A vacant seat may be this node's, if a change of leader cut its replacement in half. */
+  private boolean isSpareBeside(List<Voter> voters) {
+    Catalog catalog = feed.catalog();
+    List<Voter> committed = feed.membership() instanceof Membership told ? told.voters() : voters;
+    boolean isDraining =
+        catalog.findNode(local.name()) instanceof NodeRecord self && self.draining();
+    return !voters.isEmpty()
+        && voters.stream().noneMatch(voter -> voter.node().equals(local.name()))
+        && (isDraining
+            || !(Seating.hasVacancy(voters, catalog) || Seating.hasVacancy(committed, catalog)));
   }
 
   @Override

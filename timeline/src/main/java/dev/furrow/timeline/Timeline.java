@@ -76,8 +76,8 @@ public interface Timeline {
 
   /**
    * False while the registry counts on this node as a member and the node can't vote yet, as after
-   * a restart or on a new disk. Stopping another member then could stop the registry, so a node is
-   * not ready until this is true.
+   * a restart or on a new disk, and while a seat that may have been its own is vacant. Stopping
+   * another member then could stop the registry, so a node is not ready until this is true.
    */
   boolean fillsItsSeat();
 

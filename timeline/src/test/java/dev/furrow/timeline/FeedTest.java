@@ -13,6 +13,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
+import dev.furrow.net.MessageType;
 import dev.furrow.registry.Command;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.wire.Messages;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -127,6 +129,28 @@ class FeedTest {
       cluster.write(cluster.nodesBut(deaf), 3, PATIENCE);
       assertThat(cluster.node("n1").timeline.liveNodes())
           .containsExactlyInAnyOrder("n1", "n2", "n3");
+    }
+  }
+
+  /** With one member, no election can make the registry forget. */
+  @Test
+  void aPrimaryThatFailedMustProveItsLinkToLeadAgain() throws Exception {
+    try (var cluster = new TestCluster(root, 2).startAll()) {
+      Timeline leader = cluster.node("n1").timeline;
+      Callable<Boolean> otherLeads =
+          () -> leader.catalog().placements().stream().anyMatch(p -> "n2".equals(p.primary()));
+      await().atMost(PATIENCE).until(otherLeads);
+      cluster.isolate("n2");
+      await().atMost(PATIENCE).until(otherLeads, leads -> !leads);
+
+      Set<MessageType> sent = ConcurrentHashMap.newKeySet();
+      cluster.filter(
+          (_, _, type) -> {
+            sent.add(type);
+            return true;
+          });
+      await().atMost(PATIENCE.multipliedBy(2)).until(otherLeads);
+      assertThat(sent).contains(Messages.BALLAST);
     }
   }
 

@@ -89,6 +89,39 @@ class SeatChangesTest {
   }
 
   @Test
+  void anEmptiedMemberIsNotReadyWhileANewLeaderHasYetToFillItsSeat() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode spare = cluster.node("n4").awaitCurrent();
+      TestNode leader = cluster.leader();
+      String name = leader.name.equals("n1") ? "n2" : "n1";
+      cluster.stop(name);
+      cluster.wipe(name);
+      // Its old disk is retired first once it has been silent for a while.
+      Thread.sleep(Duration.ofSeconds(2));
+      cluster.filter((_, to, type) -> !to.equals(name) || !type.equals(Messages.RAFT));
+      TestNode emptied = cluster.start(name);
+      await().atMost(PATIENCE).until(() -> leader.timeline.voters().size() == 2);
+
+      cluster.filter(
+          (_, to, type) ->
+              !type.equals(Messages.ENLIST) && (!to.equals(name) || !type.equals(Messages.RAFT)));
+      List<String> others = Stream.of("n1", "n2", "n3").filter(n -> !n.equals(name)).toList();
+      others.forEach(cluster::stop);
+      others.forEach(cluster::start);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> Stream.of(emptied, spare).allMatch(n -> n.timeline.members().size() == 2));
+      assertThat(emptied.timeline.fillsItsSeat()).isFalse();
+      assertThat(spare.timeline.fillsItsSeat()).as("a node that was ready before").isTrue();
+
+      cluster.heal();
+      await().atMost(PATIENCE).until(emptied.timeline::fillsItsSeat);
+      assertThat(emptied.timeline.members()).hasSize(3);
+    }
+  }
+
+  @Test
   void aMemberThatMissedAChangeOfSeatsVotesForTheNewcomer() throws Exception {
     try (var cluster = new TestCluster(root, 4).startAll()) {
       cluster.awaitOpenGates();

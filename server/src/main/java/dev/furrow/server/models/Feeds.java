@@ -76,7 +76,11 @@ public final class Feeds {
   }
 
   private Lag lag(
-      Catalog catalog, WatermarkHistory store, @Nullable EntityKey entity, long asOf, boolean lasting) {
+      Catalog catalog,
+      WatermarkHistory store,
+      @Nullable EntityKey entity,
+      long asOf,
+      boolean lasting) {
     Lag worst = ofClocks(catalog, asOf);
     for (int feed = 0; feed < tableIds.length; feed++) {
       Extent extent = catalog.history(tableIds[feed]).at(asOf);
@@ -127,7 +131,8 @@ public final class Feeds {
 
   /**
    * A {@code lasting} one lags by at least a second, since a step that has not ended may yet be
-   * forgotten. Those from before the upgrade are all kept or forgotten by now: a restart lies between.
+   * forgotten. Those from before the upgrade are all kept or forgotten by now: a restart lies
+   * between.
    */
   private long watermark(
       Catalog catalog,

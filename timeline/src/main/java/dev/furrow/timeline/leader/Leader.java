@@ -78,7 +78,12 @@ final class Leader {
     proposer = new Proposer(group, loop, timekeeper.clock());
     fanout = new Fanout(state, node.peers());
     ticker = new Ticker(state, roster, proposer, fanout, loop, node.settings().tick());
-    placer = new Placer(node.local().name(), roster, node.settings().replaceAfter(), name -> Ballast.fetch(node.peers(), name));
+    placer =
+        new Placer(
+            node.local().name(),
+            roster,
+            node.settings().replaceAfter(),
+            name -> Ballast.fetch(node.peers(), name));
     genesis = new Genesis(node.local().cluster(), node.settings().identityFolder());
     seats = new SeatKeeper(node, group, proposer, loop);
     fitness = new Fitness(group, roster, ticker);

@@ -67,7 +67,9 @@ final class Timekeeper {
     Catalog catalog = state.catalog();
     return OptionalLong.of(
         arrivedAt
-            + (catalog.created() ? catalog.cluster().clock().realLag(unseen, state.time()) : unseen));
+            + (catalog.created()
+                ? catalog.cluster().clock().realLag(unseen, state.time())
+                : unseen));
   }
 
   EntryClock clock() {

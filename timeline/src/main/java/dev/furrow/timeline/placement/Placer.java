@@ -77,7 +77,11 @@ public final class Placer {
    * @param replaceAfter how long a node may be silent before its copies are rebuilt elsewhere
    * @param linkTest starts a test that fails if a node sends too slowly to be a primary
    */
-  public Placer(String leader, Roster roster, Duration replaceAfter, Function<String, CompletableFuture<?>> linkTest) {
+  public Placer(
+      String leader,
+      Roster roster,
+      Duration replaceAfter,
+      Function<String, CompletableFuture<?>> linkTest) {
     this.leader = leader;
     this.roster = roster;
     this.replaceAfter = replaceAfter;

@@ -50,6 +50,15 @@ public final class Seating {
     return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
   }
 
+  private static int seatsDue(Catalog catalog) {
+    return seatsAmong(catalog.nodes().stream().filter(node -> !node.draining()).count());
+  }
+
+  /** Whether a seat is empty that any fit node will be given. */
+  public static boolean hasVacancy(List<Voter> voters, Catalog catalog) {
+    return voters.size() % 2 == 0 && voters.size() < seatsDue(catalog);
+  }
+
   /** Whether a registry of these voters would work. */
   public static boolean hasMajority(List<Voter> voters, Predicate<Voter> takesPart) {
     return 2 * voters.stream().filter(takesPart).count() > voters.size();
@@ -77,12 +86,11 @@ public final class Seating {
   /** A change of leader can leave a replacement half done, with a voter too many or too few. */
   private static @Nullable Change resizing(
       List<Voter> voters, Catalog catalog, Roster roster, Predicate<Voter> takesPart) {
-    int due = seatsAmong(catalog.nodes().stream().filter(node -> !node.draining()).count());
-    if (voters.size() > Math.max(3, due)) {
+    if (voters.size() > Math.max(3, seatsDue(catalog))) {
       return new Change(null, leastNeeded(voters, catalog, takesPart));
     }
     long fit = catalog.nodes().stream().filter(node -> isFit(node, roster)).count();
-    boolean mayGrow = voters.size() < (voters.size() % 2 == 0 ? due : seatsAmong(fit));
+    boolean mayGrow = hasVacancy(voters, catalog) || voters.size() < seatsAmong(fit);
     String spare = mayGrow ? spare(voters, null, catalog, roster) : null;
     return spare == null ? null : new Change(spare, null);
   }

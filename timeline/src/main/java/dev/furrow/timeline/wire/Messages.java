@@ -29,6 +29,9 @@ public final class Messages {
   /** From the leader: you must not go on. */
   public static final MessageType HALT = new MessageType(8, CONTROL);
 
+  /** From the leader: show how fast you can send. */
+  public static final MessageType BALLAST = new MessageType(11, MessageType.Lane.BULK);
+
   public static final MessageType SUBMIT = new MessageType(9, CONTROL);
 
   /** To a node that hung up, or whose name another claims: which process are you? */
