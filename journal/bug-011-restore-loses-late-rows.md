@@ -62,7 +62,7 @@ Two narrower marks were then built, and taken out again. Each fails in A, as the
 | Mark | Result |
 |---|---|
 | An accepted gap only on tables that take no HTTP rows | The random histories, which lose no batch, found whole values of batch views `degraded` on 10 of 16 seeds. |
-| The gap for rows ahead on every table that takes HTTP rows | They found whole values marked on 14 of 16 seeds. A script that fills the table's one gap, as the released manual says, broke on finding two. |
+| The gap for rows ahead on every table that takes HTTP rows | They found whole values marked on at least 13 of 16 seeds. A script that fills the table's one gap, as the released manual says, broke on finding two. |
 
 Marking only after a long lost time would pass those checks, since they restore within seconds. But a patch takes less than a second, so it would be wrong in both A and B, only at other times.
 
