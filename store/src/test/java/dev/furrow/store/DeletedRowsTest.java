@@ -189,6 +189,15 @@ class DeletedRowsTest {
   }
 
   @Test
+  void anOlderLoadDoesNotUndoTheDeletionOfARowThatHadComeBackWithAnEarlierTime() {
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
+    stream(record(9, 6, 0, 1));
+    stream(nulls(9, Times.NEVER), nulls(51, rowDeleted()));
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    expect(null);
+  }
+
+  @Test
   void anyRowThatIsDatedAfterATombstoneOutlivesItsNullsForARowThatWasDatedAhead() {
     long written = harness.now;
     stream(row(written + Times.MINUTE, 5));

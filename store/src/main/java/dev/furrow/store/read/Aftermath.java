@@ -57,6 +57,11 @@ final class Aftermath {
     return isOfOneRow() && time > rowTime;
   }
 
+  /** Whether a row at this event time is one that an earlier deletion of its key was meant for. */
+  boolean repeats(Aftermath earlier, long time) {
+    return Stamp.haveSameKey(deletion.stamp(), earlier.deletion.stamp()) && !earlier.spares(time);
+  }
+
   boolean isBack() {
     return backAt != Times.NEVER;
   }

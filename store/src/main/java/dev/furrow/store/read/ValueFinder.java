@@ -74,7 +74,9 @@ public final class ValueFinder {
     for (Aftermath deletion :
         deletionsSinceLastOf(usual, table, entity, eventTime, sight, onLongWork)) {
       // The row that brought the entity back may be dated before the one that was deleted.
-      if (aftermath == null || (row != null && !deletion.spares(timeOf(row)))) {
+      if (aftermath == null
+          || (row != null
+              && (!deletion.spares(timeOf(row)) || deletion.repeats(aftermath, timeOf(row))))) {
         aftermath = deletion;
         row =
             deletion.isBack()
