@@ -86,6 +86,7 @@ A stamp now says when its record was written, and has a hash of its partition an
 The rows of one instant still need an order, and timestamps may tie or go back, so `Stamper` keeps each key's stamps rising. A row that came back with an earlier time can be deleted in turn, so `ValueFinder` now applies the
 later deletions to the row that it finds. `DeletionModelTest`'s oracle had the same fault: in one history it served a row that had been deleted by name. It was mended along with the code, so it is no independent check of that step.
 A check of random histories then found that an older load undid that second deletion, so it also takes what the first of its key was meant for: `DeletedRowsTest.anOlderLoadDoesNotUndoTheDeletionOfARow...`.
+Two deletions with one timestamp put their nulls at one time, so the second erased the first; it now takes the next free one: `DeletionsTest.soIsOneWhoseDeletionsShare...`.
 A `__deleted` row that is dated ahead now gets its stamped nulls too, or it could not come back with a corrected date: `DeletionsTest.soIsOneThatWasDatedAhead`.
 
 We rejected a fence that has the shard turn down a write which a load overtook. It needs a new log format, and breaks every feed at each publication.

@@ -176,6 +176,24 @@ class DeletionsTest {
   }
 
   @Test
+  void soIsOneWhoseDeletionsShareATimestampButAreReadApart() {
+    try (TestTopic topic = KAFKA.topic("coeval", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("event_time", ""))) {
+      long written = hourAgo + 10 * Times.MINUTE;
+      for (int amount = 1; amount <= 3; amount++) {
+        long time = hourAgo + Times.MINUTE - amount * Times.SECOND;
+        long expected = amount;
+        topic.sendKeyed(
+            "Struct{id=1}", written, Limits.row(0, time, "'note':'','amount':" + amount));
+        eventually().until(() -> limits.amount().value().asLong(-1) == expected);
+        topic.sendKeyed("Struct{id=1}", written, Limits.row(0, time, "'__deleted':'true'"));
+        eventually().until(() -> limits.amount().status() == Reading.Status.MISSING);
+      }
+    }
+  }
+
+  @Test
   void soIsOneThatWasDatedAhead() {
     long ahead = Times.wallClock() + 10 * Times.MINUTE;
     try (TestTopic topic = KAFKA.topic("misdated", 4)) {

@@ -49,11 +49,6 @@ final class Deletions {
       return time == rowTime;
     }
 
-    /** A producer's row may well have the record's own millisecond. */
-    long secondTime() {
-      return Math.max(time, writtenAt) + 1;
-    }
-
     long entityHash() {
       return EntityKey.of(entity).hash();
     }
@@ -197,7 +192,7 @@ final class Deletions {
     }
     if (!sparesAny && (deletion.isAtItsRow() || deletion.writtenAt() > deletion.time())) {
       // Beyond any load that is yet to come, and can't know of the deletion.
-      times.add(deletion.secondTime());
+      times.add(secondTime(deletion, rows));
     }
     List<TimeRange> ranges = owned.ranges();
     // Each row is also nulled at its own time, for when its load is reverted.
@@ -218,18 +213,24 @@ final class Deletions {
     Held last = rows.stream().reduce((a, b) -> b.time() >= a.time() ? b : a).orElseThrow();
     return last.hasValues()
         ? Nulls.at(deletion.time())
-        : new Nulls(new long[] {deletion.time(), deletion.secondTime()}, Times.BEGINNING);
+        : new Nulls(new long[] {deletion.time(), secondTime(deletion, rows)}, Times.BEGINNING);
+  }
+
+  /** Just after its record, but not in the place of a row or of another deletion's nulls. */
+  private static long secondTime(Deletion deletion, List<Held> rows) {
+    Set<Long> taken = rows.stream().map(Held::time).collect(Collectors.toSet());
+    return firstFree(Math.max(deletion.time(), deletion.writtenAt()) + 1, List.of(), taken);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */
-  private static long firstFree(long start, List<TimeRange> owned, Set<Long> loaded) {
+  private static long firstFree(long start, List<TimeRange> owned, Set<Long> taken) {
     long time = start;
     for (long before = time - 1; time != before; ) {
       before = time;
       for (TimeRange range : owned) {
         time = range.contains(time) ? range.to() : time;
       }
-      time += loaded.contains(time) ? 1 : 0;
+      time += taken.contains(time) ? 1 : 0;
     }
     return time;
   }
