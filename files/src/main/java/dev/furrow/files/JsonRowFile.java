@@ -20,7 +20,7 @@ import tools.jackson.core.JsonToken;
 final class JsonRowFile extends RowFile {
   private final JsonObjects objects;
   private final JsonRows rows;
-  private final RowReader flags;
+  private final @Nullable RowReader flags;
   private final Runnable fillFromPartition = this::fillFromPartition;
   private boolean ended;
   private @Nullable List<String> absent;
@@ -32,7 +32,7 @@ final class JsonRowFile extends RowFile {
     }
     useFoldersWhereAbsent(name -> neverNamed(List.of(name), null).isEmpty());
     rows = new JsonRows(reader);
-    flags = new RowReader(reader.schema(), RowReader.Scope.FLAGS);
+    flags = reader.cell(RowReader.DELETED) == null ? null : new RowReader(reader.schema(), RowReader.Scope.FLAGS);
     objects = open();
   }
 

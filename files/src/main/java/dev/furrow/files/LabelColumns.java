@@ -72,7 +72,7 @@ final class LabelColumns {
   }
 
   private UntypedColumns untyped(InputFile file) {
-    RowReader reader = new RowReader(schema);
+    RowReader reader = RowReader.forLabels(schema);
     return file.format() == Format.CSV
         ? new CsvColumns(file, reader, options)
         : new JsonColumns(file, options, Binding.required(file, reader));

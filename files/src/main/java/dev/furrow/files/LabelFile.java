@@ -88,7 +88,7 @@ public final class LabelFile {
     // JSON may leave out its nulls, so there a column is absent only if no file at all names it.
     List<String> absent = new ArrayList<>(schema.fields().stream().map(Field::name).toList());
     for (InputFile file : files) {
-      try (RowFile rows = RowFile.open(file, new RowReader(schema), options)) {
+      try (RowFile rows = RowFile.open(file, RowReader.forLabels(schema), options)) {
         if (file.format() != Format.JSON_LINES) {
           requireNoneOf(rows.absentFields(), file);
         }

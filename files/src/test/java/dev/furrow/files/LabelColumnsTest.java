@@ -94,6 +94,20 @@ class LabelColumnsTest {
     assertThat(column("x")).isEqualTo("\"1.10\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({"_deleted", "__deleted"})
+  void aMarkOfDeletionIsAColumnLikeAnyOther(String flag) throws IOException {
+    inputs = List.of(new Field("x", FieldType.LONG));
+    write("a.csv", "borrower_id,event_time,x," + flag + "\n", "1," + AT + ",%s,true\n", "5");
+    write("b.jsonl", "", "{\"borrower_id\": 1, \"event_time\": \"" + AT + "\", \"x\": %s, \"" + flag + "\": true}\n", "6");
+    List<Object> read = new ArrayList<>();
+
+    labels().readRows(1, batch -> read.add(batch.isRetraction(0) ? null : batch.boxed(0, 0)));
+
+    assertThat(read).containsExactly(5L, 6L);
+    assertThat(column(flag)).isEqualTo("true true");
+  }
+
   @Test
   void aFoldersFilesAgreeOnNamesAndTypes() throws IOException {
     write("a.csv", "borrower_id,event_time,x,y\n", "1," + AT + ",%s,1.10\n", "123456789012345678");

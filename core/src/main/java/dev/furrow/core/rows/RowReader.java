@@ -56,6 +56,8 @@ public final class RowReader {
     FLAGS,
     /** Also those that identify a row. */
     IDENTITY,
+    /** All but those that mark a deletion, which mean nothing in a label. */
+    UNFLAGGED,
     ALL
   }
 
@@ -77,14 +79,25 @@ public final class RowReader {
       }
       add(schema.timeColumn(), new Converter.Time(times, row::time));
     }
-    for (int index = 0; scope == Scope.ALL && index < schema.fields().size(); index++) {
+    boolean takesFields = scope == Scope.ALL || scope == Scope.UNFLAGGED;
+    for (int index = 0; takesFields && index < schema.fields().size(); index++) {
       Field field = schema.fields().get(index);
       add(field.name(), converter(field, index));
     }
+    if (scope != Scope.UNFLAGGED) {
+      addFlags();
+    }
+  }
+
+  private void addFlags() {
     add(DELETED, new Converter.Flag(flag -> row.retraction = flag != 0));
     if (!requiredColumns().contains(DELETED_UPSTREAM) && schema.indexOf(DELETED_UPSTREAM) < 0) {
       add(DELETED_UPSTREAM, new Converter.Flag(flag -> deletedUpstream = flag != 0));
     }
+  }
+
+  public static RowReader forLabels(TableSchema schema) {
+    return new RowReader(schema, Scope.UNFLAGGED);
   }
 
   /** A reader that also takes {@link #AVAILABLE_AT}. */
