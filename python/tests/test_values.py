@@ -2,6 +2,7 @@
 
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -75,6 +76,29 @@ def test_a_decimal_is_a_float_only_if_that_keeps_its_digits(client: furrow.Clien
     client.ingest(VIEW, rows(40, units=[long, short]))
 
     assert [stored(client, borrower, "units").value for borrower in (40, 41)] == [long, 0.1]
+
+
+def test_a_whole_decimal_in_a_text_field_is_spelt_as_from_a_file(client: furrow.Client) -> None:
+    view = {"name": "codes", "version": 1, "team": "risk", "entity": "borrower", "time": "at"}
+    stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
+    client.apply({"views": [view | stream | {"features": {"code": "string"}}]})
+    client.ingest("codes@v1", pd.DataFrame({"borrower": [1], "at": AT, "code": Decimal("5411.000000000")}))
+
+    assert client.read(1, ["codes@v1:code"])["codes@v1:code"].value == "5411"
+
+
+def test_a_folder_of_definitions_is_applied_without_its_hidden_ones(
+    client: furrow.Client, tmp_path: Path
+) -> None:
+    gate = "gates: [{model: %s, team: risk, checks: {recorded: [review]}}]"
+    for model, name in {"shown": "a/g.yaml", "old": "_old/g.yaml", "saved": "a/.checkpoints/g.yaml"}.items():
+        file = tmp_path / "_defs" / name
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(gate % model)
+
+    (change,) = client.apply(tmp_path / "_defs", dry_run=True)
+
+    assert "shown" in str(change)
 
 
 def test_a_labels_id_beside_a_null_keeps_its_digits(client: furrow.Client) -> None:

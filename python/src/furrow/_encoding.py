@@ -39,7 +39,8 @@ def _spell(value: object) -> object:
     if isinstance(value, timedelta):
         return f"{value // timedelta(milliseconds=1)}ms"
     if isinstance(value, Decimal):
-        return format(value, "f")
+        # In a text field, 5411.000 would stay as it is spelt.
+        return int(value) if value.is_finite() and value == int(value) else format(value, "f")
     if isinstance(value, np.datetime64):
         return _spell(pd.Timestamp(value))  # Its item() may be a count of nanoseconds.
     if isinstance(value, np.float32):

@@ -418,12 +418,22 @@ def _by_name(features: Features) -> dict[str, str]:
     return dict(features) if isinstance(features, Mapping) else {ref: ref for ref in features}
 
 
+def _visible_files(folder: Path) -> list[Path]:
+    """As the command line finds them: without an editor's checkpoints, or what was set aside."""
+    return [
+        file
+        for entry in sorted(folder.iterdir())
+        if not entry.name.startswith((".", "_"))
+        for file in (_visible_files(entry) if entry.is_dir() else [entry])
+    ]
+
+
 def _definition_files(given: os.PathLike[str] | str | Json) -> list[dict[str, Any]]:
     if isinstance(given, dict):
         return [{"name": "definitions.json", "text": json.dumps(given, indent=1)}]
     place = Path(given)
     files = (
-        sorted(file for file in place.rglob("*") if file.suffix in {".yaml", ".yml", ".json"})
+        [file for file in _visible_files(place) if file.suffix in {".yaml", ".yml", ".json"}]
         if place.is_dir()
         else [place]
     )
