@@ -32,7 +32,10 @@ final class JsonRowFile extends RowFile {
     }
     useFoldersWhereAbsent(name -> neverNamed(List.of(name), null).isEmpty());
     rows = new JsonRows(reader);
-    flags = reader.cell(RowReader.DELETED) == null ? null : new RowReader(reader.schema(), RowReader.Scope.FLAGS);
+    flags =
+        reader.cell(RowReader.DELETED) == null
+            ? null
+            : new RowReader(reader.schema(), RowReader.Scope.FLAGS);
     objects = open();
   }
 

@@ -99,7 +99,11 @@ class LabelColumnsTest {
   void aMarkOfDeletionIsAColumnLikeAnyOther(String flag) throws IOException {
     inputs = List.of(new Field("x", FieldType.LONG));
     write("a.csv", "borrower_id,event_time,x," + flag + "\n", "1," + AT + ",%s,true\n", "5");
-    write("b.jsonl", "", "{\"borrower_id\": 1, \"event_time\": \"" + AT + "\", \"x\": %s, \"" + flag + "\": true}\n", "6");
+    write(
+        "b.jsonl",
+        "",
+        "{\"borrower_id\": 1, \"event_time\": \"" + AT + "\", \"x\": %s, \"" + flag + "\": true}\n",
+        "6");
     List<Object> read = new ArrayList<>();
 
     labels().readRows(1, batch -> read.add(batch.isRetraction(0) ? null : batch.boxed(0, 0)));

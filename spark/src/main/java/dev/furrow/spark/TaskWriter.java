@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -32,7 +33,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     }
   }
 
-  record Staged(long rows) implements WriterCommitMessage {}
+  record Staged(long rows, boolean isRetry) implements WriterCommitMessage {}
 
   private final Factory job;
   private final TableSchema table;
@@ -71,7 +72,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
         load.stage(rest);
       }
     }
-    return new Staged(rows);
+    TaskContext task = TaskContext.get();
+    return new Staged(rows, task.attemptNumber() > 0 || task.stageAttemptNumber() > 0);
   }
 
   @Override

@@ -4,7 +4,9 @@ import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.core.EntityKey;
@@ -92,6 +94,38 @@ class SparkWriterTest {
     assertThat(load.at("/report/added").asInt()).isEqualTo(ROWS);
     assertThat(debtOf(ROWS - 1)).hasToString("5999.99");
     assertThat(debtOf(2 * ROWS - 1000).isNull()).isTrue();
+  }
+
+  @Test
+  void aFramesRepeatedRowsLeaveNoRoomForADeadAttempts() {
+    String at = "2026-02-20T12:00:00Z";
+    Map<String, Object> leftover = Map.of("borrower", -9, "at", at, "debt", 1, "band", "A");
+    for (boolean stages : List.of(true, false)) {
+      UDF1<Long, Long> borrower =
+          id -> {
+            if (TaskContext.get().attemptNumber() == 0) {
+              if (stages) {
+                client.load(newestLoad().get("id").asLong()).stage(Body.json(List.of(leftover)));
+              }
+              throw new IllegalStateException("planted failure");
+            }
+            return -2 - id / 2;
+          };
+      spark.udf().register("twice", udf(borrower, DataTypes.LongType));
+      Dataset<Row> rows =
+          spark
+              .range(0, 4, 1, 1)
+              .selectExpr(
+                  "twice(id) as borrower", "1.0 as debt", "'A' as band", "'" + at + "' as at");
+
+      Throwable refusal = catchThrowable(() -> write(rows, "2026-02-20", "2026-02-21"));
+
+      if (stages) {
+        assertThat(refusal).hasStackTraceContaining("it should have 4 rows, and has 3");
+      } else {
+        assertThat(refusal).isNull();
+      }
+    }
   }
 
   @Test

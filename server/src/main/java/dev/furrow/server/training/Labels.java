@@ -30,6 +30,7 @@ public final class Labels {
             "every label needs the field " + field.name() + ", if only as null");
       }
     }
-    return new JsonRows(RowReader.forLabels(schema)).readAll(labels.isArray() ? labels : List.of(labels));
+    return new JsonRows(RowReader.forLabels(schema))
+        .readAll(labels.isArray() ? labels : List.of(labels));
   }
 }
