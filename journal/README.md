@@ -212,6 +212,15 @@ and the rest were found by testers, which were models.
 | [242](bug-242-java-record-retractions.md) | A Java record's retraction did nothing |
 | [243](bug-243-python-waits-on-frozen-node.md) | Python waited a minute on a frozen node |
 | [260](bug-260-published-load-confirms-any-count.md) | A published load confirmed any count |
-| [270](bug-270-slow-node-gets-primaries-back.md) | A node with a slow link keeps getting primaries back |
+| [270](bug-270-slow-node-gets-primaries-back.md) | A node with a slow link kept getting primaries back |
 | [280](bug-280-drain-crowds-a-zone.md) | A drain put most of a shard's copies in one zone |
-| [290](bug-290-outage-drops-out-of-lag.md) | An outage drops out of `lag_ms` when most machines restart with clocks behind |
+| [290](bug-290-outage-drops-out-of-lag.md) | An outage dropped out of `lag_ms` when most machines restarted with clocks behind |
+| [310](bug-310-upgrade-within-a-release.md) | An upgrade from an early build of 0.3.0 could be half done, and changed replays |
+| [320](bug-320-status-across-a-broken-link.md) | Status called writable shards `unwritable` across a broken link |
+| [321](bug-321-ready-with-a-vacant-seat.md) | An emptied member was ready while its seat was vacant |
+| [330](bug-330-sparks-files.md) | Three kinds of Spark's files gave other rows than Spark reads |
+| [332](bug-332-deleted-labels.md) | A label that was marked as deleted lost its inputs |
+| [333](bug-333-python-unlike-the-command-line.md) | Python took two inputs otherwise than the command line |
+| [334](bug-334-spark-retry-among-repeats.md) | A dead Spark attempt's rows hid among a frame's repeats |
+| [340](bug-340-wide-lookups.md) | A write of sparse rows to a wide table timed out |
+| [341](bug-341-console-withheld-value.md) | The console said that nothing was corrected, of a value that is gone |
