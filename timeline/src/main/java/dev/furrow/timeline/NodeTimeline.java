@@ -15,6 +15,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.Feed;
+import dev.furrow.timeline.feed.FoundedMark;
 import dev.furrow.timeline.feed.LeaderLocator;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.feed.Pulse;
@@ -92,7 +93,9 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     this.settings = settings;
     Files.createDirectories(settings.folder());
     peers = new Peers(local, transport);
-    memory = new Memory(settings.folder(), settings.identityFolder());
+    memory =
+        new Memory(
+            settings.folder(), new FoundedMark(settings.identityFolder(), local.cluster().id()));
     memory.addresses().forEach((node, address) -> peers.learn(new Peers.Peer(node, address)));
     locator = new LeaderLocator(Seating.foundingMembers(local.cluster().founders()));
     pulse = new Pulse(peers, locator, settings.contact(), this::heartbeat);

@@ -15,6 +15,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.net.MessageType;
 import dev.furrow.registry.Command;
+import dev.furrow.timeline.feed.FoundedMark;
 import dev.furrow.timeline.feed.Memory;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -304,7 +306,11 @@ class FeedTest {
       await()
           .atMost(PATIENCE)
           .until(
-              () -> new Memory(cluster.folder(leader.name), root).entry().time() > frozenAt.join());
+              () ->
+                  new Memory(cluster.folder(leader.name), new FoundedMark(root, UUID.randomUUID()))
+                          .entry()
+                          .time()
+                      > frozenAt.join());
       cluster.stopAll();
 
       long restarted = Times.wallClock();

@@ -395,6 +395,19 @@ class RecoveryTest {
   }
 
   @Test
+  void aNewIdentityFoundsItsClusterBesideTheOldOnesMark() throws Exception {
+    Path mark = root.resolve("lost/identity/founded");
+    try (var _ = new TestCluster(root.resolve("lost"), 1).startAll()) {
+      await().atMost(PATIENCE).until(() -> mark.toFile().length() > 0);
+    }
+    try (var cluster = new TestCluster(root, 1)) {
+      Files.copy(mark, root.resolve("identity/founded"));
+      cluster.startAll().node("n1").note("first");
+      assertThat(cluster.node("n1").notes()).containsExactly("first");
+    }
+  }
+
+  @Test
   void aNodeStopsIfTheRegistryHasForgottenWhatItSaw() throws Exception {
     try (var cluster = new TestCluster(root, 2).startAll()) {
       cluster.stop("n1");

@@ -6,14 +6,11 @@ import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What a node remembers of the registry across restarts: a recent entry, which the registry must
@@ -21,7 +18,6 @@ import org.slf4j.LoggerFactory;
  * which outlives the data disk.
  */
 public final class Memory {
-  private static final Logger LOG = LoggerFactory.getLogger(Memory.class);
   private static final long SAVE_EVERY = 5 * Times.SECOND;
   private static final long HANGS_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -32,15 +28,14 @@ public final class Memory {
       @Nullable Membership membership) {}
 
   private final CheckedFile<Seen> file;
-  private final Path foundedMark;
+  private final FoundedMark foundedMark;
   private volatile Seen saved;
   private volatile @Nullable Long writingSince;
   private Bookmark offered = Bookmark.NONE;
-  private boolean marked;
 
-  public Memory(Path folder, Path identityFolder) throws IOException {
+  public Memory(Path folder, FoundedMark foundedMark) throws IOException {
     file = new CheckedFile<>(folder.resolve("seen"), Seen.class);
-    foundedMark = identityFolder.resolve("founded");
+    this.foundedMark = foundedMark;
     Seen stored = file.read();
     saved = stored == null ? new Seen(Bookmark.NONE, Map.of(), null, null) : stored;
   }
@@ -72,7 +67,7 @@ public final class Memory {
 
   /** Whether anything here shows that the registry was once founded. */
   public boolean hasHistory() {
-    return !entry().equals(Bookmark.NONE) || Files.exists(foundedMark);
+    return !entry().equals(Bookmark.NONE) || foundedMark.isSet();
   }
 
   public boolean hangs() {
@@ -94,27 +89,12 @@ public final class Memory {
       Seen seen = new Seen(entry, addresses, sighting(feed), membership);
       writingSince = System.nanoTime();
       try {
-        markFounded();
+        foundedMark.set();
         file.write(seen);
       } finally {
         writingSince = null;
       }
       saved = seen;
-    }
-  }
-
-  private void markFounded() {
-    if (marked) {
-      return;
-    }
-    marked = true;
-    try {
-      Files.writeString(foundedMark, "This identity has founded its cluster, and can't again.\n");
-    } catch (IOException e) {
-      LOG.warn(
-          "Can't write {}. Without it, founders that all lose their disks would start an empty"
-              + " cluster; add an empty file of that name to the identity",
-          foundedMark);
     }
   }
 }
