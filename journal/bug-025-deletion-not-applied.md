@@ -105,3 +105,19 @@ so no rule can give the right value, and the test that asked for it is gone. Fro
 
 The cost: in an upgraded cluster each stored value takes a second search, of the stream from its row on; not measured. A real row of nulls is marked too, as is a deletion that was accepted together with an earlier row. Builds of 0.3.0 up to `70d9035c`
 also wrote no stamps, but nothing dates the change from them, so their deletions are not marked.
+
+**Marked too seldom, and too often.** A tester (a model) upgraded from `7a663c9`, and broke that mark both ways.
+
+| What showed | Cause | Now |
+|---|---|---|
+| A deleted entity kept a loaded value that was dated after its `__deleted` row, unmarked. | The search for nulls began at the served row's time. | It lists what was accepted since the served row, whatever its time. |
+| A row that came back inside a load's range left the load's value, unmarked. | It had replaced the nulls. | Replaced nulls are listed too. The value that a return would give is found, and compared. |
+| A row and its tombstone that were read together were `degraded` for good, so Feast lookups got 409. | Any earlier row of that instant passed for a return. | Only if the entity had values before that instant. |
+| By reading: a pushed row of nulls was marked, though no release treats it as a deletion. | The mark ignored the feed. | A view that only ever had pushes has no mark. |
+
+Feast's refusal now names the entity, and says what to do. The tests are in `WholeOrMarkedTest`: `anOldDeletionOfAWholeEntity...`, `anEarlierLoadMayHide...`, `anOrdinaryOldDeletionOrReturnIsPlain` and `aPushedRowOfNulls...`.
+
+What is left can't be told from an ordinary history, and reads as it did in `7a663c9`. One case is a first row, its tombstone and its return, all accepted in one instant: the same bytes as a plain deletion.
+The other is a `__deleted` row that was keyed by its entity, without `keyed_by_entity`, and dated before the served row: no key was stored. To mark either would refuse lookups of many entities that are right.
+
+The cost: a value from before the upgrade, or a missing one in a view with loads, takes a listing of its entity's rows since then; not measured. A newer value takes no second search any more.

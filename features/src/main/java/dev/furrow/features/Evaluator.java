@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes features, for reads, scoring, training and the gate alike. Keep one per thread.
@@ -133,7 +135,7 @@ public final class Evaluator {
       assign(group, AS_SERVED, harm(group.need(), read, asOf, table -> table.at(asOf), sight));
     }
     prefetch(plan, store, entity, eventTime, sight);
-    readTables(plan, store, entity, eventTime, sight, AS_SERVED);
+    readTables(plan, catalog, store, entity, eventTime, sight, AS_SERVED);
     return derive(plan);
   }
 
@@ -213,12 +215,18 @@ public final class Evaluator {
     Sight widest =
         allAsServed ? served : simulation(catalog, time, snapshot, TableHistory.NO_FIELD);
     prefetch(plan, store, entity, time, widest);
-    readTables(plan, store, entity, time, served, AS_SERVED);
+    readTables(plan, catalog, store, entity, time, served, AS_SERVED);
     simulatedByField.forEach(
         (field, groups) -> {
           setModes(groups, SIMULATING);
           readTables(
-              plan, store, entity, time, simulation(catalog, time, snapshot, field), SIMULATING);
+              plan,
+              catalog,
+              store,
+              entity,
+              time,
+              simulation(catalog, time, snapshot, field),
+              SIMULATING);
           setModes(groups, SIMULATED);
         });
     return derive(plan);
@@ -318,13 +326,19 @@ public final class Evaluator {
 
   /** Reads the values that have the given mode. */
   private void readTables(
-      Plan plan, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
+      Plan plan,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      Sight sight,
+      byte mode) {
     for (Plan.Lookup lookup : plan.lookups) {
       int wanted = count(lookup.indexes(), mode);
       if (wanted == lookup.indexes().length) {
-        lookUp(lookup, store, entity, time, sight);
+        lookUp(lookup, catalog, store, entity, time, sight);
       } else if (wanted > 0) {
-        lookUp(lookup.only(index -> modes[index] == mode), store, entity, time, sight);
+        lookUp(lookup.only(index -> modes[index] == mode), catalog, store, entity, time, sight);
       }
     }
     for (int index = 0; index < scans.size(); index++) {
@@ -359,10 +373,16 @@ public final class Evaluator {
   }
 
   private void lookUp(
-      Plan.Lookup lookup, ShardStore store, EntityKey entity, long time, Sight sight) {
+      Plan.Lookup lookup,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      Sight sight) {
     Slice found = reader.latest(store, lookup.tableId(), entity, time, sight);
     if (found == null) {
       values.setNulls(lookup.indexes(), Status.MISSING);
+      markOldDeletion(null, lookup, catalog, store, entity, time, sight);
       return;
     }
     metARow = true;
@@ -372,16 +392,35 @@ public final class Evaluator {
       values.setNulls(lookup.indexes(), Status.EXPIRED);
     } else {
       values.setFrom(lookup, found.block(), row);
-      if (unstampedBefore != Times.BEGINNING
-          && reader.isInDoubt(
-              found, unstampedBefore, store, lookup.tableId(), entity, time, sight)) {
-        Arrays.stream(lookup.indexes()).forEach(values::markDegraded);
-      }
+      markOldDeletion(found, lookup, catalog, store, entity, time, sight);
     }
     if (values.hasTimes()) {
       for (int index : lookup.indexes()) {
         values.setTimes(index, eventTime, found.acceptedAt(row));
       }
+    }
+  }
+
+  private void markOldDeletion(
+      @Nullable Slice found,
+      Plan.Lookup lookup,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      Sight sight) {
+    if (unstampedBefore == Times.BEGINNING) {
+      return;
+    }
+    Table table = catalog.table(lookup.tableId());
+    // Over HTTP a deletion is a row of nulls in every release.
+    if (table.wasOnlyPushedBy(unstampedBefore)) {
+      return;
+    }
+    boolean isKeyed =
+        table.keyedPartitionsAt(catalog.findPartitions(table.id()), unstampedBefore) > 0;
+    if (reader.isInDoubt(found, unstampedBefore, isKeyed, store, table.id(), entity, time, sight)) {
+      Arrays.stream(lookup.indexes()).forEach(values::markDegraded);
     }
   }
 

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Histories in which a value lacks rows. Each is built under the rules of the release before, so
@@ -333,7 +335,7 @@ class WholeOrMarkedTest {
 
   @Test
   void aRowMayHaveFollowedAnOldDeletionWithItsOldTime() {
-    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    viewOfTopic(true);
     shard.stream("v@v1", row(1, -5, "a", 5) + row(2, -5, "a", 5) + row(3, -5, "a", 5));
     shard.stream("v@v1", nulls(1, -1) + nulls(2, -1) + nulls(3, -1) + row(1, -5, "a", 6));
 
@@ -347,7 +349,7 @@ class WholeOrMarkedTest {
 
   @Test
   void anOlderLoadMayHaveUndoneAnOldDeletion() {
-    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    viewOfTopic(false);
     String rows = row(1, -5, "a", 5) + row(2, -5, "a", 5);
     shard.stream("v@v1", rows);
     long label = shard.stream("v@v1", nulls(1, -5));
@@ -360,6 +362,63 @@ class WholeOrMarkedTest {
     assertThat(read("v@v1:a", 2).apply(now)).isEqualTo("5");
     assertThat(read("v@v1:a", 1).apply(shard.load("v@v1", LOAD, since(-6), null, rows)))
         .isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5 degraded", "false, 5"})
+  void anOldDeletionOfAWholeEntityMayHaveMeantALaterRowToo(boolean isKeyed, String expected) {
+    viewOfTopic(isKeyed);
+    shard.stream("v@v1", row(1, -5, "a", 5) + row(2, -5, "a", 5) + row(3, -1, "a", 5));
+    batch("v@v1", LOAD, -4, -3, row(1, -4, "a", 5));
+    shard.stream("v@v1", nulls(1, -5) + nulls(2, -5) + nulls(3, -5));
+
+    assertUpgrade(read("v@v1:a", 1), "5", expected);
+    long now = batch("v@v1", LOAD, -3, -2, row(2, -3, "a", 5));
+    assertThat(read("v@v1:a", 2).apply(now)).isEqualTo(expected);
+    assertThat(read("v@v1:a", 3).apply(now)).isEqualTo(expected);
+  }
+
+  @Test
+  void anEarlierLoadMayHideTheRowThatCameBackAfterAnOldDeletion() {
+    viewOfTopic(true);
+    batch("v@v1", LOAD, -4, -3, row(1, -4, "a", 5));
+    shard.stream("v@v1", nulls(1, -4) + nulls(2, -4));
+    shard.upgrade();
+
+    long now = shard.stream("v@v1", row(1, -4, "a", 6) + row(2, -4, "a", 6));
+    assertThat(read("v@v1:a", 1).apply(now)).isEqualTo("5 degraded");
+    assertThat(read("v@v1:a", 2).apply(now)).isEqualTo("missing degraded");
+    now = batch("v@v1", LOAD, -4, -3, row(1, -4, "a", 7));
+    assertThat(read("v@v1:a", 1).apply(now)).isEqualTo("7");
+    assertThat(read("v@v1:a", 2).apply(now)).isEqualTo("missing");
+  }
+
+  @Test
+  void anOrdinaryOldDeletionOrReturnIsPlain() {
+    viewOfTopic(true);
+    shard.stream("v@v1", row(1, -5, "a", 5) + row(1, -4, "a", 6) + nulls(1, -1));
+    shard.stream("v@v1", row(2, -5, "a", 5) + row(3, -5, "a", 5) + row(4, -5, "a", 5));
+    shard.stream("v@v1", row(2, -4, "a", 6) + nulls(2, -4) + nulls(3, -5) + nulls(4, -5));
+    shard.stream("v@v1", row(3, -5, "a", 6) + row(4, -4, "a", 6));
+
+    assertUpgrade(read("v@v1:a", 1), "missing", "missing");
+    assertThat(LongStream.of(2, 3, 4).mapToObj(k -> read("v@v1:a", k).apply(shard.now())))
+        .containsExactly("missing", "6", "6");
+  }
+
+  @Test
+  void aPushedRowOfNullsIsNoOldDeletion() {
+    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+    shard.stream("v@v1", nulls(1, -1));
+    shard.stream("v@v1", row(1, -5, "a", 5));
+
+    assertUpgrade(read("v@v1:a", 1), "missing", "missing");
+  }
+
+  private void viewOfTopic(boolean isKeyed) {
+    String kafka = "kafka: {brokers: 'localhost:1', topic: t, keyed_by_entity: %s},";
+    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z," + kafka.formatted(isKeyed), "a");
+    shard.submit(new Command.ReportPartitions(shard.catalog().table("v@v1").id(), 1, null));
   }
 
   private void assertUpgrade(LongFunction<String> answerAt, String before, String after) {

@@ -76,10 +76,13 @@ public interface StoreReader {
   /**
    * Whether what {@link #latest} has just found would be wrong, if a row of nulls that was accepted
    * before {@code upgradedAt} stood for a deletion. The slice stays valid.
+   *
+   * @param isKeyed whether that deletion was of the whole entity, and not just of one row
    */
   boolean isInDoubt(
-      Slice found,
+      @Nullable Slice found,
       long upgradedAt,
+      boolean isKeyed,
       ShardStore store,
       int tableId,
       EntityKey entity,

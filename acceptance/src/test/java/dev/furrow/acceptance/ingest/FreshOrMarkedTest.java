@@ -123,7 +123,8 @@ class FreshOrMarkedTest {
     assertThat(answer.at("/results/1/statuses/0").asString(""))
         .as("what Feast's own client sees of %s", answer)
         .isNotEqualTo("PRESENT");
-    assertThat(answer.at("/error/message").asString()).contains(amount, "is_degraded");
+    assertThat(answer.at("/error/message").asString())
+        .contains(amount, "borrower 1", "is_degraded");
 
     JsonNode marked = feastLookup(List.of(1, 2), "holed:is_degraded", amount);
     assertThat(marked.at("/metadata/feature_names"))

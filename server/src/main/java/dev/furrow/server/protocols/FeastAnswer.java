@@ -55,7 +55,9 @@ final class FeastAnswer {
       answer.add(names.get(i), isMark.test(i) ? marksOf(readings) : valuesOf(readings, read++));
     }
     if (IntStream.range(0, names.size()).noneMatch(isMark)) {
-      readings.forEach(FeastAnswer::requirePlain);
+      for (int row = 0; row < rows.size(); row++) {
+        requirePlain(entity, rows.get(row), readings.get(row));
+      }
     }
     return answer.finish(readings.stream().anyMatch(FeastAnswer::isDegraded));
   }
@@ -81,11 +83,12 @@ final class FeastAnswer {
     return reading.findValue("degraded") != null;
   }
 
-  private static void requirePlain(JsonNode reading) {
+  private static void requirePlain(String entity, ObjectNode row, JsonNode reading) {
     if (reading.findParent("degraded") instanceof JsonNode marked) {
       String why =
           marked.has("feature")
-              ? marked.get("feature").asString() + " may lack rows (see `furrow gaps`)"
+              ? ("%s of %s %s may lack rows: see `furrow gaps` and /v1/shortfalls. If neither has the view, a release before 0.3.0 may have stored the entity's deletion: send that again, or a newer row")
+                  .formatted(marked.get("feature").asString(), entity, row.get(entity))
               : "a batch view has missed a load";
       throw FurrowException.refused(
           "%s. To get such values with their mark, also ask for the feature VIEW:%s"

@@ -206,8 +206,9 @@ public final class Reader implements StoreReader {
 
   @Override
   public boolean isInDoubt(
-      Slice found,
+      @Nullable Slice found,
       long upgradedAt,
+      boolean isKeyed,
       ShardStore store,
       int tableId,
       EntityKey entity,
@@ -216,6 +217,7 @@ public final class Reader implements StoreReader {
     return oldDeletions.castDoubtOn(
         found,
         upgradedAt,
+        isKeyed,
         ((FolderStore) store).tableAt(tableId, sight),
         entity,
         eventTime,
