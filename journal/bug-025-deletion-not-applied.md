@@ -113,7 +113,7 @@ also wrote no stamps, but nothing dates the change from them, so their deletions
 | A deleted entity kept a loaded value that was dated after its `__deleted` row, unmarked. | The search for nulls began at the served row's time. | It lists what was accepted since the served row, whatever its time. |
 | A row that came back inside a load's range left the load's value, unmarked. | It had replaced the nulls. | Replaced nulls are listed too. The value that a return would give is found, and compared. |
 | A row and its tombstone that were read together were `degraded` for good, so Feast lookups got 409. | Any earlier row of that instant passed for a return. | Only if the entity had values before that instant. |
-| By reading: a pushed row of nulls was marked, though no release treats it as a deletion. | The mark ignored the feed. | A view that only ever had pushes has no mark. |
+| A pushed row of nulls was marked, though no release treats it as a deletion. Another tester (a model) found this. | The mark ignored the feed. | A view that had no topic by the upgrade has no mark. The catalog now dates a topic's arrival, so that no past read changes. |
 
 Feast's refusal now names the entity, and says what to do. The tests are in `WholeOrMarkedTest`: `anOldDeletionOfAWholeEntity...`, `anEarlierLoadMayHide...`, `anOrdinaryOldDeletionOrReturnIsPlain` and `aPushedRowOfNulls...`.
 

@@ -414,7 +414,7 @@ public final class Evaluator {
     }
     Table table = catalog.table(lookup.tableId());
     // Over HTTP a deletion is a row of nulls in every release.
-    if (table.wasOnlyPushedBy(unstampedBefore)) {
+    if (!table.hadTopicBy(unstampedBefore)) {
       return;
     }
     boolean isKeyed =

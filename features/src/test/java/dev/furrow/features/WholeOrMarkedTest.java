@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Histories in which a value lacks rows. Each is built under the rules of the release before, so
@@ -406,13 +407,18 @@ class WholeOrMarkedTest {
         .containsExactly("missing", "6", "6");
   }
 
-  @Test
-  void aPushedRowOfNullsIsNoOldDeletion() {
-    view(1, STREAM + "complete_from: 2027-01-01T00:00:00Z,", "a");
+  @ParameterizedTest
+  @ValueSource(strings = {"caught_up", "{producers: [web]}"})
+  void aPushedRowOfNullsIsNoOldDeletionThoughTheViewGainsATopic(String watermark) {
+    String feed = "feed: stream, complete_from: 2027-01-01T00:00:00Z, watermark: ";
+    view(1, feed + watermark + ",", "a");
     shard.stream("v@v1", nulls(1, -1));
     shard.stream("v@v1", row(1, -5, "a", 5));
 
     assertUpgrade(read("v@v1:a", 1), "missing", "missing");
+    long upgraded = shard.now();
+    viewOfTopic(true);
+    assertThat(read("v@v1:a", 1).apply(upgraded)).isEqualTo("missing");
   }
 
   private void viewOfTopic(boolean isKeyed) {

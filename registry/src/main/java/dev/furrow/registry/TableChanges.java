@@ -144,7 +144,10 @@ final class TableChanges {
       topic = topic.withMisKeyedAt(Times.NEVER);
       decision.change(new Change.PutPartitions(topic));
     }
-    boolean same = ended.equals(table.rules(topic, decision.time));
+    // Its partitions are not known yet, so the rules alone would not show when a topic came.
+    boolean gainsTopic =
+        before.kafka() == null && table.kafka() != null && decision.since(Edition.FOURTH);
+    boolean same = !gainsTopic && ended.equals(table.rules(topic, decision.time));
     return same || !decision.since(Edition.SECOND) ? table : table.withFormer(ended);
   }
 

@@ -144,10 +144,11 @@ public record Table(
     return former != null ? former.alwaysCurrent() : stream != null && stream.alwaysCurrent();
   }
 
-  /** Whether it is sure to have had no topic up to {@code asOf}. */
-  public boolean wasOnlyPushedBy(long asOf) {
-    return alwaysCurrentAt(asOf)
-        && formerRules.stream().noneMatch(old -> old.until() <= asOf && old.partitions() > 0);
+  /** Whether it had a topic at any time up to {@code asOf}. */
+  public boolean hadTopicBy(long asOf) {
+    LagRules former = formerRulesAt(asOf);
+    return (former != null ? former.partitions() > 0 : kafka() != null)
+        || formerRules.stream().anyMatch(old -> old.until() <= asOf && old.partitions() > 0);
   }
 
   public @Nullable Duration maxLagAt(long asOf) {
