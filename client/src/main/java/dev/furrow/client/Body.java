@@ -7,6 +7,10 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.Floats;
+import java.io.ByteArrayOutputStream;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.util.JsonGeneratorDelegate;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.util.Collection;
@@ -62,7 +66,26 @@ public record Body(String contentType, byte[] bytes) {
 
   /** Any value that Jackson can write, such as a record, a map, or a list of rows. */
   public static Body json(Object value) {
-    return new Body("application/json", ROWS.writeValueAsBytes(value));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Floats floats = new Floats();
+    try (JsonGenerator json = noting(floats, ROWS.createGenerator(bytes))) {
+      ROWS.writeValue(json, value);
+    }
+    return new Body("application/json" + floats.parameter(), bytes.toByteArray());
+  }
+
+  private static JsonGenerator noting(Floats floats, JsonGenerator json) {
+    return new JsonGeneratorDelegate(json) {
+      @Override
+      public JsonGenerator writeNumber(float value) {
+        TokenStreamContext place = streamWriteContext();
+        int depthOfRow = place.inObject() && place.getParent().inArray() ? 2 : 1;
+        if (place.inObject() && place.getNestingDepth() == depthOfRow) {
+          floats.note(place.currentName(), value);
+        }
+        return super.writeNumber(value);
+      }
+    };
   }
 
   /** A request, without the fields that are not set. */

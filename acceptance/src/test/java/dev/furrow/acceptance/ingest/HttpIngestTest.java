@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
@@ -61,6 +62,28 @@ class HttpIngestTest {
       JsonNode again = client.send(write).orThrow().json();
       assertThat(again.at("/undeclared_fields/0").asString()).isEqualTo("branch");
       accounts.awaitTotals(2, List.of(new Event(1, 1, hourAgo, 100)));
+    }
+  }
+
+  @Test
+  void aFloatIsRefusedOnlyWhereItHasProbablyBeenRounded() {
+    try (FurrowClient client =
+        FurrowClient.connect(CLUSTER.nodes().urls().getFirst(), CLUSTER.nodes().token())) {
+      client.apply(
+          Map.of(
+              "floats.yaml",
+              "views: [{name: floats, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, features: {debt: decimal(2), income: double}}]"));
+      record Row(float borrower, String at, float debt, float income) {}
+      String at = Times.format(hourAgo);
+      Row sound = new Row(7, at, 0.1f, 123456792f);
+      Body key = Body.json(List.of(new Row(123456792f, at, 1, 1), sound));
+      Body amount = Body.json(new Row(7, at, 1234567.5f, 1));
+
+      assertThatThrownBy(() -> client.write("floats@v1", key))
+          .hasMessageContainingAll("field 'borrower'", "32-bit float");
+      assertThatThrownBy(() -> client.begin(LoadRequest.patch("floats@v1")).stage(amount))
+          .hasMessageContainingAll("field 'debt'", "32-bit float");
+      assertThat(client.write("floats@v1", Body.json(List.of(sound))).rows()).isOne();
     }
   }
 

@@ -122,7 +122,7 @@ public final class Cell {
    * can't be told from its neighbours is refused, as with a key of 123456789.
    */
   public void float32(float value) {
-    requireIntact(value, Float.SIZE, Math.ulp(value));
+    requireIntact(value);
     number(Double.parseDouble(Float.toString(value)));
   }
 
@@ -130,6 +130,10 @@ public final class Cell {
   public void float16(float value) {
     requireIntact(value, Short.SIZE, Math.scalb(Math.ulp(value), 13));
     number(value);
+  }
+
+  void requireIntact(float value) {
+    requireIntact(value, Float.SIZE, Math.ulp(value));
   }
 
   private void requireIntact(float value, int bits, float spacing) {

@@ -2,6 +2,7 @@ package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.rows.Floats;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Lack;
 import dev.furrow.core.rows.RowBatch;
@@ -94,21 +95,26 @@ public final class RowBodies {
           standIns(batch, schema, listed(request, Lack.REPLACED)),
           List.of());
     }
+    entriesOf(request, Floats.PARAMETER).forEach(entry -> Floats.requireIntact(entry, reader));
     return Rows.of(reader, json -> json.readAll(request.body()));
   }
 
   /** Whether the media type lists a field's position. */
   private static IntPredicate listed(Request request, Lack... ways) {
-    String type = String.valueOf(request.header("content-type"));
     Set<String> positions =
-        PARAMETER
-            .matcher(type)
-            .results()
-            .filter(
-                found -> Stream.of(ways).anyMatch(how -> how.parameter().equals(found.group(1))))
-            .flatMap(found -> Stream.of(found.group(2).split(",")))
+        Stream.of(ways)
+            .flatMap(how -> entriesOf(request, how.parameter()))
             .collect(Collectors.toSet());
     return field -> positions.contains(Integer.toString(field));
+  }
+
+  /** What a parameter of the media type lists. */
+  private static Stream<String> entriesOf(Request request, String parameter) {
+    return PARAMETER
+        .matcher(String.valueOf(request.header("content-type")))
+        .results()
+        .filter(found -> parameter.equals(found.group(1)))
+        .flatMap(found -> Stream.of(found.group(2).split(",")));
   }
 
   /** The listed fields, and those added since the batch's schema was read. */
