@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -17,6 +18,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads options as the rest of Furrow spells them. */
 final class Converters {
+  private static final Pattern SHORTEST_NUMBER = Pattern.compile("0|-?[1-9]\\d*|-?\\d+\\.\\d*[1-9]");
+
   private Converters() {}
 
   static CommandLine register(CommandLine parser) {
@@ -63,11 +66,15 @@ final class Converters {
     }
   }
 
-  /** A number, a boolean or a quoted string as in JSON; anything else is text as it stands. */
+  /**
+   * A number, a boolean or a quoted string as in JSON; anything else is text as it stands. So is a
+   * number whose spelling would be lost, such as 12E3: a numeric input reads text too.
+   */
   private static JsonNode scalar(String text) {
     try {
       JsonNode value = Json.MAPPER.readTree(text);
-      return value.isValueNode() ? value : Json.MAPPER.stringNode(text);
+      boolean losesSpelling = value.isNumber() && !SHORTEST_NUMBER.matcher(text).matches();
+      return value.isValueNode() && !losesSpelling ? value : Json.MAPPER.stringNode(text);
     } catch (JacksonException e) {
       return Json.MAPPER.stringNode(text);
     }

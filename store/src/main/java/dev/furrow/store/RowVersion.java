@@ -35,6 +35,10 @@ public record RowVersion(
     REVERTED
   }
 
+  public RowVersion with(Standing other) {
+    return new RowVersion(entity, eventTime, id, acceptedAt, loadId, retraction, other, values);
+  }
+
   /** A field's value, or null. */
   public @Nullable Object value(int field) {
     return field < values.size() ? values.get(field) : null;

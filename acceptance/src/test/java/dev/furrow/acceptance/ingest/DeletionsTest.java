@@ -91,6 +91,25 @@ class DeletionsTest {
   }
 
   @Test
+  void historyCallsTheRowThatIsBackCurrent() {
+    try (TestTopic topic = KAFKA.topic("standing", 1);
+        Limits limits = reading(topic, KEYED)) {
+      loadTheRow(limits);
+      topic.sendKeyed("0", null);
+      topic.sendKeyed("0", Limits.row(0, hourAgo, "'note':'','amount':6000"));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 6000);
+
+      JsonNode history =
+          limits.client.post("/v1/history", Map.of("entity", 0, "target", limits.target));
+      assertThat(history.get("rows"))
+          .filteredOn(row -> row.get("standing").asString().equals("current"))
+          .extracting(row -> row.at("/values/amount").toString())
+          .containsExactly("6000");
+    }
+  }
+
+  @Test
   void aLoadThatEndsBeforeADeletionDoesNotUndoIt() {
     try (TestTopic topic = KAFKA.topic("nightly", 1);
         Limits limits = reading(topic, "")) {

@@ -16,6 +16,7 @@ import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Json;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.LocalNode;
@@ -71,6 +72,40 @@ class DecisionLogTest {
   @AfterAll
   static void disconnect() {
     client.close();
+  }
+
+  @Test
+  void anInputOnTheCommandLineKeepsItsSpelling() {
+    owner.apply(
+        """
+        views:
+          - {name: echo, version: 1, team: cards, uses: {spent: "spend@v1:total"}, inputs: {text: string},
+             features: {code: {expr: text}}}
+        """);
+    for (String code : List.of("12E3", "12.00", "1.10", "-0", "007", "36")) {
+      JsonNode read = CLUSTER.cli().json("read", 1, "echo@v1:code", "--input", "text=" + code);
+      assertThat(read.at("/values/0/value").asString()).isEqualTo(code);
+    }
+  }
+
+  @Test
+  void explainShowsACorrectionThatIsDatedBeforeTheRowThatWasSeen() {
+    owner.promote("backdated", MODEL);
+    long seen = Times.wallClock() - 100 * Times.DAY;
+    client.write(
+        "limits@v1",
+        Body.json(List.of(Map.of("borrower", 350, "at", Times.format(seen), "amount", 700))));
+    Score decided = client.score(request("backdated", 350, 8));
+    Load load = client.begin(LoadRequest.load("limits@v1", new TimeRange(seen - 1, seen + 1)));
+    load.stage(
+        Body.json(List.of(Map.of("borrower", 350, "at", Times.format(seen - 1), "amount", 912))));
+    load.publish(new Load.Options(false, 1.0, false));
+
+    JsonNode rows = CLUSTER.cli().json("explain", decided.decisionId()).get("rows");
+
+    assertThat(rows.findValues("later").stream().flatMap(later -> later.findValues("amount").stream()))
+        .extracting(JsonNode::asInt)
+        .containsExactly(912);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.furrow.server.decisions;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Table;
@@ -7,6 +9,7 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.server.serving.History;
+import dev.furrow.server.serving.Standings;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -80,6 +83,7 @@ record RowsBehind(
     long maxBytes = History.MAX_BYTES / 2 / Math.max(4, catalog.tablesBehind(refs).size());
     Tail seen = new Tail(table, limit, maxBytes);
     Sight served = Sight.at(then, catalog::loadStates);
+    Sight today = Sight.at(now, catalog::loadStates);
     if (!stored) {
       store.history(
           table.id(),
@@ -95,19 +99,23 @@ record RowsBehind(
     } else if (store.latest(table.id(), decision.entity(), then, served)
         instanceof RowVersion row) {
       seen.add(row);
-      span = new TimeRange(row.eventTime(), span.to());
+      // The row that corrects it may be dated before it.
+      RowVersion corrected = store.latest(table.id(), decision.entity(), then, today);
+      long first = Math.min(row.eventTime(), requireNonNullElse(corrected, row).eventTime());
+      span = new TimeRange(first, span.to());
     }
+    Standings standings = Standings.of(store, table, decision.entity(), now, today);
     Tail later = new Tail(table, limit, maxBytes);
     store.history(
         table.id(),
         decision.entity(),
         span,
-        Sight.at(now, catalog::loadStates),
+        today,
         row -> {
           if (row.acceptedAt() > then) {
-            later.add(row);
+            later.add(standings.mend(row));
           } else {
-            seen.rows.replace(Key.of(row), row);
+            seen.rows.replace(Key.of(row), standings.mend(row));
           }
           return true;
         });

@@ -171,14 +171,16 @@ public final class History {
       Page page = new Page(out.writeArrayPropertyStart("rows"), query.limit(), mayBeHeavy);
       for (Table table :
           query.target() == null ? catalog.tables() : List.of(catalog.table(query.target()))) {
+        Sight sight = Sight.at(asOf, catalog::loadStates);
+        Standings standings = Standings.of(store, table, query.entity(), asOf, sight);
         store.history(
             table.id(),
             query.entity(),
             new TimeRange(query.from(), query.to()),
-            Sight.at(asOf, catalog::loadStates),
+            sight,
             row -> {
               ticket.check();
-              return page.add(table, row);
+              return page.add(table, standings.mend(row));
             });
       }
       out.writeEndArray().writeBooleanProperty("truncated", page.truncated).writeEndObject();
