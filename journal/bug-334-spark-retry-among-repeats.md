@@ -1,14 +1,24 @@
-# A dead Spark attempt's rows hid among a frame's repeats
+# A retried Spark task published its dead attempt's rows
 
-**Who found it.** A tester (a model).
+**Who found it.** A tester (a model), with real executors.
 
-**How it showed.** A job drew its ids afresh in each attempt, and its frame had each event twice. An executor was killed while it staged. The load was published with 857 events a borrower for 600, unmarked.
+**How it showed.** A job drew its ids afresh in each attempt, and its frame had every event twice. An executor was killed while staging.
+The job succeeded, and each borrower had 857 events for 600, unmarked.
 
-**Cause.** The commit's count may include repeats, so it only bounded the different rows from above. Each repeat left room for one row of the dead attempt.
+**Cause.** The commit stated the rows read, with `rows_may_repeat`. Each repeat in the frame left room for one row of the dead attempt.
 
-**Fix.** If a task was retried, the driver asks a dry run how many rows were sent in all. If that is more than its tasks wrote, the count must be exact.
-Making it exact after every retry would have been simpler, but would have failed sound jobs whose first attempts staged nothing, which is the usual case.
+**Fix.** The write asks Spark to cluster the frame by entity and sort it by identity. Each task counts its different rows, and the commit states the exact sum.
+The load holds every row of the attempts that succeeded, so an equal count means that it holds no other. A dead attempt's other values for one identity were refused already.
 
-**Test.** `SparkWriterTest.aFramesRepeatedRowsLeaveNoRoomForADeadAttempts` has both cases.
+The other clients leave no such room. `furrow loads resume` requires the same digests, order and options. Python begins a new load for each call, from a table in memory.
+Java's own count covers all that it staged, and is void once a call has failed.
 
-**Cost.** A job with a retry compares its load twice. A sound frame with repeats is refused if an executor died while staging, or a call was sent twice beside a retry, since the counts can't tell it from this one.
+The same tester saw two smaller things. `available_after` on a load, and a range on a patch, were ignored; they are refused. A refused job advised
+`furrow loads publish` for a load that it then abandoned; the message now says so.
+
+**Failed attempt.** The first fix held the rows read to be exact once a dead attempt had staged any. That still published leftovers that numbered as many as the repeats,
+as when a frame has each row twice and the attempt had staged them all. It also refused sound retries of a frame with repeats. Sending every identity's hash to the driver would not scale.
+
+**Test.** `SparkWriterTest.aFramesRepeatedRowsLeaveNoRoomForADeadAttempts`, and `anOptionOfAnotherKindIsRefused`.
+
+**Cost.** Every write shuffles and sorts its frame once; not measured. Repeats that spell one identity in two ways count twice, so that load is refused.

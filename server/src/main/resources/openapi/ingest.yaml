@@ -224,7 +224,6 @@ paths:
                   id: {type: integer}
                   accepted_at: {$ref: '#/components/schemas/TimeOrNull'}
                   dry_run: {type: boolean}
-                  rows_sent: {type: integer, description: 'In a dry run: the staged rows, with every repeat.'}
                   added: {type: integer}
                   changed: {type: integer}
                   removed: {type: integer}

@@ -57,7 +57,10 @@ public final class Load {
           dryRun, maxRemoved, hidePatches, keepLastDuplicate, allowEmpty, count, false);
     }
 
-    /** States how many rows were read from an input that may have some of them twice. */
+    /**
+     * States how many rows were read from an input that may have some of them twice. Each repeat
+     * leaves room for a stray row, so use {@link #withRows} if a retry may stage other rows.
+     */
     public Options withRowsRead(long count) {
       return new Options(
           dryRun, maxRemoved, hidePatches, keepLastDuplicate, allowEmpty, count, true);

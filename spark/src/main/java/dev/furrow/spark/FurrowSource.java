@@ -7,7 +7,6 @@ import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableProvider;
 import org.apache.spark.sql.connector.expressions.Transform;
-import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
@@ -52,17 +51,10 @@ public final class FurrowSource implements TableProvider, DataSourceRegister {
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-      Write write =
-          new Write() {
-            @Override
-            public BatchWrite toBatch() {
-              return new LoadWrite(Settings.of(info.options()), info.schema());
-            }
-          };
       return new WriteBuilder() {
         @Override
         public Write build() {
-          return write;
+          return new LoadWrite(Settings.of(info.options()), info.schema());
         }
       };
     }

@@ -1,16 +1,22 @@
 package dev.furrow.spark;
 
-import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
-import dev.furrow.client.Load;
 import dev.furrow.client.Request;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.TableSchema;
-import dev.furrow.spark.TaskWriter.Staged;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import dev.furrow.client.LoadRequest;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import org.apache.spark.sql.connector.distributions.Distribution;
+import org.apache.spark.sql.connector.distributions.Distributions;
+import org.apache.spark.sql.connector.expressions.Expression;
+import org.apache.spark.sql.connector.expressions.Expressions;
+import org.apache.spark.sql.connector.expressions.NamedReference;
+import org.apache.spark.sql.connector.expressions.SortDirection;
+import org.apache.spark.sql.connector.expressions.SortOrder;
+import org.apache.spark.sql.connector.write.RequiresDistributionAndOrdering;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
@@ -19,63 +25,84 @@ import org.apache.spark.sql.types.StructType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The driver's part: it begins one load, and publishes it when every task has staged its rows. */
-final class LoadWrite implements BatchWrite {
+/**
+ * The driver's part: it begins one load, and publishes it when every task has staged its rows.
+ *
+ * <p>Only an exact count of the different rows shows one that a dead executor staged and its retry
+ * did not repeat. So Spark is asked to put a row's repeats next to each other, in one task.
+ */
+final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
   private static final Logger LOG = LoggerFactory.getLogger(LoadWrite.class);
 
-  private static final Duration COMPARISON = Duration.ofHours(2);
-
   private final Settings settings;
+  private final LoadRequest request;
   private final StructType columns;
+  private final byte[] schema;
+  private final List<NamedReference> identity;
   private long loadId;
 
   LoadWrite(Settings settings, StructType columns) {
     this.settings = settings;
     this.columns = columns;
+    request = settings.load();
+    try (FurrowClient client = settings.connect()) {
+      schema =
+          Json.bytes(client.get("/v1/tables/" + Request.escape(settings.target())).get("schema"));
+    }
+    // Fails here, before any task runs, if the columns don't fit.
+    var converter =
+        new RowConverter(Json.read(schema, TableSchema.class), settings.isImport(), columns);
+    if (!converter.ignoredColumns().isEmpty()) {
+      LOG.warn(
+          "Ignored, since {} does not declare them: {}",
+          settings.target(),
+          converter.ignoredColumns());
+    }
+    identity =
+        converter.identityColumns().stream()
+            .map(name -> Expressions.column("`" + name.replace("`", "``") + "`"))
+            .toList();
+  }
+
+  /** By entity alone, so that a row whose id is drawn afresh still goes to the same task. */
+  @Override
+  public Distribution requiredDistribution() {
+    return Distributions.clustered(new Expression[] {identity.get(0)});
+  }
+
+  @Override
+  public SortOrder[] requiredOrdering() {
+    return identity.stream()
+        .map(column -> Expressions.sort(column, SortDirection.ASCENDING))
+        .toArray(SortOrder[]::new);
+  }
+
+  @Override
+  public BatchWrite toBatch() {
+    return this;
   }
 
   @Override
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
     try (FurrowClient client = settings.connect()) {
-      byte[] schema =
-          Json.bytes(client.get("/v1/tables/" + Request.escape(settings.target())).get("schema"));
-      // Fails here, before any task runs, if the columns don't fit.
-      var converter =
-          new RowConverter(Json.read(schema, TableSchema.class), settings.isImport(), columns);
-      if (!converter.ignoredColumns().isEmpty()) {
-        LOG.warn(
-            "Ignored, since {} does not declare them: {}",
-            settings.target(),
-            converter.ignoredColumns());
-      }
-      loadId = client.begin(settings.load()).id();
+      loadId = client.begin(request).id();
       return new TaskWriter.Factory(settings, loadId, schema, columns);
     }
   }
 
   @Override
   public void commit(WriterCommitMessage[] messages) {
-    List<Staged> tasks = Arrays.stream(messages).map(Staged.class::cast).toList();
-    long rows = tasks.stream().mapToLong(Staged::rows).sum();
+    long rows = Arrays.stream(messages).mapToLong(task -> ((TaskWriter.Staged) task).rows()).sum();
     try (FurrowClient client = settings.connect()) {
-      // The count also shows rows that a dead executor staged, and that its retry did not repeat.
-      // A frame's own repeats would leave room for those, so none may come with them.
-      boolean hasLeftovers = tasks.stream().anyMatch(Staged::isRetry) && rowsSent(client) > rows;
-      Load.Options options = settings.publishing();
-      Load.Options counted = hasLeftovers ? options.withRows(rows) : options.withRowsRead(rows);
-      LOG.info("Published {}", client.load(loadId).publish(counted));
+      LOG.info("Published {}", client.load(loadId).publish(settings.publishing().withRows(rows)));
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.REFUSED) {
+        throw e;
+      }
+      String advice =
+          ". The job abandons this load, so `furrow loads publish` can't follow; run the job again";
+      throw new FurrowException(e.code(), e.getMessage() + advice, e.reasons());
     }
-  }
-
-  private long rowsSent(FurrowClient client) {
-    Request dryRun =
-        Request.post("/v1/loads/" + loadId + "/publish", Body.json(Map.of("dry_run", true)));
-    return client
-        .send(dryRun.withTimeout(COMPARISON))
-        .orThrow()
-        .json()
-        .required("rows_sent")
-        .asLong();
   }
 
   @Override

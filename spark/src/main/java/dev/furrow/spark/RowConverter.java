@@ -15,9 +15,11 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
@@ -31,6 +33,8 @@ final class RowConverter {
   private final List<Column> columns = new ArrayList<>();
   private final List<Integer> absent = new ArrayList<>();
   private final List<String> ignored;
+  private final StructType frame;
+  private final List<Integer> identity;
 
   RowConverter(TableSchema table, boolean isImport, StructType frame) {
     reader = isImport ? RowReader.forImport(table) : new RowReader(table);
@@ -47,6 +51,24 @@ final class RowConverter {
         absent.add(table.indexOf(cell.name()));
       }
     }
+    this.frame = frame;
+    identity =
+        Stream.of(table.entityColumn(), table.timeColumn(), table.idColumn())
+            .filter(Objects::nonNull)
+            .map(column -> indexOf(column, names))
+            .toList();
+  }
+
+  /** The frame's columns that tell one row from another; first the entity's. */
+  List<String> identityColumns() {
+    return identity.stream().map(i -> frame.fields()[i].name()).toList();
+  }
+
+  /** A row's values in those, as text, since Spark reuses their memory. */
+  List<String> identityOf(InternalRow row) {
+    return identity.stream()
+        .map(i -> String.valueOf(row.get(i, frame.fields()[i].dataType())))
+        .toList();
   }
 
   /** The frame's columns that the table does not declare. */

@@ -62,10 +62,16 @@ record Settings(Map<String, String> options) implements Serializable {
   LoadRequest load() {
     String delay = options.get("available_after");
     return switch (kind()) {
-      case "load" -> LoadRequest.load(target(), range());
+      case "load" -> {
+        refuse("available_after");
+        yield LoadRequest.load(target(), range());
+      }
       case "import" ->
           LoadRequest.history(target(), range(), delay == null ? null : Durations.parse(delay));
-      case "patch" -> LoadRequest.patch(target());
+      case "patch" -> {
+        refuse("from", "to", "available_after");
+        yield LoadRequest.patch(target());
+      }
       default -> throw FurrowException.badInput("the option kind is load, import or patch");
     };
   }
@@ -85,6 +91,14 @@ record Settings(Map<String, String> options) implements Serializable {
 
   private TimeRange range() {
     return new TimeRange(Times.parse(required("from")), Times.parse(required("to")));
+  }
+
+  private void refuse(String... names) {
+    for (String name : names) {
+      if (options.containsKey(name)) {
+        throw FurrowException.badInput("the option " + name + " is not for the kind " + kind());
+      }
+    }
   }
 
   private String required(String name) {

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -33,13 +32,15 @@ final class TaskWriter implements DataWriter<InternalRow> {
     }
   }
 
-  record Staged(long rows, boolean isRetry) implements WriterCommitMessage {}
+  /** How many different rows a task staged. */
+  record Staged(long rows) implements WriterCommitMessage {}
 
   private final Factory job;
   private final TableSchema table;
   private final RowConverter converter;
   private final List<Path> chunks = new ArrayList<>();
   private RowBatch.Builder batch;
+  private List<String> lastIdentity = List.of();
   private long rows;
 
   private TaskWriter(Factory job) {
@@ -51,7 +52,11 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
   @Override
   public void write(InternalRow row) throws IOException {
-    rows++;
+    List<String> identity = converter.identityOf(row);
+    if (!identity.equals(lastIdentity)) {
+      lastIdentity = identity;
+      rows++;
+    }
     if (batch.add(converter.convert(row)).bytes() >= CHUNK_BYTES) {
       Path chunk = Files.createTempFile("furrow-", ".rows");
       chunks.add(chunk);
@@ -72,8 +77,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         load.stage(rest);
       }
     }
-    TaskContext task = TaskContext.get();
-    return new Staged(rows, task.attemptNumber() > 0 || task.stageAttemptNumber() > 0);
+    return new Staged(rows);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
@@ -58,6 +58,7 @@ class SparkWriterTest {
             .config("spark.driver.host", "127.0.0.1")
             .config("spark.driver.bindAddress", "127.0.0.1")
             .config("spark.log.level", "OFF")
+            .config("spark.sql.shuffle.partitions", 2)
             .getOrCreate();
   }
 
@@ -97,35 +98,53 @@ class SparkWriterTest {
   }
 
   @Test
+  void rowsThatRepeatAcrossPartitionsCountOnce() {
+    write(eachRowTwice("id", "2026-02-20"), "2026-02-20", "2026-02-21");
+
+    assertThat(client.get("/v1/loads/" + newestLoad().get("id")).at("/report/added").asInt())
+        .isEqualTo(10);
+  }
+
+  @Test
   void aFramesRepeatedRowsLeaveNoRoomForADeadAttempts() {
-    String at = "2026-02-20T12:00:00Z";
-    Map<String, Object> leftover = Map.of("borrower", -9, "at", at, "debt", 1, "band", "A");
-    for (boolean stages : List.of(true, false)) {
-      UDF1<Long, Long> borrower =
-          id -> {
-            if (TaskContext.get().attemptNumber() == 0) {
-              if (stages) {
-                client.load(newestLoad().get("id").asLong()).stage(Body.json(List.of(leftover)));
-              }
-              throw new IllegalStateException("planted failure");
-            }
-            return -2 - id / 2;
-          };
-      spark.udf().register("twice", udf(borrower, DataTypes.LongType));
-      Dataset<Row> rows =
-          spark
-              .range(0, 4, 1, 1)
-              .selectExpr(
-                  "twice(id) as borrower", "1.0 as debt", "'A' as band", "'" + at + "' as at");
+    // As many as the frame has repeats, which no count of the rows read could show.
+    List<?> leftovers =
+        IntStream.range(100, 110)
+            .mapToObj(
+                key -> Map.of("borrower", key, "debt", 1, "band", "A", "at", "2026-02-21T12:00:00Z"))
+            .toList();
+    UDF1<Long, Long> diesOnce =
+        id -> {
+          if (id == 0 && TaskContext.get().attemptNumber() == 0) {
+            client.load(newestLoad().get("id").asLong()).stage(Body.json(leftovers));
+            throw new IllegalStateException("planted failure");
+          }
+          return id;
+        };
+    spark.udf().register("dies_once", udf(diesOnce, DataTypes.LongType));
+    Dataset<Row> rows = eachRowTwice("dies_once(id)", "2026-02-21");
 
-      Throwable refusal = catchThrowable(() -> write(rows, "2026-02-20", "2026-02-21"));
-
-      if (stages) {
-        assertThat(refusal).hasStackTraceContaining("it should have 4 rows, and has 3");
-      } else {
-        assertThat(refusal).isNull();
-      }
+    // So that the load begins before the frame is computed.
+    spark.conf().set("spark.sql.adaptive.enabled", false);
+    try {
+      assertThatThrownBy(() -> write(rows, "2026-02-21", "2026-02-22"))
+          .hasStackTraceContaining("should have 10 rows, and has 20")
+          .hasStackTraceContaining("The job abandons this load");
+    } finally {
+      spark.conf().unset("spark.sql.adaptive.enabled");
     }
+    assertThat(newestLoad().get("status").asString()).isEqualTo("abandoned");
+  }
+
+  @Test
+  void anOptionOfAnotherKindIsRefused() {
+    Dataset<Row> rows = eachRowTwice("id", "2026-02-22");
+
+    assertThatThrownBy(writer(rows, "2026-02-22", "2026-02-23").option("kind", "patch")::save)
+        .hasStackTraceContaining("the option from is not for the kind patch");
+    assertThatThrownBy(
+            writer(rows, "2026-02-22", "2026-02-23").option("available_after", "1m")::save)
+        .hasStackTraceContaining("the option available_after is not for the kind load");
   }
 
   @Test
@@ -192,6 +211,16 @@ class SparkWriterTest {
             debt + " as debt",
             "'band ' || id % 7 as band",
             "timestamp'" + day + "T12:00:00Z' as at");
+  }
+
+  private static Dataset<Row> eachRowTwice(String number, String day) {
+    return spark
+        .range(0, 20, 1, 2)
+        .selectExpr(
+            number + " % 10 div 2 as borrower",
+            "1.0 as debt",
+            "'A' as band",
+            "timestampadd(hour, id % 2, timestamp'" + day + "T12:00:00Z') as at");
   }
 
   private static void write(Dataset<Row> rows, String from, String to) {

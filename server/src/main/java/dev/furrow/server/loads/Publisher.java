@@ -48,13 +48,11 @@ final class Publisher {
    * A load's outcome.
    *
    * @param acceptedAt null in a dry run
-   * @param rowsSent in a dry run, how many rows were staged, with every repeat
    */
   record Reply(
       long id,
       @Micros long acceptedAt,
       @Nullable Boolean dryRun,
-      @Nullable Long rowsSent,
       @JsonUnwrapped LoadReport report) {}
 
   private final NodeContext node;
@@ -83,7 +81,7 @@ final class Publisher {
     visibility.awaitAll(publishedAt);
     // An earlier call may have published it, so the report is the one that the registry recorded.
     return new Reply(
-        id, publishedAt, null, null, Objects.requireNonNull(node.catalog().load(id).report()));
+        id, publishedAt, null, Objects.requireNonNull(node.catalog().load(id).report()));
   }
 
   private Result.LoadChanged publishOrRecall(
@@ -167,6 +165,6 @@ final class Publisher {
     }
     Reconciler.Findings found = reconciler.compare(load, time);
     Completeness.requireCount(load, found);
-    return new Reply(id, Times.NEVER, true, found.staged() + found.duplicates(), found.report());
+    return new Reply(id, Times.NEVER, true, found.report());
   }
 }
