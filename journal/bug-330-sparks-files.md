@@ -10,6 +10,9 @@
 
 **Rejected.** Refusing every streaming query's folder would have stopped sound loads. Skipping the unlisted files would lose rows under the log's `retention`, which forgets committed ones too.
 
+**A flaw in the fix.** The same tester found that a sound file was now refused if an ignored column held a time beyond the range of microseconds. The pages' offsets came from
+DuckDB's `parquet_metadata`, which converts every column's statistics. They now come from the footer itself (`anIgnoredColumnMayHoldATimeBeyondMicroseconds`).
+
 **Cost.** A Parquet file with checksums is read once more; not measured. One more library, `parquet-format-structures`, reads the pages' headers.
 
 **What can't be decided.** The same tester saw Spark's CSV double a backslash inside quotes. Those bytes are also sound RFC 4180 with two backslashes, so the docs name the option that saves it so.

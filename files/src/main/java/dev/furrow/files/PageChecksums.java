@@ -2,6 +2,7 @@ package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
 import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,29 +12,52 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
 /** Verifies the checksums that Spark and others give Parquet's pages. DuckDB ignores them. */
 final class PageChecksums {
-  /** One column's pages in one row group. */
-  record Chunk(String column, long offset, long values) {}
+  /** The footer's length, and the magic number. */
+  private static final int TAIL_BYTES = 8;
 
   private PageChecksums() {}
 
-  static void verify(Path file, List<Chunk> chunks) {
+  static void verify(Path file) {
     try (FileChannel channel = FileChannel.open(file)) {
-      for (Chunk chunk : chunks) {
-        InputStream pages = Channels.newInputStream(channel.position(chunk.offset()));
-        if (!isIntact(new BufferedInputStream(pages), chunk.values())) {
+      for (ColumnMetaData chunk : chunksOf(channel)) {
+        if (!isIntact(from(startOf(chunk), channel), chunk.getNum_values())) {
           throw FurrowException.badInput(
               "the file is damaged: a page of the column %s fails its checksum"
-                  .formatted(chunk.column()));
+                  .formatted(String.join(".", chunk.getPath_in_schema())));
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** DuckDB's parquet_metadata fails on statistics that it can't convert, in any column. */
+  private static List<ColumnMetaData> chunksOf(FileChannel channel) throws IOException {
+    long tail = channel.size() - TAIL_BYTES;
+    int length = Integer.reverseBytes(new DataInputStream(from(tail, channel)).readInt());
+    return Util.readFileMetaData(from(tail - length, channel)).getRow_groups().stream()
+        .flatMap(group -> group.getColumns().stream())
+        .map(ColumnChunk::getMeta_data)
+        .filter(chunk -> chunk.getNum_values() > 0)
+        .toList();
+  }
+
+  /** Some writers give 0 as the offset of a dictionary that is not there. */
+  private static long startOf(ColumnMetaData chunk) {
+    long dictionary = chunk.getDictionary_page_offset();
+    long data = chunk.getData_page_offset();
+    return dictionary == 0 ? data : Math.min(dictionary, data);
+  }
+
+  private static InputStream from(long offset, FileChannel channel) throws IOException {
+    return new BufferedInputStream(Channels.newInputStream(channel.position(offset)));
   }
 
   /** It stops at a page without a checksum, since a writer gives one to all or none. */

@@ -37,12 +37,6 @@ final class ParquetSource {
         type = 'INT96' AS int96, converted_type ^@ 'TIMESTAMP' AND logical_type IS NULL AS converted
       FROM parquet_schema(%s)""";
 
-  /** Some writers give 0 as the offset of a dictionary that is not there. */
-  private static final String CHUNKS =
-      """
-      SELECT path_in_schema, least(nullif(dictionary_page_offset, 0), data_page_offset) AS start, num_values
-      FROM parquet_metadata(%s) WHERE num_values > 0""";
-
   /** As a type in Spark's schema, however deep it lies. */
   private static final Pattern INTERVAL =
       Pattern.compile("\"interval (year|month|day|hour|minute|second)( to \\w+)?\"");
@@ -75,22 +69,12 @@ final class ParquetSource {
     notes("ARROW:schema").forEach(this::readArrowSchema);
     notes("org.apache.spark.sql.parquet.row.metadata").forEach(this::readSparkSchema);
     readColumns();
-    PageChecksums.verify(file.path(), chunks());
+    PageChecksums.verify(file.path());
   }
 
   private List<String> notes(String key) {
     return texts(
         "SELECT decode(value) FROM parquet_kv_metadata(%s) WHERE key = " + Duck.literal(key));
-  }
-
-  private List<PageChecksums.Chunk> chunks() {
-    return texts(CHUNKS).stream()
-        .gather(Gatherers.windowFixed(3))
-        .map(
-            row ->
-                new PageChecksums.Chunk(
-                    row.get(0), Long.parseLong(row.get(1)), Long.parseLong(row.get(2))))
-        .toList();
   }
 
   /** The footer lists a tree of columns depth first, from its root. */

@@ -77,6 +77,12 @@ class ParquetTest {
     assertThatThrownBy(() -> Samples.read(damaged)).hasMessageContaining("fails its checksum");
   }
 
+  /** Its valid_to is the infinity of Postgres's JDBC driver, in milliseconds. */
+  @Test
+  void anIgnoredColumnMayHoldATimeBeyondMicroseconds() {
+    assertThat(Samples.read(FROM_PYARROW.resolve("forever.parquet"))).isEqualTo(Samples.ROWS);
+  }
+
   @Test
   void partitionFoldersGiveColumnsInAnyFormat() throws IOException {
     Samples.parquet(
