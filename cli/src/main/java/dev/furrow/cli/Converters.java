@@ -18,7 +18,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads options as the rest of Furrow spells them. */
 final class Converters {
-  private static final Pattern SHORTEST_NUMBER = Pattern.compile("0|-?[1-9]\\d*|-?\\d+\\.\\d*[1-9]");
+  private static final Pattern SHORTEST_NUMBER =
+      Pattern.compile("0|-?[1-9]\\d*|-?\\d+\\.\\d*[1-9]");
 
   private Converters() {}
 

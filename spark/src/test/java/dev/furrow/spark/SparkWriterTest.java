@@ -111,7 +111,8 @@ class SparkWriterTest {
     List<?> leftovers =
         IntStream.range(100, 110)
             .mapToObj(
-                key -> Map.of("borrower", key, "debt", 1, "band", "A", "at", "2026-02-21T12:00:00Z"))
+                key ->
+                    Map.of("borrower", key, "debt", 1, "band", "A", "at", "2026-02-21T12:00:00Z"))
             .toList();
     UDF1<Long, Long> diesOnce =
         id -> {

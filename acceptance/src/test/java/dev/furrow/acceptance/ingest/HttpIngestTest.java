@@ -75,8 +75,8 @@ class HttpIngestTest {
               "views: [{name: floats, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, features: {debt: decimal(2), income: double}}]"));
       record Row(float borrower, String at, float debt, float income) {}
       String at = Times.format(hourAgo);
-      Row sound = new Row(7, at, 0.1f, 123456792f);
-      Body key = Body.json(List.of(new Row(123456792f, at, 1, 1), sound));
+      Row sound = new Row(7, at, 0.1f, 1.2345679E8f);
+      Body key = Body.json(List.of(new Row(1.2345679E8f, at, 1, 1), sound));
       Body amount = Body.json(new Row(7, at, 1234567.5f, 1));
 
       assertThatThrownBy(() -> client.write("floats@v1", key))

@@ -103,7 +103,8 @@ class DecisionLogTest {
 
     JsonNode rows = CLUSTER.cli().json("explain", decided.decisionId()).get("rows");
 
-    assertThat(rows.findValues("later").stream().flatMap(later -> later.findValues("amount").stream()))
+    assertThat(
+            rows.findValues("later").stream().flatMap(later -> later.findValues("amount").stream()))
         .extracting(JsonNode::asInt)
         .containsExactly(912);
   }
