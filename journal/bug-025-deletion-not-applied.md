@@ -121,3 +121,22 @@ What is left can't be told from an ordinary history, and reads as it did in `7a6
 The other is a `__deleted` row that was keyed by its entity, without `keyed_by_entity`, and dated before the served row: no key was stored. To mark either would refuse lookups of many entities that are right.
 
 The cost: a value from before the upgrade, or a missing one in a view with loads, takes a listing of its entity's rows since then; not measured. A newer value takes no second search any more.
+
+**Seventh attempt: an entity with several rows.** A tester (a model) gave each entity several upstream rows, and read one topic both live and as a backlog. The two views differed, unmarked.
+
+| What showed | Cause | Now |
+|---|---|---|
+| Purging an old row nulled the entity, in a backlog. | Of two deletions in one instant, one took the other's row for its own. | The named row's nulls have the deletion's key and time as their stamp. |
+| A row under another key that followed the return was dropped. | Nothing ordered two keys within an instant. | Stamps rise by entity and partition, and no longer by key. |
+| With timestamps that go back, a second return stayed null. | The second deletion's nulls lay below the first's, where no read looks. | They are dated after those. |
+| Deleting a returned row nulled another key's later row. The sixth attempt had brought this. | A key's second deletion took all that its first was meant for. | It takes only an older load's rows. |
+| Catching up undid a load or patch. | An update in the same instant hid the returning row. And a patch counted only if it came after the deletion was accepted. | A stamped row counts though it was replaced. A patch counts if it came after the deletion was written. |
+| A key's second return stayed null once a load had removed the first. | Later deletions were skipped when no row was left. | Those of the same key apply. |
+| A deletion while the entity was gone kept it away. Found by the same check, after these fixes. | It took a row that came after it. | It spares that row. |
+
+The same tester erased 3,000 rows of one entity. The topic stood still for 17 s, against 0.7 s in `7a663c9`, and each read of that entity then took 3 s. Each deletion made a call to the shard, and a read listed the
+entity's rows once for each. Now one call takes all consecutive deletions, and a read lists once. The same run takes 0.9 s, and the first read 0.16 s, on a busy machine.
+
+**Tests:** in `DeletionsTest`, `aBacklogKeepsTheOrder...` and `theErasureOf...`. In `DeletedRowsTest`, those from `norAThirdDeletion...` to `anUpdateThatIsReadWithTheReturn...`.
+
+**Cost:** a read of such an entity still grows with its deletions. A row that follows its entity's deletion still waits for one call to the shard, so thousands of alternating deletions and insertions of one entity are slow.

@@ -198,6 +198,72 @@ class DeletedRowsTest {
   }
 
   @Test
+  void norAThirdDeletionOfThatKey() {
+    for (int i = 0; i < 3; i++) {
+      stream(record(10 - i, 6, 0, 0));
+      stream(nulls(10 - i, Times.NEVER), nulls(50 + i, rowDeleted()));
+    }
+    batch(Kind.LOAD, new TimeRange(0, 20), row(10, 5));
+    expect(null);
+  }
+
+  @Test
+  void butThatDeletionSparesALaterRowOrPatchThatHasComeSince() {
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
+    stream(record(5, 6, 0, 0), record(8, 7, 1, 0));
+    stream(nulls(5, Times.NEVER), nulls(51, rowDeleted()));
+    expect(7L);
+    batch(Kind.PATCH, TimeRange.ALL, row(8, 8));
+    expect(8L);
+  }
+
+  @Test
+  void aRowThatIsDeletedWhileTheEntityIsGoneDoesNotKeepItAway() {
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
+    long other = stamp(Stamp.Kind.ROW_DELETED, 1, 0);
+    harness.tick(Times.SECOND);
+    Written back = record(5, 6, 0, 0);
+    stream(nulls(8, Stamp.ofRowNamedBy(other)), nulls(51, other));
+    stream(back);
+    expect(6L);
+  }
+
+  @Test
+  void aDeletionThatIsOnItsWayDoesNotUndoAPatch() {
+    stream(row(10, 5), row(9, 5));
+    long deleted = stamp(Stamp.Kind.ENTITY_DELETED, 0, 0);
+    harness.tick(Times.SECOND);
+    batch(Kind.PATCH, TimeRange.ALL, row(9, 6));
+    stream(nulls(9, Stamp.ofRowNamedBy(deleted)), nulls(10, deleted), nulls(50, deleted));
+    expect(6L);
+  }
+
+  @Test
+  void aSecondReturnCountsThoughALoadRemovedTheFirst() {
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
+    stream(record(9, 6, 0, 0));
+    stream(nulls(9, Times.NEVER), nulls(51, rowDeleted()));
+    batch(Kind.LOAD, new TimeRange(0, 20));
+    harness.tick(Times.SECOND);
+    stream(record(9, 7, 0, 0));
+    expect(7L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOAD", "PATCH"})
+  void anUpdateThatIsReadWithTheReturnDoesNotUndoABatchBetweenThem(Kind kind) {
+    harness.tick(Times.SECOND);
+    Written deleted = tombstone(harness.now, 0);
+    Written back = record(10, 5, 0, 1);
+    harness.tick(Times.SECOND);
+    batch(kind, kind == Kind.LOAD ? new TimeRange(0, 20) : TimeRange.ALL, row(10, 6));
+    Written update = record(10, 7, 0, 1);
+    harness.tick(Times.SECOND);
+    stream(deleted, back, update);
+    expect(6L);
+  }
+
+  @Test
   void anyRowThatIsDatedAfterATombstoneOutlivesItsNullsForARowThatWasDatedAhead() {
     long written = harness.now;
     stream(row(written + Times.MINUTE, 5));

@@ -12,6 +12,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -441,6 +442,52 @@ class DeletionsTest {
               .isEqualTo(borrower % 5 == 0 ? Reading.Status.PRESENT : Reading.Status.MISSING);
         }
       }
+    }
+  }
+
+  /** Each record inserts or deletes a key's row, whose amount and minute are the digit. */
+  @ParameterizedTest
+  @CsvSource({
+    "purged, +b0 +a3 -a3 +a1 -b0, false, 1",
+    "followed, +a4 -a4 +a1 +c3, false, 3",
+    "spared, +a4 -a4 +a1 +b3 -a1, false, 3",
+    "absent, +b2 +c4 -c4 -b2 +c1, false, 1",
+    "backdated, +a3 -a3 +a2 -a2 +a0, true, 0"
+  })
+  void aBacklogKeepsTheOrderOfAnEntitysRows(
+      String name, String records, boolean isDatedByRow, long expected) {
+    try (TestTopic topic = KAFKA.topic(name, 1)) {
+      for (String record : records.split(" ", -1)) {
+        int digit = record.charAt(2) - '0';
+        long time = hourAgo + digit * Times.MINUTE;
+        String fields =
+            record.startsWith("+") ? "'note':'','amount':" + digit : "'__deleted':'true'";
+        topic.sendKeyed(
+            "Struct{id=%s}".formatted(record.charAt(1)),
+            isDatedByRow ? time : hourAgo + 10 * Times.MINUTE,
+            Limits.row(7, time, fields));
+      }
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        assertIsPlain(limits.amount(7), expected);
+      }
+    }
+  }
+
+  /** A call to the shard for each, or a listing for each at a read, would take many minutes. */
+  @Test
+  void theErasureOfAnEntitysManyRowsHoldsNothingUp() {
+    List<Long> times = LongStream.range(0, 20_000).map(i -> hourAgo + i).boxed().toList();
+    try (TestTopic topic = KAFKA.topic("erased", 1);
+        Limits limits = reading(topic, "")) {
+      for (String fields : List.of("'note':'','amount':1", "'__deleted':'true'")) {
+        topic.sendDated(
+            0,
+            Times.wallClock(),
+            times.reversed().stream().map(time -> Limits.row(7, time, fields)).toList());
+        limits.awaitCaughtUp();
+      }
+      assertIsGone(limits.amount(7));
     }
   }
 

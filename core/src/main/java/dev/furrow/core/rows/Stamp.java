@@ -54,6 +54,11 @@ public final class Stamp {
     return 1 + Math.floorMod(hash, KEY_MASK);
   }
 
+  /** For the nulls that take the place of the row which a deletion names. */
+  public static long ofRowNamedBy(long deletion) {
+    return of(Kind.RECORD, writtenAt(deletion), keyOf(deletion));
+  }
+
   public static boolean is(Kind kind, long stamp) {
     return isStamp(stamp) && (stamp & ((1 << KIND_BITS) - 1)) == kind.code;
   }

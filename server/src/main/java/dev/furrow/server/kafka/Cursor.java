@@ -191,11 +191,11 @@ final class Cursor implements AutoCloseable {
     if (feed == null || !feed.lacks(record.partition(), record.offset())) {
       return false;
     }
-    deletions.makeWayFor(row);
     boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
     if (isView && (record.value() == null || context.decoder().saidDeleted())) {
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
     } else if (isView) {
+      deletions.makeWayFor(row);
       feed.add(row.stamp(feed.stamp(Stamp.Kind.RECORD, row, record)));
     } else {
       feed.add(row);

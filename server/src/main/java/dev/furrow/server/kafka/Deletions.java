@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
@@ -14,12 +16,18 @@ import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -72,7 +80,12 @@ final class Deletions {
   private record Answer(List<Nulls> all) {}
 
   /** One of an entity's rows that stand, or are on their way. */
-  private record Held(long time, long acceptedAt, long loadId, boolean hasValues) {}
+  private record Held(long time, long acceptedAt, long loadId, boolean hasValues) {
+    /** Sorts before all rows of that time. */
+    static Held before(long time) {
+      return new Held(time, Times.BEGINNING, LoadState.STREAMED, false);
+    }
+  }
 
   private final NodeContext node;
   private final ShardCall<Query, Answer> call;
@@ -89,7 +102,10 @@ final class Deletions {
                 (_, store, query) -> answer(store, query));
   }
 
-  /** The feed must have taken none of their entities' rows since these deletions. */
+  /**
+   * The feed must have taken none of their entities' rows since these deletions, which are in
+   * order.
+   */
   CompletableFuture<List<Nulls>> nullsFor(Table table, List<Deletion> deletions, ShardFeed feed) {
     Set<Long> entities = deletions.stream().map(Deletion::entityHash).collect(Collectors.toSet());
     return call.on(
@@ -108,26 +124,48 @@ final class Deletions {
             .toList();
     Map<Long, List<Unconfirmed>> unconfirmed =
         query.unconfirmed().stream().collect(Collectors.groupingBy(Unconfirmed::entityHash));
+    Map<String, Long> earliest =
+        query.deletions().stream()
+            .collect(Collectors.toMap(Deletion::entity, Deletion::time, Math::min));
+    Map<String, NavigableSet<Held>> byEntity = new HashMap<>();
+    earliest.forEach(
+        (entity, from) -> {
+          EntityKey key = EntityKey.of(entity);
+          NavigableSet<Held> rows = stored(store, query.tableId(), key, from, asOf);
+          unconfirmed
+              .getOrDefault(key.hash(), List.of())
+              .forEach(row -> expect(rows, row.time(), row.hasValues()));
+          byEntity.put(entity, rows);
+        });
     List<Nulls> all = new ArrayList<>();
     for (Deletion deletion : query.deletions()) {
-      List<Held> rows = stored(store, query.tableId(), deletion, asOf);
-      for (Unconfirmed row : unconfirmed.getOrDefault(deletion.entityHash(), List.of())) {
-        rows.add(new Held(row.time(), Times.NEVER, LoadState.STREAMED, row.hasValues()));
-      }
-      all.add(
+      NavigableSet<Held> own = requireNonNull(byEntity.get(deletion.entity()));
+      NavigableSet<Held> rows = own.tailSet(Held.before(deletion.time()), true);
+      Nulls nulls =
           isPatchedSince(deletion, rows, loads)
               ? Nulls.at(deletion.time())
-              : nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture));
+              : nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture, asOf);
+      Arrays.stream(nulls.times()).forEach(time -> expect(own, time, false));
+      all.add(nulls);
     }
     return new Answer(all);
   }
 
-  private List<Held> stored(ShardStore store, int tableId, Deletion deletion, long asOf) {
-    List<Held> rows = new ArrayList<>();
+  /** Adds a row that is on its way, in the place of any other such at its time. */
+  private static void expect(Set<Held> rows, long time, boolean hasValues) {
+    Held row = new Held(time, Times.NEVER, LoadState.STREAMED, hasValues);
+    rows.remove(row);
+    rows.add(row);
+  }
+
+  private NavigableSet<Held> stored(
+      ShardStore store, int tableId, EntityKey entity, long from, long asOf) {
+    NavigableSet<Held> rows =
+        new TreeSet<>(Comparator.comparingLong(Held::time).thenComparingLong(Held::acceptedAt));
     store.history(
         tableId,
-        EntityKey.of(deletion.entity()),
-        new TimeRange(deletion.time(), Times.NEVER),
+        entity,
+        new TimeRange(from, Times.NEVER),
         Sight.at(asOf, node.catalog()::loadStates),
         row -> {
           if (row.standing() == RowVersion.Standing.CURRENT) {
@@ -140,12 +178,13 @@ final class Deletions {
   }
 
   /** Whether its row is the entity's last, and a patch has given it values since it was written. */
-  private static boolean isPatchedSince(Deletion deletion, List<Held> rows, List<LoadState> loads) {
-    List<Held> live = rows.stream().filter(Held::hasValues).toList();
-    return live.stream().allMatch(row -> row.time() == deletion.time())
+  private static boolean isPatchedSince(Deletion deletion, Set<Held> rows, List<LoadState> loads) {
+    return rows.stream().noneMatch(row -> row.hasValues() && row.time() != deletion.time())
         && loads.stream()
             .filter(load -> !load.ownsRange() && load.publishedAt() > deletion.writtenAt())
-            .anyMatch(patch -> live.stream().anyMatch(row -> row.loadId() == patch.id()));
+            .anyMatch(
+                patch ->
+                    rows.stream().anyMatch(row -> row.hasValues() && row.loadId() == patch.id()));
   }
 
   /** Those that can't have known of the deletion. Any other has the last word. */
@@ -157,7 +196,11 @@ final class Deletions {
   }
 
   private static Nulls nulls(
-      Deletion deletion, List<Held> rows, List<LoadState> loads, long maxFuture) {
+      Deletion deletion,
+      NavigableSet<Held> rows,
+      List<LoadState> loads,
+      long maxFuture,
+      long asOf) {
     Coverage owned = Coverage.NONE;
     Set<Long> loadIds = new HashSet<>();
     for (LoadState load : loads) {
@@ -182,7 +225,7 @@ final class Deletions {
       }
       if (row.hasValues() && row.time() > deletion.time()) {
         if (!deletion.wholeEntity()) {
-          return belowLaterRow(deletion, rows);
+          return belowLaterRow(deletion, rows, asOf);
         } else if (isEarlier) {
           times.add(row.time());
         } else if (isStreamed && row.time() - deletion.writtenAt() <= maxFuture) {
@@ -192,14 +235,14 @@ final class Deletions {
     }
     if (!sparesAny && (deletion.isAtItsRow() || deletion.writtenAt() > deletion.time())) {
       // Beyond any load that is yet to come, and can't know of the deletion.
-      times.add(secondTime(deletion, rows));
+      times.add(secondTime(deletion, rows, asOf));
     }
     List<TimeRange> ranges = owned.ranges();
     // Each row is also nulled at its own time, for when its load is reverted.
     return new Nulls(
         times
             .build()
-            .flatMap(at -> LongStream.of(at, firstFree(at, ranges, loaded)))
+            .flatMap(at -> LongStream.of(at, firstFree(at, ranges, loaded::contains)))
             .distinct()
             .toArray(),
         sparedInDoubt);
@@ -209,28 +252,39 @@ final class Deletions {
    * Correcting history takes no second row of nulls. But the later rows may be from before another
    * deletion, after which this one's row brought the entity back.
    */
-  private static Nulls belowLaterRow(Deletion deletion, List<Held> rows) {
-    Held last = rows.stream().reduce((a, b) -> b.time() >= a.time() ? b : a).orElseThrow();
-    return last.hasValues()
+  private static Nulls belowLaterRow(Deletion deletion, NavigableSet<Held> rows, long asOf) {
+    return rows.last().hasValues()
         ? Nulls.at(deletion.time())
-        : new Nulls(new long[] {deletion.time(), secondTime(deletion, rows)}, Times.BEGINNING);
+        : new Nulls(
+            new long[] {deletion.time(), secondTime(deletion, rows, asOf)}, Times.BEGINNING);
   }
 
-  /** Just after its record, but not in the place of a row or of another deletion's nulls. */
-  private static long secondTime(Deletion deletion, List<Held> rows) {
-    Set<Long> taken = rows.stream().map(Held::time).collect(Collectors.toSet());
-    return firstFree(Math.max(deletion.time(), deletion.writtenAt()) + 1, List.of(), taken);
+  /**
+   * Just after its record, but not in the place of a row. Nor below another deletion's nulls, where
+   * no read would look: timestamps may go back.
+   */
+  private static long secondTime(Deletion deletion, NavigableSet<Held> rows, long asOf) {
+    long last =
+        rows.reversed().stream()
+            .filter(row -> !row.hasValues() && row.time() <= asOf)
+            .mapToLong(Held::time)
+            .findFirst()
+            .orElse(Times.BEGINNING);
+    return firstFree(
+        Math.max(last, Math.max(deletion.time(), deletion.writtenAt())) + 1,
+        List.of(),
+        time -> rows.ceiling(Held.before(time)) instanceof Held row && row.time() == time);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */
-  private static long firstFree(long start, List<TimeRange> owned, Set<Long> taken) {
+  private static long firstFree(long start, List<TimeRange> owned, LongPredicate isTaken) {
     long time = start;
     for (long before = time - 1; time != before; ) {
       before = time;
       for (TimeRange range : owned) {
         time = range.contains(time) ? range.to() : time;
       }
-      time += taken.contains(time) ? 1 : 0;
+      time += isTaken.test(time) ? 1 : 0;
     }
     return time;
   }

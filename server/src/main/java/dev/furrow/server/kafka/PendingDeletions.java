@@ -47,6 +47,7 @@ final class PendingDeletions {
   private final BadRecords bad;
   private final Map<ShardFeed, List<Pending>> byFeed = new LinkedHashMap<>();
   private final LongSet entities = new LongOpenHashSet();
+  private int count;
   private long now;
 
   PendingDeletions(Cursor.Context context, BadRecords bad) {
@@ -60,9 +61,9 @@ final class PendingDeletions {
             && table.formerRules().stream().allMatch(former -> former.partitions() > 0);
   }
 
-  /** Call this before taking any row, which must come after its entity's earlier deletion. */
+  /** Call this before taking a row with values, which must follow its entity's deletions. */
   void makeWayFor(Row row) {
-    if (!entities.isEmpty() && (entities.size() >= MOST || entities.contains(row.entityHash()))) {
+    if (!entities.isEmpty() && entities.contains(row.entityHash())) {
       settle();
     }
   }
@@ -88,6 +89,9 @@ final class PendingDeletions {
         new Deletion(entity.toString(), time, writtenAt, rowTime, wholeEntity, inOrder);
     byFeed.computeIfAbsent(feed, _ -> new ArrayList<>()).add(new Pending(deletion, record));
     entities.add(row.entityHash());
+    if (++count >= MOST) {
+      settle();
+    }
   }
 
   /** Waits for the shards, and hands the feeds their rows of nulls. */
@@ -114,6 +118,7 @@ final class PendingDeletions {
         });
     byFeed.clear();
     entities.clear();
+    count = 0;
   }
 
   private void apply(Pending pending, Nulls nulls, ShardFeed feed) {
@@ -121,7 +126,7 @@ final class PendingDeletions {
         new Row(table.schema().fields().size()).entity(EntityKey.of(pending.deletion().entity()));
     long stamp = feed.stamp(pending.kind(), row, pending.record());
     for (long time : nulls.times()) {
-      feed.addNulls(row.time(time).stamp(pending.names(time) ? Times.NEVER : stamp));
+      feed.addNulls(row.time(time).stamp(pending.names(time) ? Stamp.ofRowNamedBy(stamp) : stamp));
     }
     if (nulls.sparedInDoubt() != Times.BEGINNING) {
       bad.addDeletion(

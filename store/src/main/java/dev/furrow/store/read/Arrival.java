@@ -34,6 +34,22 @@ record Arrival(long time, long acceptedAt, long loadId, long stamp, boolean hasV
     return Math.min(Stamp.writtenAt(stamp), acceptedAt);
   }
 
+  /**
+   * Whether it is known to have come later. Within an instant only stamps tell, and in a
+   * millisecond a deletion comes first, with the nulls of the row that it names.
+   */
+  boolean follows(Arrival other) {
+    if (acceptedAt != other.acceptedAt) {
+      return acceptedAt > other.acceptedAt;
+    }
+    long after = Stamp.writtenAt(stamp) - Stamp.writtenAt(other.stamp);
+    return isRecord() && (hasValues ? after >= 0 : after > 0);
+  }
+
+  boolean isRecord() {
+    return Stamp.is(Stamp.Kind.RECORD, stamp);
+  }
+
   boolean isStreamed() {
     return loadId == LoadState.STREAMED;
   }

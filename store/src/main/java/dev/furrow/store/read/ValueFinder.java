@@ -71,15 +71,16 @@ public final class ValueFinder {
     BlockSlice usual = beneathDeletions.find(table, entity, eventTime, sight, onLongWork);
     BlockSlice row = usual;
     aftermath = null;
+    List<Aftermath> applied = new ArrayList<>();
     for (Aftermath deletion :
         deletionsSinceLastOf(usual, table, entity, eventTime, sight, onLongWork)) {
       // The row that brought the entity back may be dated before the one that was deleted.
-      if (aftermath == null
-          || (row != null
-              && (!deletion.spares(timeOf(row)) || deletion.repeats(aftermath, timeOf(row))))) {
+      if (applied.isEmpty()
+          || deletion.takes(row == null ? null : Arrival.lastOf(row, fields), applied)) {
+        applied.add(deletion);
         aftermath = deletion;
         row =
-            deletion.isBack()
+            deletion.findReturn()
                 ? sinceReturn.findAmong(
                     deletion.batches(),
                     table,
@@ -111,10 +112,14 @@ public final class ValueFinder {
     var _ =
         allDeletions.findAmong(patches, table, entity, after(row), eventTime, sight, onLongWork);
     deletions.sort(LAST_FIRST);
+    if (deletions.isEmpty()) {
+      return List.of();
+    }
+    long first = deletions.stream().mapToLong(Aftermath::firstInstant).min().orElseThrow();
+    Arrivals since =
+        new Arrivals(arrivals.since(first, table, entity, eventTime, sight, onLongWork));
     List<Aftermath> lastFirst = new ArrayList<>();
     for (Arrival deletion : deletions) {
-      long first = Math.min(deletion.time(), deletion.acceptedAt());
-      List<Arrival> since = arrivals.since(first, table, entity, eventTime, sight, onLongWork);
       lastFirst.add(new Aftermath(deletion, since, loads, sight.acceptedBy()));
       if (row == null || !lastFirst.getLast().spares(timeOf(row))) {
         return lastFirst.reversed();
