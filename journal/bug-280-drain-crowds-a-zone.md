@@ -22,4 +22,7 @@ became the majority, though other zones had free nodes. An engineer (a model) sh
 Now copies count towards the new majority only as far as they leave every zone short of one, provided that the nodes which are up can do so. Otherwise the one zone carries on.
 `ZonesTest.whenAShardLosesItsMajorityWhileItsLastMemberIsDrained` failed before, and `butTheOnlyZoneThatIsLeftTakesWrites` shows the exception.
 
+A tester (a model) then showed on real nodes that this failed if one of the dead had led the registry. Only nodes that had been up for 5 s counted, and to a new leader none has.
+Now every node counts that is not known to be dead. `whenANewLeaderFindsADrainedMemberAndItsSuccessorLeft` failed before.
+
 **Cost.** Such a shard takes no writes until another zone has a copy, like any other that has lost its majority. A node there that is heard but never finishes holds it up until it is drained.

@@ -112,7 +112,8 @@ final class Copies {
   @Nullable String recruitAtOnce(ShardPlacement placement) {
     List<String> live = placement.hosts().stream().filter(roster::isLive).toList();
     String chosen =
-        available(placement)
+        candidates(placement)
+            .filter(roster::isSettled)
             .min(
                 comparingInt((String node) -> sharing(node, live))
                     .thenComparingInt(incoming::of)
@@ -124,11 +125,11 @@ final class Copies {
     return chosen;
   }
 
-  /** The nodes that could take a copy of the shard, however busy they are. */
-  Stream<String> available(ShardPlacement placement) {
+  /** The nodes that could take a copy of the shard, however busy or lately heard of. */
+  Stream<String> candidates(ShardPlacement placement) {
     return catalog.nodes().stream()
         .map(NodeRecord::name)
-        .filter(node -> roster.isSettled(node) && !isLeaving(node) && !placement.hosts(node));
+        .filter(node -> !roster.isDead(node) && !isLeaving(node) && !placement.hosts(node));
   }
 
   /** Whether this very node can take a copy now. It then counts as on its way. */

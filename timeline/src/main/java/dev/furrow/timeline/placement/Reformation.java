@@ -45,7 +45,7 @@ final class Reformation {
       }
     }
     List<String> possible = new ArrayList<>(hopeful());
-    copies.available(placement).forEach(possible::add);
+    copies.candidates(placement).forEach(possible::add);
     spansZones = hasMajority(possible, true);
   }
 
@@ -130,6 +130,8 @@ final class Reformation {
 
   private boolean isOrWillBeWhole(String node) {
     return whole.containsKey(node)
-        || (roster.isLive(node) && !placement.retiring().contains(node) && !copies.isLeaving(node));
+        || (!roster.isDead(node)
+            && !placement.retiring().contains(node)
+            && !copies.isLeaving(node));
   }
 }

@@ -110,6 +110,28 @@ class ZonesTest {
     assertThat(cluster.hosted("n1") + cluster.hosted("n2")).isZero();
   }
 
+  /** To that leader, no node has been up for long. */
+  @Test
+  void whenANewLeaderFindsADrainedMemberAndItsSuccessorLeft() {
+    var cluster = watched(6, 3, 3, "elected");
+    cluster.apply(new Command.DrainNode("n3", true));
+    cluster.run(ofSeconds(1));
+    ShardPlacement moving =
+        cluster.placements().stream()
+            .filter(p -> !p.learners().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    moving.members().stream().filter(node -> !node.equals("n3")).forEach(cluster::kill);
+    cluster.holdsOnly.put("n0", 0L);
+    cluster.elect(_ -> Duration.ZERO);
+    cluster.run(ofSeconds(2));
+    cluster.holdsOnly.clear();
+
+    cluster.run(ofSeconds(20));
+
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+  }
+
   /** The survivor's successor is in its zone, and has everything first. */
   @Test
   void whenAShardLosesItsMajorityWhileItsLastMemberIsDrained() {
