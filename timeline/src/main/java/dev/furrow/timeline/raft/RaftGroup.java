@@ -22,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -39,6 +40,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +58,7 @@ public final class RaftGroup implements Closeable {
   private static final Duration ABSTENTION = Duration.ofSeconds(3);
 
   private static final long FOLLOWS_WITHIN_NANOS = Duration.ofMillis(1_500).toNanos();
+  private static final long CLOSES_WITHIN_NANOS = Duration.ofSeconds(10).toNanos();
   static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
@@ -460,8 +463,18 @@ public final class RaftGroup implements Closeable {
   public void close() throws IOException {
     try {
       server.close();
+      awaitClosed();
     } finally {
       requests.abandon();
+    }
+  }
+
+  /** Ratis returns at once if it had begun to close itself, and may still be using the files. */
+  private void awaitClosed() {
+    long deadline = System.nanoTime() + CLOSES_WITHIN_NANOS;
+    while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING
+        && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
   }
 }

@@ -141,7 +141,12 @@ final class StateAdapter extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
-    work(() -> writeSnapshot(last));
+    try {
+      work(() -> writeSnapshot(last));
+    } catch (RuntimeException e) {
+      // After any other exception, a Ratis that is closing tries again for ever, with no pause.
+      throw new IOException(e);
+    }
     return last.getIndex();
   }
 

@@ -3,6 +3,7 @@ package dev.furrow.timeline.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,6 +144,62 @@ class FailingLogTest {
     } finally {
       Thread.setDefaultUncaughtExceptionHandler(null);
     }
+  }
+
+  /** A lone member that has an entry for its last snapshot, and runs this when it takes one. */
+  private RaftGroup openAlone(Runnable atSnapshot) throws IOException {
+    var state =
+        new RaftGroupTest.NoState() {
+          @Override
+          public byte[] snapshot() {
+            atSnapshot.run();
+            return super.snapshot();
+          }
+        };
+    var settings = new RaftGroup.Settings(folder, 7, self, List.of(self), 1_000);
+    var group = new RaftGroup(settings, state, (_, _) -> new CompletableFuture<>());
+    await().atMost(PATIENCE).until(() -> group.leadingTerm() > 0);
+    group.propose(new byte[1]).join();
+    return group;
+  }
+
+  @Test
+  void aLastSnapshotThatFailsIsNotTriedAgain() throws IOException {
+    AtomicInteger tries = new AtomicInteger();
+    Runnable fail =
+        () -> {
+          if (tries.incrementAndGet() < 5) {
+            throw new IllegalStateException("Failed to save MD5");
+          }
+        };
+
+    openAlone(fail).close();
+
+    assertThat(tries).hasValue(1);
+  }
+
+  /** Ratis begins it when it learns that the member was retired, whose files are then erased. */
+  @Test
+  void closingWaitsForAClosingThatIsUnderWay() throws Exception {
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+    RaftGroup group =
+        openAlone(
+            () -> {
+              begun.complete(null);
+              mayEnd.join();
+            });
+    Runnable close = () -> assertThatCode(group::close).doesNotThrowAnyException();
+    Thread first = Thread.startVirtualThread(close);
+    begun.join();
+
+    Thread second = Thread.startVirtualThread(close);
+    boolean returnedEarly = second.join(Duration.ofSeconds(1));
+    mayEnd.complete(null);
+    first.join();
+    second.join();
+
+    assertThat(returnedEarly).isFalse();
   }
 
   private void closeLogBeforeCommit(RaftGroup leader) {

@@ -225,7 +225,7 @@ class RaftGroupTest {
     }
   }
 
-  static final class NoState implements ReplicatedState {
+  static class NoState implements ReplicatedState {
     @Override
     public void apply(long term, byte[] entry) {}
 
