@@ -56,6 +56,14 @@ three at once failed before and passed after, in one run each.
 
 **Cost.** After most members have restarted, the registry is back up to a second later, and one more if a node is frozen. A rolling restart takes no longer.
 
+**A flaw in this.** The gate also took the log of any such node as its floor, if that was the longest and listed the node. A tester (a model) killed three nodes while one was being seated,
+and put the leader back on a disk without that entry. Both voters then refused every log but the newcomer's, and the newcomer too, since its seat was never committed. The registry stayed down.
+
+Now other nodes only name members, by the committed membership that they remember, and the floor comes from the voters that the gate waits for. The models had never had more than that.
+`SeatChangesTest.aNewcomerThatAloneHasTheEntryThatSeatsItHoldsUpNoElection` failed before, and the `newcomer` model finds the dead end without the rule.
+By reading, one is left: a voter has the entry, so that the gates wait for the newcomer, whose log is longer still, while another voter that it needs lacks the entry.
+The leader must have lost an entry that it had sent. This was not reproduced on real members.
+
 **Still open.** No node that knows better may be within reach. Take a cluster of three that had a power cut, and one that grew, retired a founder that was down, and then had the other two put back on disks from before.
 The three founders have the same bytes and get the same messages in both. The first must come back with no operator, so the second does too.
 Refusing to retire a founder that is down would not help, since its disk can be put back as well, and a dead machine could then never be replaced.

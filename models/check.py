@@ -15,7 +15,7 @@ from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
 from explore import Model, Verdict, explore
-from gate import Addition, Departure, Gate, Outgrown, Outlived, Retirement, Seats
+from gate import Addition, Departure, Gate, Newcomer, Outgrown, Outlived, Retirement, Seats
 from loads import Loads
 from moves import Moves
 from reform import Reform
@@ -35,6 +35,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Loads,
         Gate,
         Addition,
+        Newcomer,
         Retirement,
         Departure,
         Seats,

@@ -225,6 +225,31 @@ class Addition(Change):
     new = frozenset({0, 1, 2, 3})
 
 
+class Newcomer(Change):
+    """Member 3 may be alone in having the entry that seats it."""
+
+    rules: ClassVar = {"awaited": "only the logs of the voters that the gate waits for set its floor"}
+    new = Addition.new
+    max_entries = 1
+
+    def recover(self, s: State) -> Iterator[tuple[str, State]]:
+        yield from super().recover(s)
+        if self.broken == "awaited" and not s.gate.is_open:
+            floor = max(s.gate.log, s.members[3].disk.log, key=last)
+            yield "0 overhears 3", s._replace(gate=s.gate._replace(log=floor))
+
+    def fault(self, s: State) -> str:
+        own = s.members[FORGETFUL].disk.log
+        logs = enumerate(member.disk.log for member in s.members)
+        fit = (self.recognizes(s, own, n, log) and last(log) >= last(s.gate.log) for n, log in logs)
+        if s.gate.is_open and not any(fit):
+            return "0 may vote for nobody"
+        return super().fault(s)
+
+    def succeeded(self, s: State) -> bool:
+        return s.backup is None and s.members[FORGETFUL].leads and bool(s.members[3].disk.log)
+
+
 class Retirement(Change):
     """Member 2 is half retired, after member 3 was seated. Member 1 has missed both."""
 

@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -118,6 +120,62 @@ class SeatChangesTest {
       cluster.heal();
       await().atMost(PATIENCE).until(emptied.timeline::fillsItsSeat);
       assertThat(emptied.timeline.members()).hasSize(3);
+    }
+  }
+
+  /** Three members of five would look like a whole registry, and the emptied nodes be ready. */
+  @Test
+  void aNewLeaderThatReplacesAnotherDiskLeavesNoSecondSeatVacant() throws Exception {
+    try (var cluster = new TestCluster(root, 5).startAll()) {
+      cluster.awaitOpenGates();
+      List<String> emptied = List.of("n4", "n5");
+      for (String name : emptied) {
+        cluster.stop(name);
+        cluster.wipe(name);
+      }
+      TestNode leader = cluster.leader();
+      // An old disk is retired first once it has been silent for a while.
+      Thread.sleep(Duration.ofSeconds(2));
+      cluster.filter((_, to, type) -> !emptied.contains(to) || !type.equals(Messages.RAFT));
+      TestNode first = cluster.start("n4");
+      await().atMost(PATIENCE).until(() -> leader.timeline.voters().size() == 4);
+
+      Stream.of("n1", "n2", "n3").forEach(cluster::stop);
+      cluster.startAll();
+      await().atMost(PATIENCE).until(() -> !cluster.node("n5").timeline.voters().isEmpty());
+      TestCluster.assertNever(
+          "it is ready, or another seat is vacant",
+          () -> first.timeline.fillsItsSeat() || cluster.node("n1").timeline.voters().size() < 4);
+
+      cluster.heal();
+      cluster.awaitVoters("n1", "n2", "n3", "n4", "n5");
+    }
+  }
+
+  @Test
+  void aNewcomerThatAloneHasTheEntryThatSeatsItHoldsUpNoElection() throws Exception {
+    try (var cluster = new TestCluster(root, 4).startAll()) {
+      cluster.awaitOpenGates();
+      cluster.stopAll();
+      Map<String, Path> backups = new HashMap<>();
+      for (String name : List.of("n1", "n2", "n3")) {
+        backups.put(name, cluster.backUp(name));
+      }
+      cluster.startAll().awaitOpenGates();
+      TestNode leader = cluster.leader();
+      TestNode newcomer = cluster.node("n4");
+      cluster.filter(
+          (_, to, type) ->
+              !type.equals(Messages.RAFT)
+                  || to.equals("n4")
+                  || leader.timeline.voters().size() == 3);
+      newcomer.drain(cluster.nodesBut(leader).getFirst().name);
+      await().atMost(PATIENCE).until(() -> newcomer.timeline.voters().size() == 4);
+      cluster.stopAll();
+
+      cluster.restore(leader.name, backups.get(leader.name));
+      cluster.start("n4");
+      cluster.startAll().node("n1").noteInTheEnd("back");
     }
   }
 

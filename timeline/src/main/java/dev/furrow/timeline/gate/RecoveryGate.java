@@ -64,13 +64,6 @@ public final class RecoveryGate {
     }
   }
 
-  /** Takes the answer of a voter that was not awaited, if that knows of later members. */
-  public synchronized void overhear(Voter voter, Standing standing) {
-    if (standing.voters().contains(voter) && freshest.last().isBefore(standing.last())) {
-      hear(voter, standing);
-    }
-  }
-
   /** Takes the answer to a question that was asked after this member started. */
   public synchronized void hear(Voter voter, Standing standing) {
     if (open) {

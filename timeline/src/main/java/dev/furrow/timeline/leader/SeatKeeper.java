@@ -133,7 +133,10 @@ final class SeatKeeper {
         .thenApply(reply -> Optional.of(Messages.decode(reply, Voter.class)));
   }
 
-  /** One voter at a time. One that takes no part goes first, since it only raises the majority. */
+  /**
+   * One voter at a time. One that takes no part goes first, since it only raises the majority. But
+   * not from an even number: with two seats vacant, the registry would look whole.
+   */
   private CompletableFuture<Void> replace(
       List<Voter> before, @Nullable Voter retired, Optional<Voter> added) {
     if (!group.voters().equals(before) || added.filter(before::contains).isPresent()) {
@@ -143,7 +146,7 @@ final class SeatKeeper {
     newcomerSeenAt = System.nanoTime();
     UnaryOperator<List<Voter>> add = now -> Stream.concat(now.stream(), added.stream()).toList();
     UnaryOperator<List<Voter>> retire = now -> Seating.without(retired, now);
-    boolean retireFirst = retired != null && !group.takesPart(retired);
+    boolean retireFirst = retired != null && !group.takesPart(retired) && before.size() % 2 == 1;
     return reconfigure(retireFirst ? retire : add)
         .thenComposeAsync(_ -> reconfigure(retireFirst ? add : retire), loop);
   }

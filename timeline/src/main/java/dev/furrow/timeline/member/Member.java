@@ -307,8 +307,8 @@ public final class Member implements AutoCloseable {
       return;
     }
     reports.put(local.name(), report());
+    // Other nodes' logs set no floor: a newcomer's may be longest, though nobody may vote for it.
     DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
-    DiskReport.standingsIn(reports, history).forEach(gate::overhear);
     DiskReport.answersOf(awaited, reports, history).forEach(gate::hear);
   }
 

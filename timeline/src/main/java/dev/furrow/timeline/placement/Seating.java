@@ -54,9 +54,10 @@ public final class Seating {
     return seatsAmong(catalog.nodes().stream().filter(node -> !node.draining()).count());
   }
 
-  /** Whether a seat is empty that any fit node will be given. */
+  /** Whether a seat is empty that any fit node will be given. A node's two disks fill only one. */
   public static boolean hasVacancy(List<Voter> voters, Catalog catalog) {
-    return voters.size() % 2 == 0 && voters.size() < seatsDue(catalog);
+    long filled = nodesOf(voters).stream().distinct().count();
+    return filled % 2 == 0 && filled < seatsDue(catalog);
   }
 
   /** Whether a registry of these voters would work. */
