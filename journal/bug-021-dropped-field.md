@@ -53,11 +53,10 @@ field in calls that mix nulls and omissions from the start. No score stops for e
 Names in a node's first 1,020 posted rows are now the stream's own, as a topic's first names are, unless a field is sparse already. The catalog keeps them, for other nodes and restarts. `VanishedFieldTest` has that, and
 a rename that begins later. The cost: a rename by under 5% of the rows that begins within those first rows looks the same, and is marked only once over a tenth have it. `furrow ingest` sends no names, so such a file still needs `optional`.
 
-**Fifth attempt.** That cost was a short sum with no mark, so an engineer (a model) took it up. It had a second cause: one renamed row among the first 20 kept the field from being usual, and 3% of them from being sparse, so nothing watched it.
-A name of the first rows is now another kind of row only if its values don't suit the field (`SuitedFields`): `"ip": "10.0.0.1"` is no amount, and `"sum": 1.00` may be one. And `StandIns` is asked about any field that nine rows in ten have had.
-`VanishedFieldTest.aNameOfATablesFirstRowsIsARenameIfItsValuesSuitTheField` has both. The login of the older test had `"ip": 1.00`, the very bytes of a rename, and now has an address.
-The cost: a rare kind of row that lacks a field, and has a value of its type under a name of its own, needs `optional`. Each undeclared value of a posted row is looked at; not measured.
-Two names that a topic has had from its first records, or that share over a tenth of a table's rows from its start, still count as two kinds of row: no earlier rows show anything else.
+**Fifth attempt, undone.** That cost is a short sum with no mark. It has a second cause: one renamed row among the first 20 keeps the field from being usual, and 3% of them from being sparse, so nothing watches it.
+The attempt took a name of the first rows for another kind of row only if its values did not suit the field: `"ip": "10.0.0.1"` is no amount, and `"sum": 1.00` may be one.
+But any text suits a text field. A tester (a model) showed that 5% of cash withdrawals, with an `atm` and no `merchant`, then degraded a whole sound source. Those are the same bytes as a rename, and far more common.
+`VanishedFieldTest.aRenameByAFewOfATablesFirstRowsIsMarked` is expected to fail. Two names that a topic has had from its first records count as two kinds of row in the same way.
 
 **What can't be decided.** A sparse field that a few more rows drop, with nothing in its place. Take a field that each row lacks with a chance of 3%, and any history in which a producer drops it from
 some rows. A sound producer can send the very same bytes, so a rule that marks the one marks the other. Only how unlikely they are can decide, and a stream of billions of rows meets

@@ -19,8 +19,10 @@ existing repository as it was. The same test shows it.
 
 It costs Feast's callers their answers while a stream lags, which they were told would not happen.
 
-**What a score only marks.** The same tester saw in that client's code that a value across an accepted gap passes as plain too. So does one of a batch view that has missed a load. Such a lookup now gets 409.
-A refusal alone would have stopped a 30-day window for 30 days, though its team had accepted the gap. So a lookup may ask for the feature `is_degraded`, which that client passes on, and then gets the values.
-The name was first `_degraded`, as in a training set, but a trial with Feast 0.59 showed that it drops a feature whose name starts with `_`. A path that accepts them would have been as short, but would have left them unmarked. `FreshOrMarkedTest.aFeastLookupAcrossAnAcceptedGapDoesNotPassForAPlainOne` shows it, and the test of the idle batch view has the missed load.
+**What a score only marks.** The same tester saw in that client's code that a value across an accepted gap passes as plain too. So does one of a batch view that has missed a load.
+A lookup may now ask for the feature `is_degraded`, which that client passes on. The name was first `_degraded`, as in a training set, but Feast 0.59 drops a feature whose name starts with `_`.
 
-It costs a Feast repository one more field for each view, or its lookups while one of their values is degraded.
+**Failed attempt.** A lookup that did not ask for the mark got 409 for a degraded value. A tester (a model) showed that this stops plain programs: any unknown key failed its whole lookup while its view was younger than its `ttl`,
+and so did Feast's quickstart. One bad record or sparse field, whose gap starts accepted, stopped every lookup too. So it was undone.
+
+**Still open.** A repository that does not ask for `is_degraded` can't see the mark. `FreshOrMarkedTest.aFeastLookupAcrossAnAcceptedGapDoesNotPassForAPlainOne` is expected to fail.

@@ -14,7 +14,7 @@ paths:
               required: [entities]
               properties:
                 entities: {type: object, additionalProperties: {type: array, items: {$ref: '#/components/schemas/Cell'}}}
-                features: {type: array, items: {type: string}, description: "Needs reader. A degraded value gets 409, unless VIEW:is_degraded is among them."}
+                features: {type: array, items: {type: string}, description: "Needs reader. VIEW:is_degraded says for each entity whether a value is degraded."}
                 feature_service: {type: string, description: A model's name. Needs scorer.}
                 full_feature_names: {type: boolean}
       responses:

@@ -62,7 +62,6 @@ public final class JsonRows {
 
   private final List<String> undeclaredInRow = new ArrayList<>();
   private final StandIns standIns;
-  private final SuitedFields suited;
 
   /** By field, how many rows have left it out. */
   private final long[] omissions;
@@ -85,7 +84,6 @@ public final class JsonRows {
     fields.forEach(field -> places.put(field.name(), places.size()));
     fieldOfCell = Stream.of(cells).mapToInt(cell -> places.getOrDefault(cell.name(), -1)).toArray();
     standIns = new StandIns(fields.size());
-    suited = new SuitedFields(fields);
     omissions = new long[fields.size()];
     List<Named> names = reader.cells().stream().map(cell -> Named.fromString(cell.name())).toList();
     matcher = FACTORY.constructNameMatcher(names, false);
@@ -262,10 +260,8 @@ public final class JsonRows {
         fill(cells[index], parser);
       } else if (index == PropertyNameMatcher.MATCH_UNKNOWN_NAME) {
         noteUndeclared(parser.currentName());
-        String name = shortened(parser.currentName());
-        undeclaredInRow.add(name);
+        undeclaredInRow.add(shortened(parser.currentName()));
         parser.nextToken();
-        standIns.noteValue(name, suited.of(parser));
         parser.skipChildren();
       } else if (index == PropertyNameMatcher.MATCH_END_OBJECT) {
         Row row = reader.finish();

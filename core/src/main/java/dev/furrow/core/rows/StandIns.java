@@ -38,8 +38,6 @@ public final class StandIns {
 
   private static final class Sightings {
     final BitSet beside = new BitSet();
-    final BitSet suited = new BitSet();
-    boolean isOld;
     long rows;
     LongSummaryStatistics times = new LongSummaryStatistics();
   }
@@ -61,28 +59,12 @@ public final class StandIns {
     }
   }
 
-  /** Takes the fields that one value of an undeclared name would suit. */
-  void noteValue(String name, BitSet suited) {
-    Sightings seen = of(name);
-    if (seen != null) {
-      seen.suited.or(suited);
-    }
-  }
-
-  /**
-   * Takes in another's rows.
-   *
-   * @param old the names that the stream has had from its start. They may belong to another kind of
-   *     row, and so stand only for a field that their values suit.
-   */
-  public void addAll(StandIns other, Set<String> old) {
+  public void addAll(StandIns other, Set<String> except) {
     other.byName.forEach(
         (name, more) -> {
-          Sightings seen = of(name);
+          Sightings seen = except.contains(name) ? null : of(name);
           if (seen != null) {
             seen.beside.or(more.beside);
-            seen.suited.or(more.suited);
-            seen.isOld = old.contains(name);
             seen.rows += more.rows;
             seen.times.combine(more.times);
           }
@@ -100,7 +82,7 @@ public final class StandIns {
           for (int field = seen.beside.nextClearBit(0);
               field < fieldCount;
               field = seen.beside.nextClearBit(field + 1)) {
-            if ((!seen.isOld || seen.suited.get(field)) && among.test(field)) {
+            if (among.test(field)) {
               TimeRange times = new TimeRange(seen.times.getMin(), seen.times.getMax() + 1);
               found.add(new StandIn(name, field, seen.rows, times));
             }

@@ -14,12 +14,6 @@ final class Absence {
 
   private static final int LEAD = 20 * WEIGHT;
 
-  private static final int LEAST_ROWS_FOR_SHARE = 100;
-
-  private long rows;
-  private long lacking;
-  private boolean wasRare;
-
   /** By how much the rows that lack the field outweigh the others. */
   private int lead;
 
@@ -29,9 +23,6 @@ final class Absence {
   private boolean isDue;
 
   void count(boolean lacks, long eventTime) {
-    rows++;
-    lacking += lacks ? 1 : 0;
-    wasRare |= rows >= LEAST_ROWS_FOR_SHARE && lacking * WEIGHT <= rows - lacking;
     if (lacks) {
       times.accept(eventTime);
       lead = Math.min(lead + WEIGHT, LEAD);
@@ -39,11 +30,6 @@ final class Absence {
     } else if (lead > 0 && --lead == 0 && !isDue) {
       times = new LongSummaryStatistics();
     }
-  }
-
-  /** Whether at some point no more than a tenth of all rows had lacked the field. */
-  boolean wasRare() {
-    return wasRare;
   }
 
   /** The event times that need a gap, if any. Ask before the rows that were counted are stored. */

@@ -84,8 +84,8 @@ public final class FieldCensus {
   }
 
   /**
-   * Takes a call's undeclared names. One that comes before any field can be found sparse may belong
-   * to another kind of row. Gives {@code known} with any news.
+   * Takes a call's undeclared names. One that comes before any field can be found sparse belongs to
+   * another kind of row, and is no new name. Gives {@code known} with any news.
    */
   UsualFields afterNames(RowBodies.Rows body, StreamSettings stream, UsualFields known) {
     long earlyRows = stream.sparse().isEmpty() ? LEAST_ROWS + Probation.ROWS - postedRows : 0;
@@ -134,11 +134,7 @@ public final class FieldCensus {
         vanished.put(fields.get(field), times);
       }
     }
-    // A rename that began in the first rows has kept its field from being usual or sparse.
-    IntPredicate mayBeRenamed =
-        isWatched.or(
-            field -> absences[field].wasRare() && !stream.isCalledOptional(fields.get(field)));
-    for (StandIn found : standIns.find(StandIns.BEYOND_CHANCE, mayBeRenamed)) {
+    for (StandIn found : standIns.find(StandIns.BEYOND_CHANCE, isWatched)) {
       vanished.merge(fields.get(found.field()), found.times(), FieldCensus::spanning);
       standIns.settle(found);
     }

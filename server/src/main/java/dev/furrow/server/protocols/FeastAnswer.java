@@ -39,8 +39,6 @@ final class FeastAnswer {
   }
 
   /**
-   * Refuses a degraded row unless the mark is asked for.
-   *
    * @param isMark by place among the names; the readings have a value for each of the others
    */
   static Response ofReadings(
@@ -53,11 +51,6 @@ final class FeastAnswer {
     int read = 0;
     for (int i = 0; i < names.size(); i++) {
       answer.add(names.get(i), isMark.test(i) ? marksOf(readings) : valuesOf(readings, read++));
-    }
-    if (IntStream.range(0, names.size()).noneMatch(isMark)) {
-      for (int row = 0; row < rows.size(); row++) {
-        requirePlain(entity, rows.get(row), readings.get(row));
-      }
     }
     return answer.finish(readings.stream().anyMatch(FeastAnswer::isDegraded));
   }
@@ -81,19 +74,6 @@ final class FeastAnswer {
 
   private static boolean isDegraded(JsonNode reading) {
     return reading.findValue("degraded") != null;
-  }
-
-  private static void requirePlain(String entity, ObjectNode row, JsonNode reading) {
-    if (reading.findParent("degraded") instanceof JsonNode marked) {
-      String why =
-          marked.has("feature")
-              ? ("%s of %s %s may lack rows: see `furrow gaps` and /v1/shortfalls. If neither has the view, a release before 0.3.0 may have stored the entity's deletion: send that again, or a newer row")
-                  .formatted(marked.get("feature").asString(), entity, row.get(entity))
-              : "a batch view has missed a load";
-      throw FurrowException.refused(
-          "%s. To get such values with their mark, also ask for the feature VIEW:%s"
-              .formatted(why, MARK));
-    }
   }
 
   static Response ofScores(String entity, List<ObjectNode> rows, List<JsonNode> scores) {
