@@ -112,13 +112,16 @@ also wrote no stamps, but nothing dates the change from them, so their deletions
 |---|---|---|
 | A deleted entity kept a loaded value that was dated after its `__deleted` row, unmarked. | The search for nulls began at the served row's time. | It lists what was accepted since the served row, whatever its time. |
 | A row that came back inside a load's range left the load's value, unmarked. | It had replaced the nulls. | Replaced nulls are listed too. The value that a return would give is found, and compared. |
-| A row and its tombstone that were read together were `degraded` for good, so Feast lookups got 409. | Any earlier row of that instant passed for a return. | Only if the entity had values before that instant. |
+| A row and its tombstone that were read together were `degraded` for good, so Feast lookups got 409. | Any earlier row of that instant passed for a return. | Only if the nulls can have deleted another row. |
 | A pushed row of nulls was marked, though no release treats it as a deletion. Another tester (a model) found this. | The mark ignored the feed. | A view that had no topic by the upgrade has no mark. The catalog now dates a topic's arrival, so that no past read changes. |
 
 Feast's refusal now names the entity, and says what to do. The tests are in `WholeOrMarkedTest`: `anOldDeletionOfAWholeEntity...`, `anEarlierLoadMayHide...`, `anOrdinaryOldDeletionOrReturnIsPlain` and `aPushedRowOfNulls...`.
 
-What is left can't be told from an ordinary history, and reads as it did in `7a663c9`. One case is a first row, its tombstone and its return, all accepted in one instant: the same bytes as a plain deletion.
-The other is a `__deleted` row that was keyed by its entity, without `keyed_by_entity`, and dated before the served row: no key was stored. To mark either would refuse lookups of many entities that are right.
+Our first rule marked no entity whose whole history came in one instant. A tester (a model) then found 131 of 399 entities null and unmarked, in a backlog of insertions, tombstones and returns. Those are the same bytes as
+an insertion, an update and a tombstone, so both are now marked. The same tester found that a second return went unmarked: `anEntityMayBeBackAfterTwoOldDeletions...`.
+
+Two cases stay unmarked, and read as they did in `7a663c9`. One is a tombstone and a returning row in one instant, where Furrow never had the deleted row: the same bytes as a plain deletion.
+The other is a `__deleted` row that was keyed by its entity, without `keyed_by_entity`, and dated before the served row: no key was stored, so it is the same bytes as a purge of history. To mark either would refuse lookups of many entities that are right.
 
 The cost: a value from before the upgrade, or a missing one in a view with loads, takes a listing of its entity's rows since then; not measured. A newer value takes no second search any more.
 

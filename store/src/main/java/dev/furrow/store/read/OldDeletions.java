@@ -60,52 +60,105 @@ public final class OldDeletions {
     if (known >= upgradedAt) {
       return false;
     }
-    List<Arrival> streamed =
-        arrivals.since(known, table, entity, eventTime, sight, onLongWork).stream()
-            .filter(row -> row.isStreamed() && row.acceptedAt() >= known)
+    Search search = new Search(table, entity, eventTime, sight, onLongWork, known);
+    List<Arrival> deletions =
+        search.streamed.stream()
+            .filter(row -> !row.hasValues())
+            .filter(row -> row.acceptedAt() < upgradedAt || Stamp.isDeletion(row.stamp()))
+            .sorted(BY_ARRIVAL.reversed())
             .toList();
     Arrival nulls =
-        streamed.stream()
-            .filter(row -> !row.hasValues() && !Stamp.isDeletion(row.stamp()))
-            .filter(row -> row.acceptedAt() < upgradedAt)
+        deletions.stream()
+            .filter(row -> !Stamp.isDeletion(row.stamp()))
             .filter(
                 row ->
                     served == null
                         || row.time() >= served.time()
                         || (isKeyed && row.acceptedAt() > known))
-            .max(BY_ARRIVAL)
+            .findFirst()
             .orElse(null);
-    if (nulls == null) {
+    if (nulls == null || search.inPlaceOf(nulls) == null) {
       return false;
     }
-    long time = nulls.time();
-    Arrival inItsPlace =
-        arrivalOf(latest.findAmong(LoadIndex.EMPTY, table, entity, time, time, sight, onLongWork));
-    if (inItsPlace == null) {
-      return false; // Retracted.
+    // The row that came back may have been deleted in turn, and followed by another.
+    Arrival back = search.valuesAfter(nulls);
+    back = back != null ? back : search.valuesAfter(deletions.getFirst());
+    return !Objects.equals(back, ifValued(served))
+        || (back == null && search.mayBeBackAtOnce(deletions.getFirst()));
+  }
+
+  /** One entity's rows, as a read sees them. */
+  private final class Search {
+    private final Table table;
+    private final EntityKey entity;
+    private final long eventTime;
+    private final Sight sight;
+    private final Runnable onLongWork;
+    private final List<Arrival> streamed;
+
+    Search(
+        Table table,
+        EntityKey entity,
+        long eventTime,
+        Sight sight,
+        Runnable onLongWork,
+        long since) {
+      this.table = table;
+      this.entity = entity;
+      this.eventTime = eventTime;
+      this.sight = sight;
+      this.onLongWork = onLongWork;
+      streamed =
+          arrivals.since(since, table, entity, eventTime, sight, onLongWork).stream()
+              .filter(row -> row.isStreamed() && row.acceptedAt() >= since)
+              .toList();
     }
-    long backAt =
-        streamed.stream()
-            .filter(row -> follows(row, nulls) || (row.hasValues() && row.equals(inItsPlace)))
-            .mapToLong(Arrival::acceptedAt)
-            .min()
-            .orElse(Times.NEVER);
-    if (backAt != Times.NEVER) {
+
+    /** The stream's last word on a row's time; null if that is a retraction. */
+    @Nullable Arrival inPlaceOf(Arrival row) {
+      return arrivalOf(
+          latest.findAmong(
+              LoadIndex.EMPTY, table, entity, row.time(), row.time(), sight, onLongWork));
+    }
+
+    /** The row with values that is served if the entity has no past before these nulls. */
+    @Nullable Arrival valuesAfter(Arrival nulls) {
+      Arrival replacement = ifValued(inPlaceOf(nulls));
+      long backAt =
+          streamed.stream()
+              .filter(row -> row.hasValues() && (follows(row, nulls) || row.equals(replacement)))
+              .mapToLong(Arrival::acceptedAt)
+              .min()
+              .orElse(Times.NEVER);
+      if (backAt == Times.NEVER) {
+        return null;
+      }
       deletion = nulls;
-      LoadIndex later = loads.only(load -> load.publishedAt() >= backAt);
-      Slice back =
-          sinceReturn.findAmong(
-              later, table, entity, Times.BEGINNING, eventTime, sight, onLongWork);
-      return !Objects.equals(ifValued(arrivalOf(back)), ifValued(served));
+      LoadIndex later = table.loads(sight.loads()).only(load -> load.publishedAt() >= backAt);
+      return ifValued(
+          arrivalOf(
+              sinceReturn.findAmong(
+                  later, table, entity, Times.BEGINNING, eventTime, sight, onLongWork)));
     }
-    if (ifValued(served) != null) {
-      return true;
+
+    /**
+     * Old rows of one instant have no order. So one that came with the nulls may follow them,
+     * unless it is all that they can have deleted.
+     */
+    boolean mayBeBackAtOnce(Arrival nulls) {
+      List<Arrival> withThem =
+          streamed.stream()
+              .filter(row -> row.hasValues() && row.acceptedAt() == nulls.acceptedAt())
+              .toList();
+      if (withThem.stream()
+          .filter(row -> !row.isRecord() && row.time() < nulls.time())
+          .noneMatch(row -> row.equals(inPlaceOf(row)))) {
+        return false;
+      }
+      Sight before = Sight.at(nulls.acceptedAt() - 1, sight.loads());
+      return withThem.size() > 1
+          || ifValued(arrivalOf(latest.find(table, entity, eventTime, before, onLongWork))) != null;
     }
-    // Nothing orders the rows of one instant. If the entity had none before, they were the deleted.
-    Sight before = Sight.at(nulls.acceptedAt() - 1, sight.loads());
-    return streamed.stream()
-            .anyMatch(row -> row.hasValues() && cameWith(row, nulls) && row.time() < time)
-        && ifValued(arrivalOf(latest.find(table, entity, eventTime, before, onLongWork))) != null;
   }
 
   /** See {@link LatestFinder#release}. */
@@ -120,18 +173,16 @@ public final class OldDeletions {
     return Math.min(row.acceptedAt(), load == null ? Times.NEVER : load.range().to());
   }
 
+  /** Without stamps, the rows of an instant count in the order of their event times. */
   private static boolean follows(Arrival row, Arrival nulls) {
-    return row.hasValues() && BY_ARRIVAL.compare(row, nulls) > 0;
-  }
-
-  private static boolean cameWith(Arrival row, Arrival nulls) {
-    return row.acceptedAt() == nulls.acceptedAt();
+    return row.isRecord() ? row.follows(nulls) : BY_ARRIVAL.compare(row, nulls) > 0;
   }
 
   private boolean isFromBeforeDeletion(BlockSlice slice) {
     Arrival row = Arrival.lastOf(slice, fields);
-    int order = BY_ARRIVAL.compare(row, requireNonNull(deletion));
-    return row.isStreamed() && (row.hasValues() ? order < 0 : order <= 0);
+    Arrival nulls = requireNonNull(deletion);
+    boolean replacesIt = row.hasValues() && BY_ARRIVAL.compare(row, nulls) == 0;
+    return row.isStreamed() && !follows(row, nulls) && !replacesIt;
   }
 
   private @Nullable Arrival arrivalOf(@Nullable Slice row) {
