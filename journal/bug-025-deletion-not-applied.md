@@ -132,6 +132,7 @@ The cost: a value from before the upgrade, or a missing one in a view with loads
 | Purging an old row nulled the entity, in a backlog. | Of two deletions in one instant, one took the other's row for its own. | The named row's nulls have the deletion's key and time as their stamp. |
 | A row under another key that followed the return was dropped. | Nothing ordered two keys within an instant. | Stamps rise by entity and partition, and no longer by key. |
 | With timestamps that go back, a second return stayed null. | The second deletion's nulls lay below the first's, where no read looks. | They are dated after those. |
+| So did one after a row that was dated ahead, once that time came. | The same, and nulls can't be dated ahead too. | A read that meets a later deletion with an earlier date searches again from there. |
 | Deleting a returned row nulled another key's later row. The sixth attempt had brought this. | A key's second deletion took all that its first was meant for. | It takes only an older load's rows. |
 | Catching up undid a load or patch. | An update in the same instant hid the returning row. And a patch counted only if it came after the deletion was accepted. | A stamped row counts though it was replaced. A patch counts if it came after the deletion was written. |
 | A key's second return stayed null once a load had removed the first. | Later deletions were skipped when no row was left. | Those of the same key apply. |

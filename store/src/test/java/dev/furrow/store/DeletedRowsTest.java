@@ -239,6 +239,15 @@ class DeletedRowsTest {
   }
 
   @Test
+  void aSecondDeletionIsFoundBelowARowThatWasDatedAhead() {
+    stream(nulls(100, Times.NEVER), nulls(101, rowDeleted()));
+    stream(record(9, 6, 0, 0));
+    stream(nulls(9, Times.NEVER), nulls(50, rowDeleted()));
+    stream(record(8, 7, 0, 0));
+    expect(7L);
+  }
+
+  @Test
   void aSecondReturnCountsThoughALoadRemovedTheFirst() {
     stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
     stream(record(9, 6, 0, 0));

@@ -29,6 +29,15 @@ final class Arrivals {
     return all.stream().filter(row -> row.acceptedAt() >= instant).toList();
   }
 
+  /** An event time, or {@link Times#NEVER}. */
+  long earliestDeletionSince(long instant) {
+    return all.stream()
+        .filter(row -> row.acceptedAt() >= instant && Stamp.isDeletion(row.stamp()))
+        .mapToLong(Arrival::time)
+        .min()
+        .orElse(Times.NEVER);
+  }
+
   /** The named row's nulls are written along with its deletion. A replay gives them no stamp. */
   long timeOfRowNamedBy(Arrival deletion) {
     return LongStream.of(Stamp.ofRowNamedBy(deletion.stamp()), Times.NEVER)

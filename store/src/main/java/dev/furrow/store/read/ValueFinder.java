@@ -73,7 +73,7 @@ public final class ValueFinder {
     aftermath = null;
     List<Aftermath> applied = new ArrayList<>();
     for (Aftermath deletion :
-        deletionsSinceLastOf(usual, table, entity, eventTime, sight, onLongWork)) {
+        deletionsSinceLastOf(usual, after(usual), table, entity, eventTime, sight, onLongWork)) {
       // The row that brought the entity back may be dated before the one that was deleted.
       if (applied.isEmpty()
           || deletion.takes(row == null ? null : Arrival.lastOf(row, fields), applied)) {
@@ -96,11 +96,12 @@ public final class ValueFinder {
   }
 
   /**
-   * Of the deletions that are dated after a row, the last to come that does not spare it, and then
-   * those that came later.
+   * Of the deletions that are dated from some time on, the last to come that does not spare a row,
+   * and then those that came later.
    */
   private List<Aftermath> deletionsSinceLastOf(
       @Nullable Slice row,
+      long from,
       Table table,
       EntityKey entity,
       long eventTime,
@@ -109,8 +110,7 @@ public final class ValueFinder {
     LoadIndex loads = table.loads(sight.loads());
     LoadIndex patches = requireNonNullElse(loads.withoutOwners(), loads);
     deletions.clear();
-    var _ =
-        allDeletions.findAmong(patches, table, entity, after(row), eventTime, sight, onLongWork);
+    var _ = allDeletions.findAmong(patches, table, entity, from, eventTime, sight, onLongWork);
     deletions.sort(LAST_FIRST);
     if (deletions.isEmpty()) {
       return List.of();
@@ -122,7 +122,11 @@ public final class ValueFinder {
     for (Arrival deletion : deletions) {
       lastFirst.add(new Aftermath(deletion, since, loads, sight.acceptedBy()));
       if (row == null || !lastFirst.getLast().spares(timeOf(row))) {
-        return lastFirst.reversed();
+        // One of those is dated earlier, if the row was dated ahead.
+        long earliest = since.earliestDeletionSince(deletion.acceptedAt());
+        return earliest < from
+            ? deletionsSinceLastOf(row, earliest, table, entity, eventTime, sight, onLongWork)
+            : lastFirst.reversed();
       }
     }
     return List.of();
