@@ -398,12 +398,15 @@ class WholeOrMarkedTest {
   void anEntityMayBeBackAfterTwoOldDeletionsOrWithinABacklog() {
     viewOfTopic(false);
     shard.stream("v@v1", row(1, -5, "a", 5) + nulls(1, -1) + row(1, -5, "a", 6));
+    shard.stream("v@v1", row(3, -5, "a", 5) + nulls(3, -2));
+    shard.stream("v@v1", nulls(3, -1) + row(3, -5, "a", 6));
     for (int day = -2; day >= -3; day--) {
       shard.stream("v@v1", row(2, day, "a", 5));
       shard.stream("v@v1", nulls(2, day));
     }
 
     assertUpgrade(read("v@v1:a", 1), "missing", "missing degraded");
+    assertThat(read("v@v1:a", 3).apply(shard.now())).isEqualTo("missing degraded");
     assertThat(read("v@v1:a", 2).apply(shard.now())).isEqualTo("missing");
     assertThat(read("v@v1:a", 2).apply(shard.stream("v@v1", row(2, -4, "a", 6))))
         .isEqualTo("missing degraded");

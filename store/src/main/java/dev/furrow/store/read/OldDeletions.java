@@ -146,18 +146,14 @@ public final class OldDeletions {
      * unless it is all that they can have deleted.
      */
     boolean mayBeBackAtOnce(Arrival nulls) {
-      List<Arrival> withThem =
-          streamed.stream()
+      return streamed.stream()
               .filter(row -> row.hasValues() && row.acceptedAt() == nulls.acceptedAt())
-              .toList();
-      if (withThem.stream()
-          .filter(row -> !row.isRecord() && row.time() < nulls.time())
-          .noneMatch(row -> row.equals(inPlaceOf(row)))) {
-        return false;
-      }
-      Sight before = Sight.at(nulls.acceptedAt() - 1, sight.loads());
-      return withThem.size() > 1
-          || ifValued(arrivalOf(latest.find(table, entity, eventTime, before, onLongWork))) != null;
+              .filter(row -> !row.isRecord() && row.time() < nulls.time())
+              .anyMatch(row -> row.equals(inPlaceOf(row)))
+          && arrivals.since(0, table, entity, eventTime, sight, onLongWork).stream()
+                  .filter(Arrival::hasValues)
+                  .count()
+              > 1;
     }
   }
 
