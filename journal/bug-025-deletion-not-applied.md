@@ -141,6 +141,8 @@ The cost: a value from before the upgrade, or a missing one in a view with loads
 The same tester erased 3,000 rows of one entity. The topic stood still for 17 s, against 0.7 s in `7a663c9`, and each read of that entity then took 3 s. Each deletion made a call to the shard, and a read listed the
 entity's rows once for each. Now one call takes all consecutive deletions, and a read lists once. The same run takes 0.9 s, and the first read 0.16 s, on a busy machine.
 
-**Tests:** in `DeletionsTest`, `aBacklogKeepsTheOrder...` and `theErasureOf...`. In `DeletedRowsTest`, those from `norAThirdDeletion...` to `anUpdateThatIsReadWithTheReturn...`.
+A job that refreshed 10,000 entities by a deletion and an insertion each held the topic up for 10 s, against 2 s: each new row forced a call. Such rows now wait with their deletions.
 
-**Cost:** a read of such an entity still grows with its deletions. A row that follows its entity's deletion still waits for one call to the shard, so thousands of alternating deletions and insertions of one entity are slow.
+**Tests:** in `DeletionsTest`, `aBacklogKeepsTheOrder...`, `theErasureOf...` and `norDoManyReplacements...`. In `DeletedRowsTest`, those from `norAThirdDeletion...` to `anUpdateThatIsReadWithTheReturn...`.
+
+**Cost:** a read of such an entity still grows with its deletions.

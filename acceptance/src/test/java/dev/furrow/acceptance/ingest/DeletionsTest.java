@@ -10,6 +10,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -488,6 +489,21 @@ class DeletionsTest {
         limits.awaitCaughtUp();
       }
       assertIsGone(limits.amount(7));
+    }
+  }
+
+  @Test
+  void norDoManyReplacementsOfItsRow() {
+    List<String> records = new ArrayList<>();
+    for (int i = 1; i <= 20_000; i++) {
+      records.add(Limits.row(7, hourAgo + i - 1, "'__deleted':'true'"));
+      records.add(Limits.row(7, hourAgo + i, "'note':'','amount':" + i));
+    }
+    try (TestTopic topic = KAFKA.topic("churned", 1);
+        Limits limits = reading(topic, "")) {
+      topic.sendDated(0, Times.wallClock(), records);
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(7), 20_000);
     }
   }
 

@@ -194,9 +194,10 @@ final class Cursor implements AutoCloseable {
     boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
     if (isView && (record.value() == null || context.decoder().saidDeleted())) {
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
+    } else if (isView && deletions.hasOneOf(row)) {
+      deletions.addLater(row, record, feed);
     } else if (isView) {
-      deletions.makeWayFor(row);
-      feed.add(row.stamp(feed.stamp(Stamp.Kind.RECORD, row, record)));
+      feed.add(row.stamp(feed.stamp(Stamp.Kind.RECORD, row.entityHash(), record)));
     } else {
       feed.add(row);
     }

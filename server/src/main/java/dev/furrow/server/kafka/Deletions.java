@@ -44,6 +44,7 @@ final class Deletions {
    * @param rowTime that of the row which its record names, or {@link Times#NEVER} for a tombstone
    * @param wholeEntity whether later rows are meant too
    * @param inOrder whether all of the entity's streamed rows so far came before it
+   * @param rowsBefore the times of the entity's rows that came since its last deletion in this call
    */
   record Deletion(
       String entity,
@@ -51,7 +52,8 @@ final class Deletions {
       long writtenAt,
       long rowTime,
       boolean wholeEntity,
-      boolean inOrder) {
+      boolean inOrder,
+      List<Long> rowsBefore) {
     /** If not, it works as a tombstone does. */
     boolean isAtItsRow() {
       return time == rowTime;
@@ -140,6 +142,7 @@ final class Deletions {
     List<Nulls> all = new ArrayList<>();
     for (Deletion deletion : query.deletions()) {
       NavigableSet<Held> own = requireNonNull(byEntity.get(deletion.entity()));
+      deletion.rowsBefore().forEach(time -> expect(own, time, true));
       NavigableSet<Held> rows = own.tailSet(Held.before(deletion.time()), true);
       Nulls nulls =
           isPatchedSince(deletion, rows, loads)

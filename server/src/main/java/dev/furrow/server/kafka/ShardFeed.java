@@ -179,8 +179,8 @@ final class ShardFeed {
   }
 
   /** Call it for a view's records in the topic's order, each just before its rows are added. */
-  long stamp(Stamp.Kind kind, Row row, ConsumerRecord<ByteBuffer, ?> record) {
-    return stamper.stamp(kind, row.entityHash(), record, earliestWriteOf(record));
+  long stamp(Stamp.Kind kind, long entityHash, ConsumerRecord<ByteBuffer, ?> record) {
+    return stamper.stamp(kind, entityHash, record, earliestWriteOf(record));
   }
 
   /** Takes a row of a record that it {@link #lacks}. */
@@ -191,6 +191,12 @@ final class ShardFeed {
   /** Takes a deletion's row, which a later deletion must not take for one with values. */
   void addNulls(Row row) {
     add(row, false);
+  }
+
+  /** Takes a view's row that has waited for a deletion. */
+  void addWaiting(RowBatch from, int row, long stamp) {
+    rows.add(from, row, stamp);
+    unconfirmed.add(new Unconfirmed(from.entityHash(row), from.eventTime(row), true));
   }
 
   private void add(Row row, boolean hasValues) {
