@@ -229,7 +229,7 @@ public final class Member implements AutoCloseable {
     if (Founding.isLost(foundingMembers, reports)) {
       complain(
           "This cluster was founded before, and no founder has its registry any more. Bring back"
-              + " the data folders, or create a new cluster with `furrow init`. If this identity is such a new one, delete the file `founded` that the old one left in its folder, on each node");
+              + " the data folders, or create a new cluster with `furrow init`. If a new identity was copied over a lost one, a file `founded` that names no cluster may be the lost one's: only then delete it, on each node");
     } else {
       complain("Waiting for the registry; of its founders, " + reports.keySet() + " have answered");
     }
