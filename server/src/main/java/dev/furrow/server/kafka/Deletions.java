@@ -9,6 +9,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
+import dev.furrow.server.kafka.HeldRows.Held;
 import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -17,15 +18,12 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -81,14 +79,6 @@ final class Deletions {
 
   private record Answer(List<Nulls> all) {}
 
-  /** One of an entity's rows that stand, or are on their way. */
-  private record Held(long time, long acceptedAt, long loadId, boolean hasValues) {
-    /** Sorts before all rows of that time. */
-    static Held before(long time) {
-      return new Held(time, Times.BEGINNING, LoadState.STREAMED, false);
-    }
-  }
-
   private final NodeContext node;
   private final ShardCall<Query, Answer> call;
 
@@ -129,42 +119,32 @@ final class Deletions {
     Map<String, Long> earliest =
         query.deletions().stream()
             .collect(Collectors.toMap(Deletion::entity, Deletion::time, Math::min));
-    Map<String, NavigableSet<Held>> byEntity = new HashMap<>();
+    Map<String, HeldRows> byEntity = new HashMap<>();
     earliest.forEach(
         (entity, from) -> {
           EntityKey key = EntityKey.of(entity);
-          NavigableSet<Held> rows = stored(store, query.tableId(), key, from, asOf);
+          HeldRows rows = stored(store, query.tableId(), key, from, asOf);
           unconfirmed
               .getOrDefault(key.hash(), List.of())
-              .forEach(row -> expect(rows, row.time(), row.hasValues()));
+              .forEach(row -> rows.expect(row.time(), row.hasValues()));
           byEntity.put(entity, rows);
         });
     List<Nulls> all = new ArrayList<>();
     for (Deletion deletion : query.deletions()) {
-      NavigableSet<Held> own = requireNonNull(byEntity.get(deletion.entity()));
-      deletion.rowsBefore().forEach(time -> expect(own, time, true));
-      NavigableSet<Held> rows = own.tailSet(Held.before(deletion.time()), true);
+      HeldRows rows = requireNonNull(byEntity.get(deletion.entity()));
+      deletion.rowsBefore().forEach(time -> rows.expect(time, true));
       Nulls nulls =
-          isPatchedSince(deletion, rows, loads)
+          isPatchedSince(deletion, rows.deletableFrom(deletion.time()), loads)
               ? Nulls.at(deletion.time())
               : nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture, asOf);
-      Arrays.stream(nulls.times()).forEach(time -> expect(own, time, false));
+      Arrays.stream(nulls.times()).forEach(time -> rows.expect(time, false));
       all.add(nulls);
     }
     return new Answer(all);
   }
 
-  /** Adds a row that is on its way, in the place of any other such at its time. */
-  private static void expect(Set<Held> rows, long time, boolean hasValues) {
-    Held row = new Held(time, Times.NEVER, LoadState.STREAMED, hasValues);
-    rows.remove(row);
-    rows.add(row);
-  }
-
-  private NavigableSet<Held> stored(
-      ShardStore store, int tableId, EntityKey entity, long from, long asOf) {
-    NavigableSet<Held> rows =
-        new TreeSet<>(Comparator.comparingLong(Held::time).thenComparingLong(Held::acceptedAt));
+  private HeldRows stored(ShardStore store, int tableId, EntityKey entity, long from, long asOf) {
+    HeldRows rows = new HeldRows();
     store.history(
         tableId,
         entity,
@@ -199,11 +179,7 @@ final class Deletions {
   }
 
   private static Nulls nulls(
-      Deletion deletion,
-      NavigableSet<Held> rows,
-      List<LoadState> loads,
-      long maxFuture,
-      long asOf) {
+      Deletion deletion, HeldRows rows, List<LoadState> loads, long maxFuture, long asOf) {
     Coverage owned = Coverage.NONE;
     Set<Long> loadIds = new HashSet<>();
     for (LoadState load : loads) {
@@ -214,7 +190,7 @@ final class Deletions {
     LongStream.Builder times = LongStream.builder().add(deletion.time());
     long sparedInDoubt = Times.BEGINNING;
     boolean sparesAny = false;
-    for (Held row : rows) {
+    for (Held row : rows.deletableFrom(deletion.time())) {
       boolean isStreamed = row.loadId() == LoadState.STREAMED;
       boolean isEarlier =
           isStreamed
@@ -255,8 +231,8 @@ final class Deletions {
    * Correcting history takes no second row of nulls. But the later rows may be from before another
    * deletion, after which this one's row brought the entity back.
    */
-  private static Nulls belowLaterRow(Deletion deletion, NavigableSet<Held> rows, long asOf) {
-    return rows.last().hasValues()
+  private static Nulls belowLaterRow(Deletion deletion, HeldRows rows, long asOf) {
+    return rows.endsWithValues()
         ? Nulls.at(deletion.time())
         : new Nulls(
             new long[] {deletion.time(), secondTime(deletion, rows, asOf)}, Times.BEGINNING);
@@ -266,17 +242,9 @@ final class Deletions {
    * Just after its record, but not in the place of a row. Nor below another deletion's nulls, where
    * no read would look: timestamps may go back.
    */
-  private static long secondTime(Deletion deletion, NavigableSet<Held> rows, long asOf) {
-    long last =
-        rows.reversed().stream()
-            .filter(row -> !row.hasValues() && row.time() <= asOf)
-            .mapToLong(Held::time)
-            .findFirst()
-            .orElse(Times.BEGINNING);
-    return firstFree(
-        Math.max(last, Math.max(deletion.time(), deletion.writtenAt())) + 1,
-        List.of(),
-        time -> rows.ceiling(Held.before(time)) instanceof Held row && row.time() == time);
+  private static long secondTime(Deletion deletion, HeldRows rows, long asOf) {
+    long last = rows.lastNulls(Math.max(deletion.time(), deletion.writtenAt()), asOf);
+    return firstFree(last + 1, List.of(), rows::hasOneAt);
   }
 
   /** The first time from {@code start} on at which a streamed row counts. */
