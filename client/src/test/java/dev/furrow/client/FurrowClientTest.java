@@ -226,6 +226,16 @@ class FurrowClientTest {
   }
 
   @Test
+  void aChangeWaitsForASlowNodeThoughTheOthersAreDead() {
+    FurrowClient client = client(config());
+    nodes.get(0).close();
+    nodes.get(1).freeze();
+    nodes.get(2).close();
+    CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS).execute(nodes.get(1)::thaw);
+    assertThat(client.rollback("risk", Rollback.toPrevious()).version()).isOne();
+  }
+
+  @Test
   void aRefusalIsNotRetriedAndKeepsItsReasons() {
     FurrowClient client = client(config());
     allAnswer(
