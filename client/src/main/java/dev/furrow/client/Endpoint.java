@@ -18,6 +18,7 @@ final class Endpoint {
   final Outliers.Node standing;
 
   private volatile long answeredAt = System.nanoTime();
+  private volatile long succeededAt = answeredAt;
   private volatile boolean avoided;
   private volatile long lapsedAt = System.nanoTime() - LAPSE_COUNTS_FOR;
   private final AtomicLong nextProbe = new AtomicLong(System.nanoTime());
@@ -36,6 +37,11 @@ final class Endpoint {
     return avoided;
   }
 
+  /** Not just avoided, as after a moment's silence: nothing has succeeded for a probe's time. */
+  boolean seemsDown() {
+    return avoided && System.nanoTime() - succeededAt >= Dispatcher.PROBE_TIMEOUT.toNanos();
+  }
+
   void avoid() {
     avoided = true;
   }
@@ -51,7 +57,8 @@ final class Endpoint {
 
   void answered(int status) {
     answeredAt = System.nanoTime();
-    if (avoided && status / 100 == 2) {
+    if (status / 100 == 2) {
+      succeededAt = answeredAt;
       avoided = false;
     }
   }

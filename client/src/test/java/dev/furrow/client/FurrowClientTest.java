@@ -115,6 +115,30 @@ class FurrowClientTest {
   }
 
   @Test
+  void aSlowWriteIsNotAbandonedAtANodeThatIsOnlySlowToScore() {
+    FurrowClient client = client(config());
+    for (FakeNode node : nodes) {
+      Function<Received, Reply> usual = node.answers;
+      node.answers =
+          request ->
+              new CompletableFuture<Reply>()
+                  .completeOnTimeout(
+                      usual.apply(request),
+                      request.deadline() == null ? 50 : 1_700,
+                      TimeUnit.MILLISECONDS)
+                  .join();
+    }
+
+    CompletableFuture<Receipt> write = client.writeAsync("payments", Body.json(List.of()));
+    while (!write.isDone()) {
+      client.score(ASK);
+    }
+
+    Futures.await(write);
+    assertThat(received()).filteredOn(request -> request.deadline() != null).hasSize(1);
+  }
+
+  @Test
   void scoresGoToThePrimaryOfTheEntitysShard() {
     FurrowClient client = client(config().withHedgeAfter(NEVER));
     List<CompletableFuture<Score>> scores =
