@@ -3,6 +3,7 @@ package dev.furrow.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.client.Body;
+import dev.furrow.client.ClientConfig;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
@@ -19,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -74,8 +76,16 @@ class TrainingEqualsServingTest {
   private record Served(int borrower, double requested, Score answer) {}
 
   private final SplittableRandom random = new SplittableRandom(20270105);
-  private final Owner owner = Owner.of(CLUSTER);
-  private final FurrowClient client = owner.client();
+
+  /**
+   * A round's scores are all sent at once, the first to cold nodes. Their speed is not at issue.
+   */
+  private final FurrowClient client =
+      new FurrowClient(
+          ClientConfig.of(String.join(",", CLUSTER.nodes().urls()), CLUSTER.nodes().token())
+              .withLookupTimeout(Duration.ofMinutes(1)));
+
+  private final Owner owner = new Owner(client);
 
   @Test
   void noBitDiffersAfterCorrectionsCompactionAndARestart() throws SQLException {

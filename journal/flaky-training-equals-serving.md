@@ -1,0 +1,9 @@
+# `TrainingEqualsServingTest` timed out on two cores
+
+**Found by** the first run of the whole suite on two cores. It failed again alone.
+
+**Cause.** The test sends 500 scores at once to three cold nodes, and used the client's default limit of 5 s. No promise sets that limit, and the test is about equal values.
+
+**Fix.** Its scores may take a minute.
+
+**Failed attempt.** Nodes without the optimising compiler got through the first round, but then scored so slowly that we ended the run after three minutes.
