@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.client.FurrowClient;
 import dev.furrow.local.LocalCluster;
+import dev.furrow.local.SmallMachine;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,10 @@ class BenchTest {
         "bench --shape harrow --borrowers 100 --days 2 --hot --rate 20 --connections 12"
             + " --warmup 3s --duration 5s --timeout 10s --check-every 1 --partitions 3"
             + " --shards 3 --node-memory 3";
-    JsonNode figures = Cli.in(dir).json((Object[]) command.split(" "));
+    JsonNode figures =
+        Cli.in(dir)
+            .with("FURROW_NODE_JAVA_OPTS", String.join(" ", SmallMachine.jvmOptions()))
+            .json((Object[]) command.split(" "));
 
     assertThat(figures.propertyNames())
         .contains("disk_reads_per_request", "disk_bytes_per_request", "disk_request_share");

@@ -18,6 +18,7 @@ import dev.furrow.local.Cables;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.Ports;
+import dev.furrow.local.SmallMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,10 +42,10 @@ record LocalRun(
   private static final String RUN = "faults";
   private static final int PORTS_PER_NODE = 10;
   private static final int RESTORED_NODES = 3;
-  private static final int CORES_TO_OPTIMISE = 8;
 
   /** Writes the history, and leaves the nodes' data and logs beside it. */
   void record(Path history, Consumer<String> log) throws IOException {
+    SmallMachine.stopOptimising();
     Path home = Files.createDirectories(dir.resolve("cluster"));
     boolean small = kinds.contains(FaultKind.FULL_DISK);
     var options = LocalCluster.Options.defaults().nodes(nodes).port(port).jvmOptions(nodeJvm());
@@ -80,10 +81,7 @@ record LocalRun(
       // A mapped page can't be evicted. This also has files shut while they are being read.
       options.add("-Dfurrow.maxMappings=24");
     }
-    if (Runtime.getRuntime().availableProcessors() < CORES_TO_OPTIMISE) {
-      // On a small machine, restarting nodes would spend most of their time compiling.
-      options.add("-XX:TieredStopAtLevel=1");
-    }
+    options.addAll(SmallMachine.jvmOptions());
     return options;
   }
 

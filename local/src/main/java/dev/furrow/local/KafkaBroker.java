@@ -8,6 +8,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,12 +142,14 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   private Daemon launch() {
+    List<String> options = new ArrayList<>(SmallMachine.jvmOptions());
+    if (options.isEmpty()) {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    }
+    options.addAll(List.of("-Xmx1g", QUIET));
     Daemon started =
         Daemon.start(
-            Program.BROKER.command(
-                List.of("-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", QUIET),
-                "kafka.Kafka",
-                List.of(config(dir).toString())),
+            Program.BROKER.command(options, "kafka.Kafka", List.of(config(dir).toString())),
             log(dir));
     // Asking before the port is open would fill the terminal with the client's warnings.
     Waiting.until(() -> !started.isAlive() || Ports.isListening(port), START_LIMIT);
