@@ -6,4 +6,4 @@
 
 **Fix.** Its scores may take a minute.
 
-**Failed attempt.** Nodes without the optimising compiler got through the first round, but then scored so slowly that we ended the run after three minutes.
+**Failed attempt.** Nodes without the optimising compiler got through the first round, but the scores then took about three minutes, and we ended that run.
