@@ -140,12 +140,17 @@ final class RowWrite {
               if (failure == null && now.time() >= earliest) {
                 return completedFuture(now);
               }
-              boolean lasting = failure != null && !FurrowException.of(failure).code().retryable();
+              boolean lasting = failure != null && !mayPass(FurrowException.of(failure).code());
               return lasting || left() <= 0 || dispatcher.isClosed()
                   ? CompletableFuture.<Sample>failedFuture(noNodeInTime())
                   : timeFrom(earliest, System.nanoTime() + POLL);
             })
         .thenCompose(next -> next);
+  }
+
+  /** A busy node lets a question for the time expire, since that has only a second. */
+  private static boolean mayPass(ErrorCode code) {
+    return code.retryable() || code == ErrorCode.EXPIRED;
   }
 
   private void conclude(Response response, @Nullable Throwable failure) {

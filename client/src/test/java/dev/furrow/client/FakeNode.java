@@ -12,7 +12,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,6 +49,9 @@ final class FakeNode implements AutoCloseable {
   volatile Function<Received, Reply> answers = request -> new Reply(200, "{}");
   volatile String topology = "{\"shards\":0,\"nodes\":[],\"placement\":[]}";
   volatile LongSupplier time = Times::wallClock;
+
+  /** The replies to the next questions for the time. */
+  final Queue<Reply> insteadOfTime = new ConcurrentLinkedQueue<>();
 
   private final HttpServer server;
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -107,9 +113,12 @@ final class FakeNode implements AutoCloseable {
   }
 
   private Reply housekeep(Received request) {
-    return request.path().equals("/v1/time")
-        ? new Reply(200, "{\"time\":\"" + Times.format(time.getAsLong()) + "\"}")
-        : new Reply(200, topology);
+    if (!request.path().equals("/v1/time")) {
+      return new Reply(200, topology);
+    }
+    return Objects.requireNonNullElseGet(
+        insteadOfTime.poll(),
+        () -> new Reply(200, "{\"time\":\"" + Times.format(time.getAsLong()) + "\"}"));
   }
 
   @Override
