@@ -6,4 +6,4 @@
 
 **Fix.** Its scores may take a minute. The next run then met [a bug of the client](bug-362-write-gave-up-on-a-busy-cluster.md).
 
-**Failed attempt.** Nodes without the optimising compiler got through the first round, but the scores then took about three minutes, and we ended that run.
+**Not kept.** Nodes without the optimising compiler. The scores took about three minutes either way.
