@@ -221,6 +221,15 @@ and the rest were found by testers, which were models.
 | [330](bug-330-sparks-files.md) | Three kinds of Spark's files gave other rows than Spark reads |
 | [332](bug-332-deleted-labels.md) | A label that was marked as deleted lost its inputs |
 | [333](bug-333-python-unlike-the-command-line.md) | Python took two inputs otherwise than the command line |
-| [334](bug-334-spark-retry-among-repeats.md) | A dead Spark attempt's rows hid among a frame's repeats |
+| [334](bug-334-spark-retry-among-repeats.md) | A retried Spark task published its dead attempt's rows |
 | [340](bug-340-wide-lookups.md) | A write of sparse rows to a wide table timed out |
 | [341](bug-341-console-withheld-value.md) | The console said that nothing was corrected, of a value that is gone |
+| [351](bug-351-javas-floats.md) | The Java client sent a rounded float as a key or an amount |
+| [352](bug-352-respelt-inputs.md) | The command line respelt a string input that looked like a number |
+| [353](bug-353-served-row-called-hidden.md) | History and explain called the served row hidden |
+| [360](bug-360-client-gave-up-on-a-slow-node.md) | The Java client gave up while a slow node held its call |
+| [361](bug-361-slow-write-abandoned.md) | The Java client abandoned a slow write at a healthy node |
+| [362](bug-362-write-gave-up-on-a-busy-cluster.md) | The Java client gave up a write when the nodes were too busy to tell the time |
+| [370](bug-370-old-mark-stops-restore.md) | A restore onto the lost cluster's machines never started |
+| [380](bug-380-files-erased-under-ratis.md) | A retired member erased its files while Ratis still used them |
+| [381](bug-381-flood-holds-up-heartbeats.md) | One team's flood of reads stops the registry where cores are short (open) |

@@ -91,7 +91,7 @@ def test_a_folder_of_definitions_is_applied_without_its_hidden_ones(
     client: furrow.Client, tmp_path: Path
 ) -> None:
     gate = "gates: [{model: %s, team: risk, checks: {recorded: [review]}}]"
-    for model, name in {"shown": "a/g.yaml", "old": "_old/g.yaml", "saved": "a/.checkpoints/g.yaml"}.items():
+    for model, name in {"shown": "a/G.YAML", "old": "_old/g.yaml", "saved": "a/.checkpoints/g.yaml"}.items():
         file = tmp_path / "_defs" / name
         file.parent.mkdir(parents=True, exist_ok=True)
         file.write_text(gate % model)

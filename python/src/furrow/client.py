@@ -433,7 +433,7 @@ def _definition_files(given: os.PathLike[str] | str | Json) -> list[dict[str, An
         return [{"name": "definitions.json", "text": json.dumps(given, indent=1)}]
     place = Path(given)
     files = (
-        [file for file in _visible_files(place) if file.suffix in {".yaml", ".yml", ".json"}]
+        [file for file in _visible_files(place) if file.suffix.lower() in {".yaml", ".yml", ".json"}]
         if place.is_dir()
         else [place]
     )
