@@ -115,13 +115,13 @@ also wrote no stamps, but nothing dates the change from them, so their deletions
 | A row and its tombstone that were read together were `degraded` for good, so Feast lookups got 409. | Any earlier row of that instant passed for a return. | Only if the nulls can have deleted another row. |
 | A pushed row of nulls was marked, though no release treats it as a deletion. Another tester (a model) found this. | The mark ignored the feed. | A view that had no topic by the upgrade has no mark. The catalog now dates a topic's arrival, so that no past read changes. |
 
-Feast's refusal now names the entity, and says what to do. The tests are in `WholeOrMarkedTest`: `anOldDeletionOfAWholeEntity...`, `anEarlierLoadMayHide...`, `anOrdinaryOldDeletionOrReturnIsPlain` and `aPushedRowOfNulls...`.
+The tests are in `WholeOrMarkedTest`: `anOldDeletionOfAWholeEntity...`, `anEarlierLoadMayHide...`, `anOrdinaryOldDeletionOrReturnIsPlain` and `aPushedRowOfNulls...`.
 
 Our first rule marked no entity whose whole history came in one instant. A tester (a model) then found 131 of 399 entities null and unmarked, in a backlog of insertions, tombstones and returns. Those are the same bytes as
 an insertion, an update and a tombstone, so both are now marked. The same tester found that a second return went unmarked: `anEntityMayBeBackAfterTwoOldDeletions...`.
 
 Two cases stay unmarked, and read as they did in `7a663c9`. One is a tombstone and a returning row in one instant, where Furrow never had the deleted row: the same bytes as a plain deletion.
-The other is a `__deleted` row that was keyed by its entity, without `keyed_by_entity`, and dated before the served row: no key was stored, so it is the same bytes as a purge of history. To mark either would refuse lookups of many entities that are right.
+The other is a `__deleted` row that was keyed by its entity, without `keyed_by_entity`, and dated before the served row: no key was stored, so it is the same bytes as a purge of history. To mark either would mark many entities that are right. `anOldTombstoneMayHaveCome...` shows the first, as a known bug.
 
 The cost: a value from before the upgrade, or a missing one in a view with loads, takes a listing of its entity's rows since then; not measured. A newer value takes no second search any more.
 
@@ -135,6 +135,7 @@ The cost: a value from before the upgrade, or a missing one in a view with loads
 | So did one after a row that was dated ahead, once that time came. | The same, and nulls can't be dated ahead too. | A read that meets a later deletion with an earlier date searches again from there. |
 | Deleting a returned row nulled another key's later row. The sixth attempt had brought this. | A key's second deletion took all that its first was meant for. | It takes only an older load's rows. |
 | Catching up undid a load or patch. | An update in the same instant hid the returning row. And a patch counted only if it came after the deletion was accepted. | A stamped row counts though it was replaced. A patch counts if it came after the deletion was written. |
+| So it did after two deletions and a snapshot. | A deletion that a patch had overtaken left no stamp, so the one before it decided. | It leaves one, and gives way to the patch. |
 | A key's second return stayed null once a load had removed the first. | Later deletions were skipped when no row was left. | Those of the same key apply. |
 | A deletion while the entity was gone kept it away. Found by the same check, after these fixes. | It took a row that came after it. | It spares that row. |
 
@@ -143,6 +144,12 @@ entity's rows once for each. Now one call takes all consecutive deletions, and a
 
 A job that refreshed 10,000 entities by a deletion and an insertion each held the topic up for 10 s, against 2 s: each new row forced a call. Such rows now wait with their deletions.
 
-**Tests:** in `DeletionsTest`, `aBacklogKeepsTheOrder...`, `theErasureOf...` and `norDoManyReplacements...`. In `DeletedRowsTest`, those from `norAThirdDeletion...` to `anUpdateThatIsReadWithTheReturn...`.
+**Tests:** in `DeletionsTest`, `aBacklogKeepsTheOrder...`, `aSecondDeletionThatIsReadLate...`, `theErasureOf...` and `norDoManyReplacements...`. In `DeletedRowsTest`, those from `norAThirdDeletion...` to `anUpdateThatIsReadWithTheReturn...`.
 
 **Cost:** a read of such an entity still grows with its deletions.
+
+**Still open.** Without `keyed_by_entity`, a rejected return with an earlier time only corrects history when it is replayed, since a replay has no key for it: `DeletionsTest.aReplayedReturn...`, a known bug. To call it `conflicting`
+would hold up every replayed correction of a deleted entity, and `--overwrite` could still not bring it back.
+
+Two records of one instant whose stamps tie have no order. So a row under another key that came just before the return counts in a backlog, and not live: 2 of 897 random histories with several keys, both with timestamps that go back.
+That row does exist upstream, and is the entity's latest. We left it: to break such ties would move the stamps of a busy entity far ahead.

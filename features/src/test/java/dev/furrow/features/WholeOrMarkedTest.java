@@ -15,6 +15,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Edition;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -410,6 +411,18 @@ class WholeOrMarkedTest {
     assertThat(read("v@v1:a", 2).apply(shard.now())).isEqualTo("missing");
     assertThat(read("v@v1:a", 2).apply(shard.stream("v@v1", row(2, -4, "a", 6))))
         .isEqualTo("missing degraded");
+  }
+
+  /** It is stored as a row and then its tombstone are, which must stay plain. */
+  @Test
+  @KnownBug(failsWith = "an entity that is back")
+  void anOldTombstoneMayHaveComeJustBeforeTheEntitysOnlyRow() {
+    viewOfTopic(true);
+    shard.stream("v@v1", nulls(1, -1) + row(1, -5, "a", 5));
+
+    assertThat(read("v@v1:a", 1).apply(shard.upgrade()))
+        .as("an entity that is back")
+        .isIn("5", "missing degraded");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -267,6 +268,23 @@ class DeletionsTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the row that came back")
+  void aReplayedReturnWithAnEarlierTimeCountsWithoutKeyedByEntityToo() {
+    try (TestTopic topic = KAFKA.topic("keyless", 1);
+        Limits limits = reading(topic, "")) {
+      String key = "Struct{borrower=0}";
+      topic.sendKeyed(key, Limits.row(0, hourAgo + Times.MINUTE, "'__deleted':'true'"));
+      topic.sendKeyed(key, Limits.row(0, hourAgo, "'amount':6").replace("Z", ""));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+      limits.client.post("/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+      limits.awaitCaughtUp();
+      assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+    }
+  }
+
+  @Test
   void aLoadedRowThatIsDeletedAndInsertedAgainAtOnceIsBack() {
     try (TestTopic topic = KAFKA.topic("rewritten", 1);
         Limits limits = reading(topic, "")) {
@@ -291,6 +309,29 @@ class DeletionsTest {
       limits.define(topic.stream("caught_up", ""));
       limits.awaitCaughtUp();
       assertIsPlain(limits.amount(), 5000);
+    }
+  }
+
+  @Test
+  void aSecondDeletionThatIsReadLateGivesWayToALaterPatch() {
+    try (TestTopic topic = KAFKA.topic("remended", 1);
+        Limits limits = new Limits(KAFKA.cluster, topic.name, hourAgo, "watermark: caught_up")) {
+      String key = "Struct{borrower=0}";
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed(key, written, Limits.row(0, hourAgo + 1, "'__deleted':'true'"));
+      topic.sendKeyed(key, written, Limits.row(0, hourAgo, "'note':'','amount':4000"));
+      topic.sendKeyed(key, written, Limits.row(0, hourAgo, "'__deleted':'true'"));
+      TimeRange past = new TimeRange(hourAgo, written + Times.MINUTE);
+      Load snapshot = limits.client.begin(LoadRequest.load(limits.target, past));
+      snapshot.stage(lines(Limits.row(1, hourAgo, "'note':'','amount':5000")));
+      snapshot.publish();
+      Load patch = limits.client.begin(LoadRequest.patch(limits.target));
+      patch.stage(lines(Limits.row(0, hourAgo, "'note':'','amount':6000")));
+      patch.publish();
+
+      limits.define(topic.stream("caught_up", ""));
+      limits.awaitCaughtUp();
+      assertIsPlain(limits.amount(), 6000);
     }
   }
 

@@ -135,7 +135,7 @@ final class Deletions {
       deletion.rowsBefore().forEach(time -> rows.expect(time, true));
       Nulls nulls =
           isPatchedSince(deletion, rows.deletableFrom(deletion.time()), loads)
-              ? Nulls.at(deletion.time())
+              ? belowPatch(deletion, rows, asOf)
               : nulls(deletion, rows, loadsBefore(deletion, loads), maxFuture, asOf);
       Arrays.stream(nulls.times()).forEach(time -> rows.expect(time, false));
       all.add(nulls);
@@ -232,10 +232,17 @@ final class Deletions {
    * deletion, after which this one's row brought the entity back.
    */
   private static Nulls belowLaterRow(Deletion deletion, HeldRows rows, long asOf) {
-    return rows.endsWithValues()
-        ? Nulls.at(deletion.time())
-        : new Nulls(
-            new long[] {deletion.time(), secondTime(deletion, rows, asOf)}, Times.BEGINNING);
+    return rows.endsWithValues() ? Nulls.at(deletion.time()) : twice(deletion, rows, asOf);
+  }
+
+  /** A stamped deletion gives way to the patch, which then also ends any earlier one of its key. */
+  private static Nulls belowPatch(Deletion deletion, HeldRows rows, long asOf) {
+    return deletion.isAtItsRow() ? twice(deletion, rows, asOf) : Nulls.at(deletion.time());
+  }
+
+  private static Nulls twice(Deletion deletion, HeldRows rows, long asOf) {
+    return new Nulls(
+        new long[] {deletion.time(), secondTime(deletion, rows, asOf)}, Times.BEGINNING);
   }
 
   /**

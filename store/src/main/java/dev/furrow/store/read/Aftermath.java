@@ -45,7 +45,7 @@ final class Aftermath {
 
   /** Nothing that came earlier can bring its entity back. */
   static long firstInstant(Arrival deletion) {
-    return Math.min(deletion.time(), deletion.acceptedAt());
+    return Math.min(deletion.time(), deletion.writtenAt());
   }
 
   /** Whether the deletion was only of a row before this event time. */
