@@ -203,7 +203,12 @@ class LostNodesTest {
     int id = acknowledged.getOrDefault(shard, 0);
     var event = Map.of("borrower", borrowerIn(shard), "id", id, "time", EVENT_TIME, "amount", 1);
     Request write = Request.post("/v1/sources/events/events", Body.json(List.of(event)));
-    lastAcceptedAt = send(write, through).orThrow().as(Receipt.class).acceptedAt();
+    Response response = send(write, through);
+    if (!response.succeeded() && response.text().contains("changed its primary")) {
+      // Primaries are evened out at any time, and a handover fails the writes under way.
+      response = send(write, through);
+    }
+    lastAcceptedAt = response.orThrow().as(Receipt.class).acceptedAt();
     acknowledged.put(shard, id + 1);
     return lastAcceptedAt;
   }
