@@ -69,6 +69,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [cold-caches](cold-caches.md) | A score on a cold core |
 | | [ingest-cost](ingest-cost.md) | What an event costs, from Kafka to a merged run |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
+| | [flaky-bench-on-two-cores](flaky-bench-on-two-cores.md), [flaky-training-equals-serving](flaky-training-equals-serving.md), [flaky-lost-nodes](flaky-lost-nodes.md), [short-mix-on-two-cores](short-mix-on-two-cores.md) | The tests that failed on two cores |
 | | [large-cluster](large-cluster.md) | Three hundred nodes |
 | | [review](review.md) | A second reading of the speed work |
 
@@ -224,6 +225,7 @@ and the rest were found by testers, which were models.
 | [334](bug-334-spark-retry-among-repeats.md) | A retried Spark task published its dead attempt's rows |
 | [340](bug-340-wide-lookups.md) | A write of sparse rows to a wide table timed out |
 | [341](bug-341-console-withheld-value.md) | The console said that nothing was corrected, of a value that is gone |
+| [342](bug-342-waiting-for-a-full-disk.md) | A shard and a seat waited for a node with a full disk |
 | [351](bug-351-javas-floats.md) | The Java client sent a rounded float as a key or an amount |
 | [352](bug-352-respelt-inputs.md) | The command line respelt a string input that looked like a number |
 | [353](bug-353-served-row-called-hidden.md) | History and explain called the served row hidden |

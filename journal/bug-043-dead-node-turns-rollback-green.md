@@ -47,3 +47,4 @@ A rollback still just warns, since it may be the way off that stream. `CritiqueT
 **So did a holder with a gap.** An engineer (a model) saw that its refusal has the same code as a target's own fault, such as a score of Infinity, so that promotion only got a warning. A refusal now says whether a feature
 lacked history. For a promotion, whatever stops the holder only for now (lag, a gap, a file that is still loading) excuses only its like. `CritiqueTest.norDoesAHolderThatRefusesForAGap` and
 `FreshOrMarkedTest.aHoldersGapExcusesNoFaultOfThePromotedVersion` show it. The cost is that of a stale holder, for as long as the gap is open.
+Another tester (a model) met that cost: both versions refused unknown keys, and one mistyped key made the promotion need `--accept-refusals`, which its error names.

@@ -1,6 +1,6 @@
 # The Java client abandoned a slow write at a healthy node
 
-**Found by** a fixer (a model), in the histories of `ShortMixTest` on two cores.
+**Found by** an engineer (a model), in the histories of `ShortMixTest` on two cores.
 
 **How it showed.** With no node down, single writes took 2.0 to 2.8 s where their neighbours took 0.5 s.
 

@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.client.LoadRequest;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Json;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +26,10 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.unsafe.types.UTF8String;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,7 +79,7 @@ class SparkWriterTest {
 
   @Test
   void aTaskThatFailsAndIsRetriedLeavesOnlyItsSecondAttemptsRows() {
-    // The first attempt of the last task writes other borrowers, several chunks of them, then dies.
+    // The first attempt of the last task gives the shuffle other borrowers, then dies.
     UDF1<Long, Long> borrower =
         id -> {
           boolean doomed =
@@ -95,6 +103,30 @@ class SparkWriterTest {
     assertThat(load.at("/report/added").asInt()).isEqualTo(ROWS);
     assertThat(debtOf(ROWS - 1)).hasToString("5999.99");
     assertThat(debtOf(2 * ROWS - 1000).isNull()).isTrue();
+  }
+
+  @Test
+  void aWriterThatIsAbortedHasStagedNothing() throws IOException {
+    TimeRange day =
+        new TimeRange(Times.parse("2026-02-10T00:00:00Z"), Times.parse("2026-02-11T00:00:00Z"));
+    long id = client.begin(LoadRequest.load("bureau@v1", day)).id();
+    Settings settings =
+        new Settings(Map.of("url", String.join(",", cluster.urls()), "token", cluster.token()));
+    byte[] schema = Json.bytes(client.get("/v1/tables/bureau@v1").get("schema"));
+    StructType columns =
+        StructType.fromDDL("borrower long, debt double, band string, at timestamp");
+    UTF8String band = UTF8String.fromString("A".repeat(1_000));
+
+    try (var writer = new TaskWriter.Factory(settings, id, schema, columns).createWriter(0, 0)) {
+      // Several chunks of them.
+      for (long borrower = 0; borrower < 15_000; borrower++) {
+        writer.write(new GenericInternalRow(new Object[] {borrower, 1.0, band, day.from()}));
+      }
+      writer.abort();
+    }
+
+    client.post("/v1/loads/" + id + "/publish", Map.of("rows", 0, "allow_empty", true));
+    assertThat(client.get("/v1/loads/" + id).get("status").asString()).isEqualTo("published");
   }
 
   @Test

@@ -130,6 +130,13 @@ final class SeatKeeper {
     byte[] offer = Messages.encode(new Seat(group.history(), voters));
     return peers
         .call(node, Messages.ENLIST, offer, ENLIST_TIMEOUT)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                seating.failedToEnlist(node);
+              }
+            },
+            loop)
         .thenApply(reply -> Optional.of(Messages.decode(reply, Voter.class)));
   }
 

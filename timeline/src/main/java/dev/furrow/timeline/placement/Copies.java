@@ -110,12 +110,16 @@ final class Copies {
 
   /** A node for a shard that takes no writes until it has one. That goes before any other move. */
   @Nullable String recruitAtOnce(ShardPlacement placement) {
-    List<String> live = placement.hosts().stream().filter(roster::isLive).toList();
+    List<String> live =
+        placement.hosts().stream()
+            .filter(node -> roster.isLive(node) && !isAilingLearner(node, placement))
+            .toList();
     String chosen =
         candidates(placement)
             .filter(roster::isSettled)
             .min(
                 comparingInt((String node) -> sharing(node, live))
+                    .thenComparing(roster::isAiling)
                     .thenComparingInt(incoming::of)
                     .thenComparingInt(load::of))
             .orElse(null);
@@ -123,6 +127,10 @@ final class Copies {
       plan(placement, chosen);
     }
     return chosen;
+  }
+
+  private boolean isAilingLearner(String node, ShardPlacement placement) {
+    return placement.learners().contains(node) && roster.isAiling(node);
   }
 
   /** The nodes that could take a copy of the shard, however busy or lately heard of. */

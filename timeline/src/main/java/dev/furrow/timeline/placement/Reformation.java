@@ -112,10 +112,12 @@ final class Reformation {
 
   /** One more learner, if too few are on their way. None is dropped: it may hold the last copy. */
   @Nullable PlacementStep recruit() {
+    List<String> likely =
+        hopeful().stream()
+            .filter(node -> whole.containsKey(node) || !roster.isAiling(node))
+            .toList();
     String recruit =
-        whole.isEmpty() || hasMajority(hopeful(), spansZones)
-            ? null
-            : copies.recruitAtOnce(placement);
+        whole.isEmpty() || hasMajority(likely, spansZones) ? null : copies.recruitAtOnce(placement);
     if (recruit == null) {
       return null;
     }

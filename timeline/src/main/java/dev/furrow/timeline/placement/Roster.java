@@ -2,6 +2,7 @@ package dev.furrow.timeline.placement;
 
 import dev.furrow.catalog.shards.ShardReport;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,12 @@ public final class Roster {
 
   public boolean isSettled(String node) {
     return isLive(node) && now.minus(entry(node).upSince).compareTo(SETTLED_AFTER) >= 0;
+  }
+
+  /** Whether none of its copies is healthy, as when its disk is full. */
+  public boolean isAiling(String node) {
+    Collection<ShardReport> reports = entry(node).reports.values();
+    return !reports.isEmpty() && reports.stream().noneMatch(ShardReport::healthy);
   }
 
   /** 0 if the node has not been heard. */

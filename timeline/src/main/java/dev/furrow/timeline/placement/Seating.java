@@ -23,9 +23,15 @@ public final class Seating {
   public record Change(@Nullable String enlist, @Nullable Voter retire) {}
 
   private final Duration replaceAfter;
+  private final Tally failures = new Tally();
 
   public Seating(Duration replaceAfter) {
     this.replaceAfter = replaceAfter;
+  }
+
+  /** Says that a node could not take a seat, as with a full disk. */
+  public void failedToEnlist(String node) {
+    failures.add(node);
   }
 
   /** The founders that start as members: five, three or one, from as many zones as can be. */
@@ -85,7 +91,7 @@ public final class Seating {
   }
 
   /** A change of leader can leave a replacement half done, with a voter too many or too few. */
-  private static @Nullable Change resizing(
+  private @Nullable Change resizing(
       List<Voter> voters, Catalog catalog, Roster roster, Predicate<Voter> takesPart) {
     if (voters.size() > Math.max(3, seatsDue(catalog))) {
       return new Change(null, leastNeeded(voters, catalog, takesPart));
@@ -97,7 +103,7 @@ public final class Seating {
   }
 
   /** Moves a seat out of the zone that has the most, as when another zone is back. */
-  private static @Nullable Change spreading(
+  private @Nullable Change spreading(
       List<Voter> voters, Catalog catalog, Roster roster, Predicate<Voter> takesPart) {
     Voter crowded = leastNeeded(voters, catalog, takesPart);
     List<String> staying = nodesOf(without(crowded, voters));
@@ -161,15 +167,19 @@ public final class Seating {
         .anyMatch(node -> voters.stream().noneMatch(voter -> voter.node().equals(node.name())));
   }
 
-  /** A fit node with no seat, in the zone that has the fewest. */
-  private static @Nullable String spare(
+  /**
+   * A fit node with no seat, in the zone that has the fewest, and that has failed least to take one.
+   */
+  private @Nullable String spare(
       List<Voter> voters, @Nullable Voter leaving, Catalog catalog, Roster roster) {
     List<String> seated = nodesOf(voters);
     List<String> staying = nodesOf(without(leaving, voters));
     return catalog.nodes().stream()
         .filter(node -> isFit(node, roster) && !seated.contains(node.name()))
         .map(NodeRecord::name)
-        .min(comparingInt(node -> Zones.sharing(catalog, node, staying)))
+        .min(
+            comparingInt((String node) -> Zones.sharing(catalog, node, staying))
+                .thenComparingInt(failures::of))
         .orElse(null);
   }
 

@@ -176,6 +176,10 @@ final class PlacedCluster {
         || other.equals(LEADER);
   }
 
+  Roster roster() {
+    return roster;
+  }
+
   Catalog catalog() {
     return registry.catalog();
   }

@@ -17,6 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No zone holds a majority of a shard, not even between two moves. */
 class ZonesTest {
@@ -108,6 +109,31 @@ class ZonesTest {
     List.of("n1", "n2").forEach(cluster::kill);
     cluster.run(ofSeconds(90));
     assertThat(cluster.hosted("n1") + cluster.hosted("n2")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whenANodeThatCouldReformThemHasAFullDisk(boolean fromTheStart) {
+    var cluster = watched(9, 3, 3, "full");
+    cluster.holdsOnly.put("n5", 0L);
+    if (fromTheStart) {
+      cluster.unhealthy.add("n5");
+    }
+    // Only shards that it would have to join; its own have no second whole copy.
+    List<Integer> others =
+        cluster.placements().stream()
+            .filter(p -> !p.hosts("n5"))
+            .map(ShardPlacement::shard)
+            .toList();
+    List.of("n1", "n2", "n4", "n7").forEach(cluster::kill);
+    cluster.run(ofSeconds(15));
+    cluster.unhealthy.add("n5");
+
+    cluster.run(ofSeconds(10));
+
+    assertThat(cluster.placements())
+        .filteredOn(p -> others.contains(p.shard()))
+        .allMatch(cluster::takesWrites);
   }
 
   /** To that leader, no node has been up for long. */

@@ -191,7 +191,7 @@ class FailingLogTest {
             });
     Runnable close = () -> assertThatCode(group::close).doesNotThrowAnyException();
     Thread first = Thread.startVirtualThread(close);
-    begun.join();
+    assertThat(begun).succeedsWithin(Duration.ofSeconds(30));
 
     Thread second = Thread.startVirtualThread(close);
     boolean returnedEarly = second.join(Duration.ofSeconds(1));

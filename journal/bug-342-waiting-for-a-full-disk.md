@@ -1,0 +1,16 @@
+# A shard and a seat waited for a node with a full disk
+
+**Who found it.** A tester (a model), on seven nodes in three zones. A node with no seat had a full disk.
+
+**How it showed.** Two other nodes died. Two shards called that node to re-form them, and took no writes 65 s later, though healthy nodes were up. And a dead member's seat was offered to it twice a second, and never to the healthy spare.
+
+**Cause.** A learner counted as on its way unless it was dead, and the choice of a spare ignored health.
+
+**Fix.** A node is ailing if none of its copies is healthy. Such a learner no longer keeps another from being called, and among nodes that are equal for the zones, a sound one is chosen.
+One unhealthy copy is no sign, since every copy that is being built is one. A seat goes to the spare that has failed least to take one.
+
+**Failed attempt.** Seats first avoided ailing nodes too. The tester's script still failed: a node that nothing is written to does not know that its disk is full.
+
+**Test.** `ZonesTest.whenANodeThatCouldReformThemHasAFullDisk` and `SeatingTest`.
+
+**Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make a copy too many. If the full node is the only one of a zone that is needed, the shard or seat still waits for it.
