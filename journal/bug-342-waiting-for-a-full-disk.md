@@ -14,3 +14,7 @@ One unhealthy copy is no sign, since every copy that is being built is one. A se
 **Test.** `ZonesTest.whenANodeThatCouldReformThemHasAFullDisk` and `SeatingTest`.
 
 **Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make a copy too many. If the full node is the only one of a zone that is needed, the shard or seat still waits for it.
+
+**Still open.** The same tester filled the disk of a node that had already accepted its seat. The leader waits for a newcomer as long as it is live, so the seat stays vacant, and since
+[bug 321](bug-321-ready-with-a-vacant-seat.md) a restarted node without a seat is unready meanwhile. Only an election ends such a change, and the next leader would call the same node, so no fix was tried.
+Undoing 321 would be worse: it could end the registry. `SeatChangesTest.aLiveNewcomerThatNeverCatchesUpIsPassedOver` is expected to fail.

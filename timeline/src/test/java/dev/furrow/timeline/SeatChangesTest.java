@@ -8,6 +8,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Command.DrainNode;
+import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
@@ -220,6 +221,26 @@ class SeatChangesTest {
       former.drain("n4");
       cluster.awaitVoters("n1", "n2", "n3");
       cluster.awaitOpenGates();
+    }
+  }
+
+  /** It takes no entries here, as on a full disk. */
+  @Test
+  @KnownBug(failsWith = "the other spare is seated")
+  void aLiveNewcomerThatNeverCatchesUpIsPassedOver() throws Exception {
+    try (var cluster = new TestCluster(root, 7).startAll()) {
+      cluster.awaitVoters("n1", "n2", "n3", "n4", "n5");
+      cluster.filter((_, to, type) -> !to.equals("n6") || !type.equals(Messages.RAFT));
+      TestNode member = cluster.node("n1");
+      // So that the first spare is called.
+      cluster.stop("n7");
+      member.drain("n5");
+      await().atMost(PATIENCE).until(() -> member.timeline.members().contains("n6"));
+      cluster.start("n7");
+
+      await("the other spare is seated")
+          .atMost(PATIENCE)
+          .until(() -> member.timeline.voters().stream().anyMatch(v -> v.node().equals("n7")));
     }
   }
 

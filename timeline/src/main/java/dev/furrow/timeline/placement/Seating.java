@@ -168,7 +168,8 @@ public final class Seating {
   }
 
   /**
-   * A fit node with no seat, in the zone that has the fewest, and that has failed least to take one.
+   * A fit node with no seat, in the zone that has the fewest, and that has failed least to take
+   * one.
    */
   private @Nullable String spare(
       List<Voter> voters, @Nullable Voter leaving, Catalog catalog, Roster roster) {
