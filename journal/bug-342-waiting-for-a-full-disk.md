@@ -11,9 +11,12 @@ One unhealthy copy is no sign, since every copy that is being built is one. A se
 
 **Failed attempt.** Seats first avoided ailing nodes too. The tester's script still failed: a node that nothing is written to does not know that its disk is full.
 
-**Test.** `ZonesTest.whenANodeThatCouldReformThemHasAFullDisk` and `SeatingTest`.
+**Attempt to break it.** Another tester (a model) left the full node alone in a zone that was needed. Its shards then called every live node, since none could complete their majority. Another is now called only if a sound one would do.
 
-**Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make a copy too many. If the full node is the only one of a zone that is needed, the shard or seat still waits for it.
+**Test.** `ZonesTest.whenANodeThatCouldReformThemHasAFullDisk`, the test after it, and `SeatingTest`.
+
+**Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make more copies than it needs. If the full node is the only one of a zone that is needed, the shard or seat still waits for it.
+A shard with one member dead and one on a full disk has most of them live, so it takes no writes until the dead one is replaced, after two minutes.
 
 **Still open.** The same tester filled the disk of a node that had already accepted its seat. The leader waits for a newcomer as long as it is live, so the seat stays vacant, and since
 [bug 321](bug-321-ready-with-a-vacant-seat.md) a restarted node without a seat is unready meanwhile. Only an election ends such a change, and the next leader would call the same node, so no fix was tried.

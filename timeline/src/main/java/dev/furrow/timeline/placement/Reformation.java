@@ -112,18 +112,28 @@ final class Reformation {
 
   /** One more learner, if too few are on their way. None is dropped: it may hold the last copy. */
   @Nullable PlacementStep recruit() {
-    List<String> likely =
-        hopeful().stream()
-            .filter(node -> whole.containsKey(node) || !roster.isAiling(node))
-            .toList();
     String recruit =
-        whole.isEmpty() || hasMajority(likely, spansZones) ? null : copies.recruitAtOnce(placement);
+        whole.isEmpty() || hasMajority(countedOn(), spansZones)
+            ? null
+            : copies.recruitAtOnce(placement);
     if (recruit == null) {
       return null;
     }
     List<String> learners = new ArrayList<>(placement.learners());
     learners.add(recruit);
     return new PlacementStep.SetLearners(placement.shard(), placement.epochNumber(), learners);
+  }
+
+  /** An ailing learner is waited for only if no sound node could take its place. */
+  private List<String> countedOn() {
+    List<String> likely = hopeful().stream().filter(this::isSound).toList();
+    List<String> possible = new ArrayList<>(likely);
+    copies.candidates(placement).filter(this::isSound).forEach(possible::add);
+    return hasMajority(possible, spansZones) ? likely : hopeful();
+  }
+
+  private boolean isSound(String node) {
+    return whole.containsKey(node) || !roster.isAiling(node);
   }
 
   private List<String> hopeful() {

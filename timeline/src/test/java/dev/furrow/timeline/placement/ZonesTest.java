@@ -136,6 +136,18 @@ class ZonesTest {
         .allMatch(cluster::takesWrites);
   }
 
+  @Test
+  void aShardThatMustWaitForAFullDiskCallsNoOtherNode() {
+    var cluster = watched(9, 3, 3, "only");
+    cluster.holdsOnly.put("n5", 0L);
+    cluster.unhealthy.add("n5");
+    List.of("n1", "n2", "n4", "n7", "n8").forEach(cluster::kill);
+
+    cluster.run(ofSeconds(25));
+
+    assertThat(cluster.placements().stream().mapToInt(p -> p.learners().size()).max()).hasValue(1);
+  }
+
   /** To that leader, no node has been up for long. */
   @Test
   void whenANewLeaderFindsADrainedMemberAndItsSuccessorLeft() {
