@@ -2,23 +2,24 @@ package dev.furrow.server.gates;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Random;
 
-/** Evenly spaced rows, at most {@link Observations#SAMPLE_ROWS}, of however many come. */
+/**
+ * At most {@link Observations#SAMPLE_ROWS} of however many rows come, each as likely as any other.
+ * Evenly spaced ones could all be of one date, in a holdout that is sorted by borrower.
+ */
 final class Sample {
-  private List<double[]> rows = new ArrayList<>();
+  // Seeded, so that one holdout always gets one result.
+  private final Random random = new Random(0);
+  private final List<double[]> rows = new ArrayList<>();
   private int offered;
-  private int stride = 1;
 
   void offer(double[] row) {
-    if (offered++ % stride == 0) {
+    int place = random.nextInt(++offered);
+    if (rows.size() < Observations.SAMPLE_ROWS) {
       rows.add(row);
-    }
-    if (rows.size() > Observations.SAMPLE_ROWS) {
-      rows =
-          new ArrayList<>(
-              IntStream.range(0, (rows.size() + 1) / 2).mapToObj(i -> rows.get(2 * i)).toList());
-      stride *= 2;
+    } else if (place < rows.size()) {
+      rows.set(place, row);
     }
   }
 
