@@ -168,6 +168,8 @@ public final class Training {
       int labelsInCall = head.count();
       findUnknown = head.count() != 0;
       recipe = Json.read(head.sized(), Recipe.class);
+      // The node that asks may have seen the snapshot, and not yet heard that it was lost.
+      catalog.cluster().requireKnown(recipe.snapshot());
       labels = RowBatch.decode(request.sized());
       features = compile(recipe);
       rows =
