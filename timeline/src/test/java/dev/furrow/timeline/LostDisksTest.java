@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.core.Times;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -173,6 +176,45 @@ class LostDisksTest {
       cluster.stop(name);
       ClusterRecord recovered = cluster.start(name).awaitCurrent().timeline.catalog().cluster();
       assertThatThrownBy(() -> recovered.requireKnown(lost)).hasMessageContaining("history");
+    }
+  }
+
+  @Test
+  void aRecoveryThatHadToWaitForTheClocksIsStillRecorded() throws Exception {
+    Set<String> ahead = ConcurrentHashMap.newKeySet();
+    try (var cluster =
+        new TestCluster(
+            root,
+            5,
+            (name, s) ->
+                s.withWallClock(
+                    () -> Times.wallClock() + (ahead.contains(name) ? Times.MINUTE : 0)))) {
+      cluster.startAll().awaitOpenGates();
+      Stream.of("n6", "n7", "n8", "n9").map(cluster::start).toList().forEach(TestNode::awaitCurrent);
+      TestNode leader = cluster.leader();
+      String survivor = leader.name;
+      List<String> lost =
+          Stream.of("n1", "n2", "n3", "n4", "n5").filter(n -> !n.equals(survivor)).toList();
+      leader.noteInTheEnd("all have joined");
+      cluster.filter((_, _, _) -> false);
+      Stream.of("n1", "n2", "n3", "n4", "n5", "n9").forEach(cluster::stop);
+      cluster.heal();
+
+      // Its machine has restarted, and only four clocks of nine agree.
+      Files.deleteIfExists(cluster.folder(survivor).resolve("seen"));
+      ahead.addAll(lost);
+      for (String name : lost) {
+        cluster.wipe(name);
+        cluster.start(name);
+      }
+      Files.writeString(cluster.folder(survivor).resolve("disk-is-intact"), "four burned down");
+      await().atMost(PATIENCE).until(cluster.start(survivor).timeline::isLeader);
+      // Long enough for the nodes that stayed up to be fit for a seat.
+      Thread.sleep(Duration.ofSeconds(7));
+      cluster.stop(survivor);
+      ahead.clear();
+
+      assertThat(cluster.start(survivor).awaitCurrent().audit("recover_registry")).hasSize(1);
     }
   }
 

@@ -218,7 +218,8 @@ final class Leader {
           CompletableFuture.allOf(
               commands.stream().map(proposer::propose).toArray(CompletableFuture<?>[]::new));
     }
-    if (catalog.created()) {
+    // Only a lone member records a recovery, so with a second seat the next leader would skip it.
+    if (catalog.created() && !proposer.owesFirst()) {
       seats.step(catalog, roster, term);
     }
   }

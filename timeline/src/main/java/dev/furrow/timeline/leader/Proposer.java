@@ -38,6 +38,11 @@ final class Proposer {
     first = command;
   }
 
+  /** Whether the command of {@link #beginWith} has yet to be proposed. */
+  boolean owesFirst() {
+    return first != null;
+  }
+
   CompletableFuture<Outcome> propose(Command command) {
     return propose(Actor.CLUSTER, null, command);
   }
