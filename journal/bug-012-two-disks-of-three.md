@@ -117,3 +117,16 @@ The cost is that every team must close one gap for each table. Scoring goes on m
 
 A tester (a model) then had a survivor score at instants that its registry log lacked. The decisions were stored after the recovery, and `explain` replayed them without the dropped rows:
 it showed 5, unmarked, where the model had got 105. It now refuses such an instant, as a replay does. `ExplainerTest` shows the check; only the tester's script covers the whole path.
+
+## Answers just before a recovery
+
+A tester (a model) cut the survivor off 4 s before the other disks were lost, and its checker raised four points. None was a wrong answer.
+
+| Seen | Why |
+|---|---|
+| The survivor answered replays at an instant that the recovery then called lost. | The feed had brought it one entry more than its log held. The other two had committed that entry, so the answers were right. Until the operator's word, a node can't tell lost disks from a cut link, and must go on answering. Afterwards the instant was refused. |
+| It stopped. | It had seen that entry, as above. |
+| Acknowledged rows were gone. | They were written during the cut, so only the two lost disks had them. Their table had its gap. |
+| A second lost time, over its restart. | It forgets the operator's word only once it is fed, and it stopped before that. It was still alone at its next start, so it recovered again. That time holds no entry. It costs a second gap, and was left. |
+
+Looking for a way in which such an instant could get another answer found [bug 400](bug-400-training-at-a-lost-snapshot.md) and [bug 401](bug-401-recovery-never-recorded.md).

@@ -88,6 +88,7 @@ class LostSnapshotTest {
     var labels = IntStream.range(0, KEYS).mapToObj(k -> Map.of("k", k, "event_time", at)).toList();
     return Request.post(
         "/v1/training-sets/rows",
-        Body.json(Map.of("features", List.of("grades@v1:grade"), "snapshot", at, "labels", labels)));
+        Body.json(
+            Map.of("features", List.of("grades@v1:grade"), "snapshot", at, "labels", labels)));
   }
 }

@@ -190,7 +190,10 @@ class LostDisksTest {
                 s.withWallClock(
                     () -> Times.wallClock() + (ahead.contains(name) ? Times.MINUTE : 0)))) {
       cluster.startAll().awaitOpenGates();
-      Stream.of("n6", "n7", "n8", "n9").map(cluster::start).toList().forEach(TestNode::awaitCurrent);
+      Stream.of("n6", "n7", "n8", "n9")
+          .map(cluster::start)
+          .toList()
+          .forEach(TestNode::awaitCurrent);
       TestNode leader = cluster.leader();
       String survivor = leader.name;
       List<String> lost =
