@@ -8,7 +8,6 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Command.DrainNode;
-import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
@@ -226,7 +225,6 @@ class SeatChangesTest {
 
   /** It takes no entries here, as on a full disk. */
   @Test
-  @KnownBug(failsWith = "the other spare is seated")
   void aLiveNewcomerThatNeverCatchesUpIsPassedOver() throws Exception {
     try (var cluster = new TestCluster(root, 7).startAll()) {
       cluster.awaitVoters("n1", "n2", "n3", "n4", "n5");

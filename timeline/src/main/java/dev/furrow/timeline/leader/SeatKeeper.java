@@ -31,6 +31,7 @@ final class SeatKeeper {
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long ROLL_CALL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long NEWCOMER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long LONGEST_CATCH_UP_NANOS = Duration.ofMinutes(3).toNanos();
 
   private final Peers peers;
   private final Seating seating;
@@ -44,6 +45,10 @@ final class SeatKeeper {
   private @Nullable Voter newcomer;
 
   private long newcomerSeenAt;
+  private long newcomerDueAt;
+
+  /** Grows while newcomers are passed over, since every one of them may merely be slow. */
+  private long catchUpNanos = NEWCOMER_PATIENCE_NANOS;
 
   SeatKeeper(Surroundings node, RaftGroup group, Proposer proposer, Loop loop) {
     this.peers = node.peers();
@@ -56,6 +61,7 @@ final class SeatKeeper {
   void step(Catalog catalog, Roster roster, long term) {
     if (busy || group.isMembershipChanging()) {
       abandonIfNewcomerIsGone(roster);
+      passOverIfNewcomerIsLate(catalog, roster);
       return;
     }
     List<Voter> voters = group.voters();
@@ -92,7 +98,7 @@ final class SeatKeeper {
 
   /**
    * Ratis looks for a newcomer's silence only while nothing else happens, which in a ticking
-   * registry is never. The change would wait for good, and only a new term ends it.
+   * registry is never. The change would wait for good, so a new term ends it.
    */
   private void abandonIfNewcomerIsGone(Roster roster) {
     Voter awaited = newcomer;
@@ -103,6 +109,24 @@ final class SeatKeeper {
       LOG.warn("{} went away before it was seated, so the registry elects a leader anew", awaited);
       newcomerSeenAt = System.nanoTime();
       var _ = group.stepDown(null);
+    }
+  }
+
+  /** A live one may never catch up, as on a full disk. It is waited for if it is still the best. */
+  private void passOverIfNewcomerIsLate(Catalog catalog, Roster roster) {
+    Voter awaited = newcomer;
+    List<Voter> voters = group.voters();
+    if (awaited == null || voters.contains(awaited) || System.nanoTime() - newcomerDueAt < 0) {
+      return;
+    }
+    seating.failedToEnlist(awaited.node());
+    Optional<String> best =
+        seating.next(voters, catalog, roster, group::takesPart).map(Seating.Change::enlist);
+    if (!best.equals(Optional.of(awaited.node()))) {
+      LOG.warn("{} has not caught up with the registry, and is passed over", awaited);
+      group.passOver(awaited);
+      catchUpNanos = Math.min(2 * catchUpNanos, LONGEST_CATCH_UP_NANOS);
+      newcomerDueAt = System.nanoTime() + catchUpNanos;
     }
   }
 
@@ -119,6 +143,9 @@ final class SeatKeeper {
   }
 
   private void endChange() {
+    if (newcomer != null && group.voters().contains(newcomer)) {
+      catchUpNanos = NEWCOMER_PATIENCE_NANOS;
+    }
     busy = false;
     newcomer = null;
   }
@@ -151,6 +178,7 @@ final class SeatKeeper {
     }
     newcomer = added.orElse(null);
     newcomerSeenAt = System.nanoTime();
+    newcomerDueAt = newcomerSeenAt + catchUpNanos;
     UnaryOperator<List<Voter>> add = now -> Stream.concat(now.stream(), added.stream()).toList();
     UnaryOperator<List<Voter>> retire = now -> Seating.without(retired, now);
     boolean retireFirst = retired != null && !group.takesPart(retired) && before.size() % 2 == 1;

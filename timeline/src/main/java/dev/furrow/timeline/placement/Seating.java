@@ -23,7 +23,9 @@ public final class Seating {
   public record Change(@Nullable String enlist, @Nullable Voter retire) {}
 
   private final Duration replaceAfter;
-  private final Tally failures = new Tally();
+
+  /** The nodes that could not take a seat, with the latest last. */
+  private final List<String> failed = new ArrayList<>();
 
   public Seating(Duration replaceAfter) {
     this.replaceAfter = replaceAfter;
@@ -31,7 +33,8 @@ public final class Seating {
 
   /** Says that a node could not take a seat, as with a full disk. */
   public void failedToEnlist(String node) {
-    failures.add(node);
+    failed.remove(node);
+    failed.add(node);
   }
 
   /** The founders that start as members: five, three or one, from as many zones as can be. */
@@ -168,19 +171,21 @@ public final class Seating {
   }
 
   /**
-   * A fit node with no seat, in the zone that has the fewest, and that has failed least to take
-   * one.
+   * A fit node with no seat, in the zone that has the fewest, and that has gone longest without
+   * failing to take one. A vacancy does not wait for a zone: a seat in any zone is better than none.
    */
   private @Nullable String spare(
       List<Voter> voters, @Nullable Voter leaving, Catalog catalog, Roster roster) {
     List<String> seated = nodesOf(voters);
     List<String> staying = nodesOf(without(leaving, voters));
+    boolean vacant = hasVacancy(voters, catalog);
     return catalog.nodes().stream()
         .filter(node -> isFit(node, roster) && !seated.contains(node.name()))
         .map(NodeRecord::name)
         .min(
-            comparingInt((String node) -> Zones.sharing(catalog, node, staying))
-                .thenComparingInt(failures::of))
+            comparingInt((String node) -> vacant ? failed.indexOf(node) : 0)
+                .thenComparingInt(node -> Zones.sharing(catalog, node, staying))
+                .thenComparingInt(failed::indexOf))
         .orElse(null);
   }
 

@@ -81,6 +81,7 @@ final class GatedRpc implements RaftServerRpc {
   private volatile BooleanSupplier seated = () -> false;
   private volatile long abstainsUntil = System.nanoTime();
   private volatile @Nullable Contact lastContact;
+  private volatile @Nullable Following passedOver;
 
   GatedRpc(Voter self, RaftLink link) {
     this.self = self;
@@ -106,6 +107,25 @@ final class GatedRpc implements RaftServerRpc {
 
   void onLeading(LeaderState leader, FollowerInfo follower) {
     followers.put(follower.getId(), new Following(leader, follower));
+  }
+
+  /** Sends that newcomer nothing more, unless it has caught up or is added anew. */
+  void passOver(RaftPeerId newcomer) {
+    passedOver = followers.get(newcomer);
+  }
+
+  /**
+   * Ratis has no call to cancel a change, but fails it once the newcomer has been silent for the
+   * staging time-out. A ticking registry looks at that only when told of the newcomer's progress.
+   */
+  private void requireWanted(RaftRpcRequestProto header) throws IOException {
+    Following following = followers.get(RaftPeerId.valueOf(header.getReplyId()));
+    if (following != null
+        && following.equals(passedOver)
+        && following.leader().isFollowerBootstrapping(following.follower())) {
+      following.leader().onFollowerSuccessAppendEntries(following.follower());
+      throw new IOException(following.follower().getId() + " has been passed over");
+    }
   }
 
   Map<String, Long> lastLeaders() {
@@ -278,6 +298,7 @@ final class GatedRpc implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    requireWanted(request.getServerRequest());
     var reply =
         AppendEntriesReplyProto.parseFrom(call(APPEND, request.getServerRequest(), request));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
@@ -307,6 +328,7 @@ final class GatedRpc implements RaftServerRpc {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     try {
+      requireWanted(request.getServerRequest());
       var reply =
           InstallSnapshotReplyProto.parseFrom(call(SNAPSHOT, request.getServerRequest(), request));
       if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {

@@ -203,6 +203,11 @@ public final class RaftGroup implements Closeable {
     return succeeded(() -> server.setConfigurationAsync(request));
   }
 
+  /** Makes the change that waits for this newcomer to catch up fail within seconds. */
+  public void passOver(Voter newcomer) {
+    rpc.passOver(peer(newcomer).getId());
+  }
+
   /** Makes this member the only voter, with no majority's consent. */
   public void carryOnAlone(long term) throws IOException {
     rpc.imposeSoleVoter(division, standing().last(), term);
