@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -34,6 +36,7 @@ final class Copies {
   private final Predicate<String> keepsItsCopies;
   private final Tally load = new Tally();
   private final Tally incoming = new Tally();
+  private final Set<String> followers = new HashSet<>();
   private final Map<Integer, List<String>> plannedMembers = new HashMap<>();
 
   /** Nodes that can take a copy now, emptiest first. */
@@ -45,7 +48,10 @@ final class Copies {
     this.catalog = catalog;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
-    catalog.placements().forEach(placement -> placement.members().forEach(load::add));
+    for (ShardPlacement placement : catalog.placements()) {
+      placement.members().forEach(load::add);
+      followers.addAll(without(placement.members(), placement.primary()));
+    }
     for (ShardPlacement placement : catalog.placements()) {
       if (hasSource(placement)) {
         placement.learners().forEach(learner -> plan(placement, learner));
@@ -212,7 +218,7 @@ final class Copies {
         .orElseThrow();
   }
 
-  private static List<String> without(List<String> nodes, String out) {
+  private static List<String> without(List<String> nodes, @Nullable String out) {
     return nodes.stream().filter(node -> !node.equals(out)).toList();
   }
 
@@ -239,9 +245,14 @@ final class Copies {
   }
 
   private void offer(String node) {
-    if (roster.isSettled(node) && !isLeaving(node) && incoming.of(node) < MAX_INCOMING) {
+    if (roster.isSettled(node) && !isLeaving(node) && !isFailing(node) && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
+  }
+
+  /** Ailing by its own fault: a learner is unhealthy while it copies, a primary if others fail. */
+  boolean isFailing(String node) {
+    return followers.contains(node) && roster.isAiling(node);
   }
 
   /** How many of the others are in the node's zone. */

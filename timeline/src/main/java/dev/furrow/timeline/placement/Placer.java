@@ -281,9 +281,9 @@ public final class Placer {
       int shard = placement.shard();
       String learner = placement.learners().getLast();
       // A member may have begun to leave since this move began, and its place comes first.
+      boolean isDetour = copies().isDetour(placement, learner) && !isBridge(learner);
       boolean givesWay =
-          copies().isDetour(placement, learner)
-              && !isBridge(learner)
+          (isDetour || copies().isFailing(learner))
               && primaries.isCurrent(epoch.primary(), shard, watch.caughtUpAt);
       if (givesWay || copies().isLeaving(learner)) {
         return setLearners(placement, List.of());

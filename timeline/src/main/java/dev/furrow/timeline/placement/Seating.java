@@ -75,7 +75,7 @@ public final class Seating {
   }
 
   /**
-   * The next change that leaves a working majority.
+   * The next change that leaves a working majority. One whose node has failed lets others go first.
    *
    * @param takesPart whether a voter is up and confirms entries
    */
@@ -90,7 +90,7 @@ public final class Seating {
         .filter(
             change ->
                 change.enlist() != null || hasMajority(without(change.retire(), voters), takesPart))
-        .findFirst();
+        .min(comparingInt(change -> failed.indexOf(change.enlist())));
   }
 
   /** A change of leader can leave a replacement half done, with a voter too many or too few. */

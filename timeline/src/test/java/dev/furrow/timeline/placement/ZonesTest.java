@@ -120,11 +120,7 @@ class ZonesTest {
       cluster.unhealthy.add("n5");
     }
     // Only shards that it would have to join; its own have no second whole copy.
-    List<Integer> others =
-        cluster.placements().stream()
-            .filter(p -> !p.hosts("n5"))
-            .map(ShardPlacement::shard)
-            .toList();
+    List<Integer> others = shardsWithout("n5", cluster);
     List.of("n1", "n2", "n4", "n7").forEach(cluster::kill);
     cluster.run(ofSeconds(15));
     cluster.unhealthy.add("n5");
@@ -134,6 +130,34 @@ class ZonesTest {
     assertThat(cluster.placements())
         .filteredOn(p -> others.contains(p.shard()))
         .allMatch(cluster::takesWrites);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostCopyIsRebuiltPastANodeWithAFullDisk(boolean fromTheStart) {
+    var cluster = watched(9, 3, 3, "rebuilt");
+    cluster.holdsOnly.put("n5", 0L);
+    if (fromTheStart) {
+      cluster.unhealthy.add("n5");
+    }
+    List<Integer> others = shardsWithout("n5", cluster);
+    cluster.kill("n2");
+    cluster.run(PlacedCluster.REPLACE_AFTER.plusSeconds(5));
+    cluster.unhealthy.add("n5");
+
+    cluster.run(ofSeconds(60));
+
+    assertThat(cluster.placements())
+        .filteredOn(p -> others.contains(p.shard()))
+        .allMatch(p -> !p.hosts("n5") && cluster.running().containsAll(p.hosts()));
+    assertThat(cluster.isAtRest()).isTrue();
+  }
+
+  private static List<Integer> shardsWithout(String node, PlacedCluster cluster) {
+    return cluster.placements().stream()
+        .filter(p -> !p.hosts(node))
+        .map(ShardPlacement::shard)
+        .toList();
   }
 
   @Test
