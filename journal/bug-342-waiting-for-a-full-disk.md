@@ -7,7 +7,7 @@
 **Cause.** A learner counted as on its way unless it was dead, and the choice of a spare ignored health.
 
 **Fix.** A node is ailing if none of its copies is healthy. Such a learner no longer keeps another from being called, and among nodes that are equal for the zones, a sound one is chosen.
-One unhealthy copy is no sign, since every copy that is being built is one. A seat goes to the spare that has failed least to take one.
+One unhealthy copy is no sign, since every copy that is being built is one. A seat goes to the spare that has gone longest without failing to take one.
 
 **Failed attempt.** Seats first avoided ailing nodes too. The tester's script still failed: a node that nothing is written to does not know that its disk is full.
 
@@ -15,9 +15,7 @@ One unhealthy copy is no sign, since every copy that is being built is one. A se
 
 **Test.** `ZonesTest.whenANodeThatCouldReformThemHasAFullDisk`, the test after it, and `SeatingTest`.
 
-**Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make more copies than it needs. If the full node is the only one of a zone that is needed, the shard or seat still waits for it.
+**Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make more copies than it needs. If the full node is the only one of a zone that is needed, the shard still waits for it, even with two whole copies in another zone: a majority there would acknowledge writes that no other zone has.
 A shard with one member dead and one on a full disk has most of them live, so it takes no writes until the dead one is replaced, after two minutes.
 
-**Still open.** The same tester filled the disk of a node that had already accepted its seat. The leader waits for a newcomer as long as it is live, so the seat stays vacant, and since
-[bug 321](bug-321-ready-with-a-vacant-seat.md) a restarted node without a seat is unready meanwhile. Only an election ends such a change, and the next leader would call the same node, so no fix was tried.
-Undoing 321 would be worse: it could end the registry. `SeatChangesTest.aLiveNewcomerThatNeverCatchesUpIsPassedOver` is expected to fail.
+Two more paths had the flaw: [a node that had accepted its seat](bug-410-newcomer-never-passed-over.md), and [the rebuilding of a lost copy](bug-411-lost-copy-waits-for-a-full-disk.md).

@@ -79,9 +79,7 @@ class SeatChangesTest {
       await().atMost(PATIENCE).until(() -> !first.timeline.liveNodes().contains("n5"));
 
       first.drain("n3");
-      TestCluster.assertNever(
-          "n3 lost its seat",
-          () -> first.timeline.voters().stream().noneMatch(v -> v.node().equals("n3")));
+      TestCluster.assertNever("n3 lost its seat", () -> !seats(first, "n3"));
       first.noteInTheEnd("still working");
 
       cluster.start("n4");
@@ -162,15 +160,17 @@ class SeatChangesTest {
         backups.put(name, cluster.backUp(name));
       }
       cluster.startAll().awaitOpenGates();
-      TestNode leader = cluster.leader();
       TestNode newcomer = cluster.node("n4");
+      List<TestNode> members = cluster.nodesBut(newcomer);
+      // Whichever member leads by then sends that entry to the newcomer alone.
       cluster.filter(
           (_, to, type) ->
               !type.equals(Messages.RAFT)
                   || to.equals("n4")
-                  || leader.timeline.voters().size() == 3);
-      newcomer.drain(cluster.nodesBut(leader).getFirst().name);
-      await().atMost(PATIENCE).until(() -> newcomer.timeline.voters().size() == 4);
+                  || members.stream().noneMatch(member -> seats(member, "n4")));
+      newcomer.drain(cluster.nodesBut(cluster.leader()).getFirst().name);
+      await().atMost(PATIENCE).until(() -> seats(newcomer, "n4"));
+      TestNode leader = members.stream().filter(m -> seats(m, "n4")).findFirst().orElseThrow();
       cluster.stopAll();
 
       cluster.restore(leader.name, backups.get(leader.name));
@@ -236,10 +236,12 @@ class SeatChangesTest {
       await().atMost(PATIENCE).until(() -> member.timeline.members().contains("n6"));
       cluster.start("n7");
 
-      await("the other spare is seated")
-          .atMost(PATIENCE)
-          .until(() -> member.timeline.voters().stream().anyMatch(v -> v.node().equals("n7")));
+      await("the other spare is seated").atMost(PATIENCE).until(() -> seats(member, "n7"));
     }
+  }
+
+  private static boolean seats(TestNode member, String node) {
+    return member.timeline.voters().stream().anyMatch(voter -> voter.node().equals(node));
   }
 
   private static void restart(TestCluster cluster, String... names) {
