@@ -1,6 +1,6 @@
 # A lost copy was not rebuilt while its learner's disk was full
 
-**Found by** a reviewer (a model), by reading. An engineer (a model) showed it on five real nodes.
+**Found by** a model, by reading. An engineer (a model) showed it on five real nodes.
 
 **How it showed.** One node's disk was full and another was lost. Two shards called the full node for their third copy, and had two for as long as it was full, though sound nodes were free.
 

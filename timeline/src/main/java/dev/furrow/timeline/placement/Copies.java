@@ -245,7 +245,10 @@ final class Copies {
   }
 
   private void offer(String node) {
-    if (roster.isSettled(node) && !isLeaving(node) && !isFailing(node) && incoming.of(node) < MAX_INCOMING) {
+    if (roster.isSettled(node)
+        && !isLeaving(node)
+        && !isFailing(node)
+        && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
   }

@@ -172,7 +172,8 @@ public final class Seating {
 
   /**
    * A fit node with no seat, in the zone that has the fewest, and that has gone longest without
-   * failing to take one. A vacancy does not wait for a zone: a seat in any zone is better than none.
+   * failing to take one. A vacancy does not wait for a zone: a seat in any zone is better than
+   * none.
    */
   private @Nullable String spare(
       List<Voter> voters, @Nullable Voter leaving, Catalog catalog, Roster roster) {

@@ -48,7 +48,8 @@ class SeatingTest {
   void aVacancyDoesNotWaitForAnEmptiedMemberThatCannotBeSeated() {
     var cluster = new PlacedCluster(5, 0, 10);
     Voter oldDisk = new Voter("n3", 1);
-    List<Voter> voters = Stream.concat(voters("n0", "n1", "n2").stream(), Stream.of(oldDisk)).toList();
+    List<Voter> voters =
+        Stream.concat(voters("n0", "n1", "n2").stream(), Stream.of(oldDisk)).toList();
     Seating seating = new Seating(PlacedCluster.REPLACE_AFTER);
     assertThat(seating.next(voters, cluster.catalog(), cluster.roster(), not(oldDisk::equals)))
         .contains(new Seating.Change("n3", oldDisk));
