@@ -7,7 +7,7 @@ before the availability that the imports state.
 
 **Fix.** A simulation starts from the rows that serving had, and a replaced import goes on hiding what it hid. A later import removes the earlier one's rows that it lacks,
 and replaces each of the others once its own version is available (`Awaited`). A row that serving had cannot be too early, so nothing leaks, and repeating an import loses
-no row. Snapshots from before the upgrade keep the old rule.
+no row. Snapshots from before the upgrade keep the old rule, but [those of commit 70d9035c don't](bug-430-instants-of-an-early-build.md).
 
 **Failed attempts.** A tester (a model) broke each of three.
 

@@ -16,4 +16,4 @@ the lanes, and remembering a `max_future` that is lowered.
 **Left as it is.** The tester also imported a loaded range twice under that build. After the upgrade, a training set at the same snapshot had 10, which is right, where it had 1010.
 The [mended rule](bug-028-imports-hide-each-other.md) reaches back to the upgrade to 0.3.0. Keeping the old answer was built, and passed the tester's script: a second date of upgrade, and the
 wrong rule back in the store for snapshots before it. That is a third set of reading rules to keep for good, for a build that the changelog does not list, so it was left out.
-Snapshots of the listed releases don't change.
+Snapshots of the listed releases don't change. It is a [known bug](bug-430-instants-of-an-early-build.md), along with two marks that reach back as far.

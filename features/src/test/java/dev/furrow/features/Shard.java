@@ -89,7 +89,11 @@ final class Shard implements AutoCloseable {
 
   /** Goes on under today's rules, and returns the first instant that has them. */
   long upgrade() {
-    edition = Edition.CURRENT;
+    return upgradeTo(Edition.CURRENT);
+  }
+
+  long upgradeTo(Edition next) {
+    edition = next;
     return advanceTo(now() + 1);
   }
 

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class WholeOrMarkedTest {
   private static final String STREAM = "feed: stream, watermark: caught_up,";
+  private static final String AS_ANSWERED_EARLY = "what commit 70d9035c answered";
 
   private Shard shard;
 
@@ -450,6 +451,51 @@ class WholeOrMarkedTest {
     long upgraded = shard.now();
     viewOfTopic(true);
     assertThat(read("v@v1:a", 1).apply(upgraded)).isEqualTo("missing");
+  }
+
+  @Test
+  @KnownBug(failsWith = AS_ANSWERED_EARLY)
+  void anInstantOfAnEarlyBuildGainsNoMarkForAnOldDeletion() {
+    viewOfTopic(true);
+    shard.stream("v@v1", nulls(1, -1));
+    shard.stream("v@v1", row(1, -5, "a", 6));
+    shard.upgradeTo(Edition.THIRD);
+
+    assertEarlyAnswerStays(read("v@v1:a", 1), "missing");
+  }
+
+  @Test
+  @KnownBug(failsWith = AS_ANSWERED_EARLY)
+  void norForARowThatLacksANewFieldAndWasDatedAhead() {
+    shard.upgradeTo(Edition.THIRD);
+    view(1, STREAM, "a");
+    view(1, STREAM, "b");
+    long ahead = shard.now() + Times.MINUTE;
+    shard.stream("v@v1", rowAt(1, ahead, "a", 7));
+    shard.advanceTo(ahead);
+
+    assertEarlyAnswerStays(read("v@v1:b", 1), "missing");
+  }
+
+  @Test
+  @KnownBug(failsWith = AS_ANSWERED_EARLY)
+  void andItsSnapshotKeepsARowThatASecondImportTookBack() {
+    shard.upgradeTo(Edition.THIRD);
+    source("a");
+    String sound = row(1, -5, "a", 10);
+    String bogus = row(1, -5, "a", 1000).replace("\"n\":1", "\"n\":2");
+    shard.stream("s", sound);
+    long label = batch("s", IMPORT, -40, 0, sound + bogus);
+    batch("s", IMPORT, -40, 0, sound);
+    sum("a");
+
+    assertEarlyAnswerStays(train("a@v1:sum", label), "1010");
+  }
+
+  private void assertEarlyAnswerStays(LongFunction<String> answerAt, String given) {
+    long early = shard.now();
+    shard.upgrade();
+    assertThat(answerAt.apply(early)).as(AS_ANSWERED_EARLY).isEqualTo(given);
   }
 
   private void viewOfTopic(boolean isKeyed) {
