@@ -151,5 +151,17 @@ A job that refreshed 10,000 entities by a deletion and an insertion each held th
 **Still open.** Without `keyed_by_entity`, a rejected return with an earlier time only corrects history when it is replayed, since a replay has no key for it: `DeletionsTest.aReplayedReturn...`, a known bug. To call it `conflicting`
 would hold up every replayed correction of a deleted entity, and `--overwrite` could still not bring it back.
 
-Two records of one instant whose stamps tie have no order. So a row under another key that came just before the return counts in a backlog, and not live: 2 of 897 random histories with several keys, both with timestamps that go back.
-That row does exist upstream, and is the entity's latest. We left it: to break such ties would move the stamps of a busy entity far ahead.
+**Eighth attempt: tied stamps.** Two records of one instant whose stamps tied had no order. So a row under another key that came just before the return counted in a backlog, and not live.
+A tester (a model) found it in 3 of 897 random histories with several keys. To break every tie would move the stamps of a busy entity far ahead. But a tie only matters where the second row is dated before the first,
+and has another key, so `Stamper` gives only such a row the next millisecond. Stored stamps read as they did. The same histories now agree.
+
+The tests are the case `preceded` of `DeletionsTest.aBacklogKeepsTheOrder...`, which failed before, and `StamperTest`. The cost: a small object for each row of a view's topic; not measured.
+An entity's stamps move a millisecond ahead for each such row, as they do for each deletion.
+
+**Still open: timestamps that go back between instants.** The other key's row is accepted first, but has a later timestamp than the return. Read live, it counts; if it is that key's deletion, the entity stays null.
+A backlog follows the rule. With `watermark: event_time` and timestamps at random, the two differ in 8 of 1,199 histories, against 5 before the eighth attempt, when the backlog was more often wrong too.
+With the real time or the row's as the timestamp, none of 2,398 does. With `caught_up`, whose watermark keeps stamps rising but for the last moments, none of 3,597 does.
+
+Those are the same bytes as a row in another partition that did come after a return which was read late. To read them otherwise would change committed instants. The reader could keep the stamps rising only by remembering
+every entity, also across a handover, or by asking the shard about each row. To raise a stamp to its partition's highest would let one wrong timestamp date all later records, so that a late stream undid patches.
+`DeletedRowsTest.anotherKeysRowBeforeAReturn...` shows it, as a known bug.

@@ -9,6 +9,7 @@ import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -186,6 +187,19 @@ class DeletedRowsTest {
     expect(null);
     stream(record(8, 7, 0, 5));
     expect(7L);
+  }
+
+  /** It is stored as a row of another partition is, which did come after the return. */
+  @Test
+  @KnownBug(failsWith = "a row from before the return")
+  void anotherKeysRowBeforeAReturnOnlyCorrectsHistoryThoughItsTimestampIsLater() {
+    stream(nulls(10, Times.NEVER), nulls(50, rowDeleted()));
+    Written back = record(5, 6, 0, 0);
+    harness.tick(Times.SECOND);
+    stream(record(8, 7, 1, 0));
+    stream(back);
+
+    assertThat(valueAt(harness.now)).as("a row from before the return").isEqualTo(6L);
   }
 
   @Test

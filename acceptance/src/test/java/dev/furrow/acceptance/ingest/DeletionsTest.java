@@ -492,6 +492,7 @@ class DeletionsTest {
   @CsvSource({
     "purged, +b0 +a3 -a3 +a1 -b0, false, 1",
     "followed, +a4 -a4 +a1 +c3, false, 3",
+    "preceded, +a4 -a4 +c3 +a1, false, 1",
     "spared, +a4 -a4 +a1 +b3 -a1, false, 3",
     "absent, +b2 +c4 -c4 -b2 +c1, false, 1",
     "backdated, +a3 -a3 +a2 -a2 +a0, true, 0"

@@ -6,7 +6,6 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
-import dev.furrow.core.rows.Stamp;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.server.ingest.Watermarks;
 import java.nio.ByteBuffer;
@@ -197,7 +196,7 @@ final class Cursor implements AutoCloseable {
     } else if (isView && deletions.hasOneOf(row)) {
       deletions.addLater(row, record, feed);
     } else if (isView) {
-      feed.add(row.stamp(feed.stamp(Stamp.Kind.RECORD, row.entityHash(), record)));
+      feed.add(row.stamp(feed.stampRow(row.entityHash(), row.eventTime(), record)));
     } else {
       feed.add(row);
     }

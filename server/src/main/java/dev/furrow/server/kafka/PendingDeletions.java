@@ -144,7 +144,9 @@ final class PendingDeletions {
                 case Pending pending -> apply(pending, nulls.next(), feed);
                 case Later(int row, var record) ->
                     feed.addWaiting(
-                        rows, row, feed.stamp(Stamp.Kind.RECORD, rows.entityHash(row), record));
+                        rows,
+                        row,
+                        feed.stampRow(rows.entityHash(row), rows.eventTime(row), record));
               }
             }
           } catch (FurrowException e) {
@@ -168,7 +170,7 @@ final class PendingDeletions {
   private void apply(Pending pending, Nulls nulls, ShardFeed feed) {
     Row row =
         new Row(table.schema().fields().size()).entity(EntityKey.of(pending.deletion().entity()));
-    long stamp = feed.stamp(pending.kind(), row.entityHash(), pending.record());
+    long stamp = feed.stampDeletion(pending.kind(), row.entityHash(), pending.record());
     for (long time : nulls.times()) {
       feed.addNulls(row.time(time).stamp(pending.names(time) ? Stamp.ofRowNamedBy(stamp) : stamp));
     }

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -179,8 +180,13 @@ final class ShardFeed {
   }
 
   /** Call it for a view's records in the topic's order, each just before its rows are added. */
-  long stamp(Stamp.Kind kind, long entityHash, ConsumerRecord<ByteBuffer, ?> record) {
-    return stamper.stamp(kind, entityHash, record, earliestWriteOf(record));
+  long stampRow(long entityHash, long eventTime, ConsumerRecord<ByteBuffer, ?> record) {
+    return stamper.stamp(Stamp.Kind.RECORD, entityHash, eventTime, record, earliestWriteOf(record));
+  }
+
+  /** As {@link #stampRow}. */
+  long stampDeletion(Stamp.Kind kind, long entityHash, ConsumerRecord<ByteBuffer, ?> record) {
+    return stamper.stamp(kind, entityHash, Times.BEGINNING, record, earliestWriteOf(record));
   }
 
   /** Takes a row of a record that it {@link #lacks}. */

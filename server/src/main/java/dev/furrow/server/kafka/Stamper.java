@@ -3,7 +3,7 @@ package dev.furrow.server.kafka;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -16,24 +16,58 @@ final class Stamper {
   /** A timestamp may be any number, and must leave room for the records after it. */
   private static final long LATEST = Times.parse("2100-01-01T00:00:00Z");
 
-  /** The last time that was given, by entity and partition. */
-  private final Long2LongLinkedOpenHashMap recent = new Long2LongLinkedOpenHashMap();
+  /**
+   * The records that were given one millisecond.
+   *
+   * @param newest the latest event time among them
+   * @param key the one that they share, if any
+   */
+  private record Tie(long writtenAt, long newest, int key) {
+    static final int SEVERAL_KEYS = -1;
+    static final Tie NONE = new Tie(0, Times.BEGINNING, SEVERAL_KEYS);
 
+    /**
+     * A row may bring its entity back, and a newer one of another key must not then seem to follow
+     * it. Other rows do share, or a busy entity's stamps would run far ahead.
+     */
+    boolean admits(long eventTime, int rowKey) {
+      return eventTime >= newest || rowKey == key;
+    }
+
+    Tie plus(long givenAt, long eventTime, int rowKey) {
+      return givenAt > writtenAt
+          ? new Tie(givenAt, eventTime, rowKey)
+          : new Tie(writtenAt, Math.max(newest, eventTime), rowKey == key ? key : SEVERAL_KEYS);
+    }
+  }
+
+  /** The last, by entity and partition. */
+  private final Long2ObjectLinkedOpenHashMap<Tie> recent = new Long2ObjectLinkedOpenHashMap<>();
+
+  /**
+   * @param eventTime {@link Times#BEGINNING} for a deletion, since any row follows one of its own
+   *     millisecond
+   */
   long stamp(
-      Stamp.Kind kind, long entityHash, ConsumerRecord<ByteBuffer, ?> record, long writtenAt) {
+      Stamp.Kind kind,
+      long entityHash,
+      long eventTime,
+      ConsumerRecord<ByteBuffer, ?> record,
+      long writtenAt) {
     long line = entityHash + record.partition();
-    // A row follows a deletion of its own millisecond.
-    long step = kind == Stamp.Kind.RECORD ? 0 : Times.MILLISECOND;
-    long earliest = recent.get(line) + step;
-    long stamp = Stamp.of(kind, Math.max(Math.min(writtenAt, LATEST), earliest), keyOf(record));
-    recent.putAndMoveToLast(line, Stamp.writtenAt(stamp));
+    int key = keyOf(record);
+    Tie last = recent.getOrDefault(line, Tie.NONE);
+    long step = kind == Stamp.Kind.RECORD && last.admits(eventTime, key) ? 0 : Times.MILLISECOND;
+    long earliest = last.writtenAt() + step;
+    long stamp = Stamp.of(kind, Math.max(Math.min(writtenAt, LATEST), earliest), key);
+    recent.putAndMoveToLast(line, last.plus(Stamp.writtenAt(stamp), eventTime, key));
     return stamp;
   }
 
   /** Forgets the records that no later one can share an instant with. */
   void keepLast(int unconfirmedRows) {
     while (recent.size() > unconfirmedRows) {
-      recent.removeFirstLong();
+      recent.removeFirst();
     }
   }
 
