@@ -16,4 +16,4 @@ DuckDB's `parquet_metadata`, which converts every column's statistics. They now 
 **Cost.** A Parquet file with checksums is read once more; not measured. One more library, `parquet-format-structures`, reads the pages' headers.
 
 **What can't be decided.** The same tester saw Spark's CSV double a backslash inside quotes. Those bytes are also sound RFC 4180 with two backslashes, so the docs name the option that saves it so.
-Databricks' `_committed_*` files are not read; none was at hand.
+For Databricks' `_committed_*` files, see [440](bug-440-databricks-uncommitted-files.md).

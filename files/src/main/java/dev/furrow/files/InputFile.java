@@ -41,6 +41,7 @@ public record InputFile(
     Map<Path, List<InputFile>> namesOfFile = new HashMap<>();
     Set<Path> plainFolders = new HashSet<>();
     SinkLogs sinks = new SinkLogs();
+    CommitMarkers markers = new CommitMarkers();
     try {
       for (Path path : paths) {
         List<Path> files = Files.isDirectory(path) ? Folders.visibleFiles(path) : List.of(path);
@@ -57,6 +58,7 @@ public record InputFile(
           Path real = file.toRealPath();
           Format format = Format.of(file);
           sinks.refuseUncommitted(real);
+          markers.refuseUncommitted(real);
           if (format == Format.PARQUET
               && real.getParent() instanceof Path folder
               && plainFolders.add(folder)) {

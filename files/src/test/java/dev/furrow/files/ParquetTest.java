@@ -33,6 +33,39 @@ class ParquetTest {
     assertThat(Samples.read(file)).isEqualTo(Samples.ROWS);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          part-0-tid-8-b-5-1.c000.parquet | _started_8   | ''                                                | has not committed
+          part-0-tid-7-a-4-1.c000.parquet | _started_7   | ''                                                | has not committed
+          part-0-old.parquet              | _committed_6 | {"added": [], "removed": ["part-0-old.parquet"]} | has replaced
+          """)
+  void aFileThatDatabricksWouldNotReadIsRefused(String name, String marker, String text, String why)
+      throws IOException {
+    Path day = dir.resolve("day=1");
+    Samples.parquet(day.resolve("part-0-tid-7-a-3-1.c000.parquet"), ROWS);
+    Files.writeString(day.resolve(marker), text);
+    Files.writeString(
+        day.resolve("_committed_7"), "{\"added\": [\"part-0-tid-7-a-3-1.c000.parquet\"]}");
+    assertThat(Samples.read(dir)).isEqualTo(Samples.ROWS);
+
+    Path stray = Samples.parquet(day.resolve(name), ROWS);
+
+    for (Path named : List.of(dir, stray)) {
+      assertThatThrownBy(() -> Samples.read(named)).hasMessageContainingAll(name, why);
+    }
+  }
+
+  @Test
+  void aFileOfDatabricksCountsOnceItsMarkersAreGone() throws IOException {
+    Samples.parquet(dir.resolve("part-0-tid-7-a-3-1-c000.parquet"), ROWS);
+    Files.writeString(dir.resolve("_committed_vacuum9"), "{\"removed\": [\"_committed_7\"]}");
+    Files.createFile(dir.resolve("_committed_8"));
+    assertThat(Samples.read(dir)).isEqualTo(Samples.ROWS);
+  }
+
   @Test
   void aFileThatAStreamingQueryHasNotCommittedIsRefused() throws IOException {
     Samples.parquet(dir.resolve("day=1/part-0-a.parquet"), ROWS);
