@@ -48,3 +48,7 @@ A rollback still just warns, since it may be the way off that stream. `CritiqueT
 lacked history. For a promotion, whatever stops the holder only for now (lag, a gap, a file that is still loading) excuses only its like. `CritiqueTest.norDoesAHolderThatRefusesForAGap` and
 `FreshOrMarkedTest.aHoldersGapExcusesNoFaultOfThePromotedVersion` show it. The cost is that of a stale holder, for as long as the gap is open.
 Another tester (a model) met that cost: both versions refused unknown keys, and one mistyped key made the promotion need `--accept-refusals`, which its error names.
+
+**Then a mistyped key blocked the way off a gap.** A tester (a model) found it, with `unknown_entity: refuse` in both versions. The holder's gap is judged before the key, so the target's refusal passed for a fault of its own.
+Where lag or a gap stops the holder, the rehearsal now also asks whether it would take the key. `FreshOrMarkedTest.aKeyThatBothVersionsWouldRefuseDoesNotBlockThePromotionOffAGap` shows it.
+Excusing every unknown key whenever the holder is strict too was rejected: the target may lack borrowers that the holder knows. It costs one more read in such a rehearsal.

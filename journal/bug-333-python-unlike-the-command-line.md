@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test in `test_values.py` |
 |---|---|---|---|
-| A merchant code in a NUMERIC(38,9) column was stored in a text field as `5411.000000000`, and from a file as `5411`. A filter then missed Python's rows. | Every `Decimal` was sent as text. | A whole one is sent as a number. | `test_a_whole_decimal_in_a_text_field_is_spelt_as_from_a_file` |
+| A merchant code in a NUMERIC(38,9) column was stored in a text field as `5411.000000000`, and from a file as `5411`. A filter then missed Python's rows. | Every `Decimal` was sent as text. | It is sent as a number. At first only a whole one was, so a fraction was still stored in a text field, where a file's is refused. | `test_a_decimal_in_a_text_field_is_taken_as_from_a_file` |
 | `apply` of a folder took an old gate from `.ipynb_checkpoints`, which weakened the real one. | It read every file under the folder. | It skips names that start with `.` or `_`. A second tester (a model) found that it skipped `G.YAML`, which it now reads. | `test_a_folder_of_definitions_is_applied_without_its_hidden_ones` |
 
-**Cost.** Codes that were stored with zeros must be sent again. A `Decimal` with a fraction is still stored in a text field as it is spelt, where a file's is refused.
+**Cost.** Codes that were stored with zeros must be sent again. A `Decimal` with a fraction is now refused in a text field or a key: send `str()` of it.

@@ -13,4 +13,8 @@
 **Test.** `HttpIngestTest.aFloatIsRefusedOnlyWhereItHasProbablyBeenRounded`.
 
 **Cost and limits.** The list holds 4,096 characters, about 200 columns; beyond that, those with the smallest floats go unchecked. An older node ignores it.
-The inputs of a score or a read are not checked so: they are no rows, and a `Float` there counts by its shortest digits.
+
+**A flaw in the fix.** A second tester (a model) found that a score's or a read's input of `123456789f` still counted as 123456790. So did Python's `np.float32`, though training refuses such a label column.
+Both clients now name those inputs in the request's `float32`, and the node checks them by their types. A replay is exempt, so that it still answers.
+`DecisionLogTest.aFloatInputIsRefusedOnlyWhereItHasProbablyBeenRounded` and `test_an_input_that_a_32_bit_float_has_rounded_is_refused` show it.
+A caller that sends a `decimal(2)` input as a float is now refused from 131,072 up, as over the inference protocol. An older node refuses the new field. A body that is given to `post` is sent as it is.

@@ -78,13 +78,31 @@ def test_a_decimal_is_a_float_only_if_that_keeps_its_digits(client: furrow.Clien
     assert [stored(client, borrower, "units").value for borrower in (40, 41)] == [long, 0.1]
 
 
-def test_a_whole_decimal_in_a_text_field_is_spelt_as_from_a_file(client: furrow.Client) -> None:
+def test_a_decimal_in_a_text_field_is_taken_as_from_a_file(client: furrow.Client) -> None:
     view = {"name": "codes", "version": 1, "team": "risk", "entity": "borrower", "time": "at"}
     stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
     client.apply({"views": [view | stream | {"features": {"code": "string"}}]})
     client.ingest("codes@v1", pd.DataFrame({"borrower": [1], "at": AT, "code": Decimal("5411.000000000")}))
 
     assert client.read(1, ["codes@v1:code"])["codes@v1:code"].value == "5411"
+    for fraction in Decimal("5411.50"), Decimal("0.123456789012345678901"):
+        with pytest.raises(furrow.FurrowError, match="field 'code'"):
+            client.ingest("codes@v1", pd.DataFrame({"borrower": [2], "at": AT, "code": fraction}))
+
+
+def test_an_input_that_a_32_bit_float_has_rounded_is_refused(client: furrow.Client) -> None:
+    view = {"name": "asked", "version": 1, "team": "risk", "uses": {"units": f"{VIEW}:units"}}
+    client.apply(
+        {"views": [view | {"inputs": {"debt": "decimal(2)"}, "features": {"debt": {"expr": "debt"}}}]}
+    )
+
+    def read(debt: object) -> object:
+        return client.read(1, ["asked@v1:debt"], inputs={"debt": debt})["asked@v1:debt"].value
+
+    assert [read(np.float32(0.1)), read(np.float32("nan"))] == [0.1, None]
+    assert read(Decimal("90071992547409.93")) == Decimal("90071992547409.93")
+    with pytest.raises(furrow.FurrowError, match="32-bit float"):
+        read(np.float32(1234567.53))
 
 
 def test_a_folder_of_definitions_is_applied_without_its_hidden_ones(

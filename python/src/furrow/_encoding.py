@@ -2,6 +2,7 @@
 
 import json
 import math
+import uuid
 from collections.abc import Iterator
 from datetime import date, datetime, timedelta
 from decimal import Decimal
@@ -17,9 +18,13 @@ from furrow.results import Json
 
 Table: TypeAlias = pd.DataFrame | pa.Table
 
+# `json` can't write a number with given digits, so this marks the quotes to take off a text.
+_BARE = uuid.uuid4().hex
+
 
 def dumps(value: object) -> bytes:
-    return json.dumps(value, default=_spell, allow_nan=False, separators=(",", ":")).encode()
+    text = json.dumps(value, default=_spell, allow_nan=False, separators=(",", ":"))
+    return text.replace(f'"{_BARE}', "").replace(f'{_BARE}"', "").encode()
 
 
 def loads(content: bytes) -> Json:
@@ -39,8 +44,10 @@ def _spell(value: object) -> object:
     if isinstance(value, timedelta):
         return f"{value // timedelta(milliseconds=1)}ms"
     if isinstance(value, Decimal):
-        # In a text field, 5411.000 would stay as it is spelt.
-        return int(value) if value.is_finite() and value == int(value) else format(value, "f")
+        if not value.is_finite():
+            return str(value)
+        # As text, it would be stored in a text field as it is spelt.
+        return int(value) if value == int(value) else f"{_BARE}{value:f}{_BARE}"
     if isinstance(value, np.datetime64):
         return _spell(pd.Timestamp(value))  # Its item() may be a count of nanoseconds.
     if isinstance(value, np.float32):

@@ -38,6 +38,11 @@ def intact_key(entity: int | str) -> int | str:
     return entity
 
 
+def short_floats(inputs: Mapping[str, object] | None) -> list[str] | None:
+    """The node checks these inputs, since only it knows their types."""
+    return [name for name, value in (inputs or {}).items() if isinstance(value, np.float32)] or None
+
+
 def _require_apart(name: str, values: np.ndarray, step: float) -> None:
     finite = values[np.isfinite(values)]
     if (rounded := finite[np.spacing(np.abs(finite)) > step]).size:

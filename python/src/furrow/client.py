@@ -17,7 +17,7 @@ from tqdm.auto import tqdm
 from furrow._encoding import Table, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
 from furrow._http import Connection, path
-from furrow._intact import has_suspects, intact_key, require_intact
+from furrow._intact import has_suspects, intact_key, require_intact, short_floats
 from furrow.errors import FurrowError
 from furrow.results import Gap, GateRun, Json, LoadReport, Move, Score, TrainingSet, Value, parse
 
@@ -169,6 +169,7 @@ class Client:
             "event_time": event_time,
             "as_of": as_of,
             "inputs": inputs and without_nan(inputs),
+            "float32": short_floats(inputs),
         }
         answer = self.post(path("read"), body)
         of_all = {key: answer[key] for key in ("lag_ms", "degraded") if key in answer}
@@ -342,6 +343,7 @@ class Client:
         body = {
             "entity": intact_key(entity),
             "inputs": inputs and without_nan(inputs),
+            "float32": short_floats(inputs),
             "alias": alias,
             "reference": reference,
             "include_features": include_features,

@@ -1,7 +1,9 @@
 package dev.furrow.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;
+import dev.furrow.core.rows.Floats;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,5 +35,10 @@ public record ReadRequest(
 
   public ReadRequest withAsOf(long instant) {
     return new ReadRequest(entity, features, inputs, eventTime, instant);
+  }
+
+  @JsonProperty
+  @Nullable List<String> float32() {
+    return Floats.namesIn(inputs);
   }
 }

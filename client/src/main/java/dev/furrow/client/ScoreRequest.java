@@ -1,8 +1,11 @@
 package dev.furrow.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;
+import dev.furrow.core.rows.Floats;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -48,5 +51,10 @@ public record ScoreRequest(
   public ScoreRequest replaying(long instant) {
     return new ScoreRequest(
         model, entity, alias, inputs, reference, includeFeatures, instant, batch);
+  }
+
+  @JsonProperty
+  @Nullable List<String> float32() {
+    return Floats.namesIn(inputs);
   }
 }

@@ -37,6 +37,16 @@ public record Inputs(RowBatch rows, int row) {
    *     releases did
    */
   public static Inputs parse(Plan plan, @Nullable JsonNode json, boolean isReplay) {
+    return parse(plan, json, null, isReplay);
+  }
+
+  /**
+   * The same, from a caller that says which it held as 32-bit floats, since JSON hides that.
+   *
+   * @param float32 those inputs' names
+   */
+  public static Inputs parse(
+      Plan plan, @Nullable JsonNode json, @Nullable List<String> float32, boolean isReplay) {
     if (json != null && !json.isObject() && !json.isNull() && !json.isMissingNode()) {
       throw FurrowException.badInput("inputs must be an object");
     }
@@ -45,14 +55,14 @@ public record Inputs(RowBatch rows, int row) {
     }
     RowReader reader = plan.inputReaders.take();
     try {
-      return parse(plan, reader, json, isReplay);
+      return parse(plan, reader, json, float32, isReplay);
     } finally {
       plan.inputReaders.giveBack(reader);
     }
   }
 
   private static Inputs parse(
-      Plan plan, RowReader reader, @Nullable JsonNode json, boolean isReplay) {
+      Plan plan, RowReader reader, @Nullable JsonNode json, @Nullable List<String> float32, boolean isReplay) {
     reader.begin();
     cell(reader, ENTITY).number(0);
     cell(reader, TIME).instant(Instant.EPOCH);
@@ -63,6 +73,9 @@ public record Inputs(RowBatch rows, int row) {
             "inputs lacks '" + input.name() + "', a " + input.type() + "; null is allowed");
       }
       Cell cell = cell(reader, input.name());
+      if (!isReplay && float32 != null && float32.contains(input.name()) && value.isNumber()) {
+        cell.requireIntact(value.decimalValue().floatValue());
+      }
       if (!isReplay && value.isBigDecimal()) {
         // An event's rule goes by the spelling. The value is then given as a replay gives it.
         JsonRows.fill(cell, value.traverse(ObjectReadContext.empty()));

@@ -146,16 +146,7 @@ class FreshOrMarkedTest {
   void aHoldersGapExcusesNoFaultOfThePromotedVersion() {
     servedBatchView("gapped", NOW);
     String whole = servedBatchView("whole", NOW);
-    TimeRange earlier = new TimeRange(NOW - 3 * Times.DAY, NOW - 2 * Times.DAY);
-    publish(LoadRequest.load("gapped@v1", earlier), Payments.events(0, 1, earlier.from()));
-    String gap = client.get("/v1/gaps?target=gapped@v1").at("/gaps/0/id").asString();
-    client.post("/v1/gaps/" + gap + "/reopen", Map.of("reason", "the rows are lost"));
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(() -> client.score(ScoreRequest.of("gapped", EntityKey.of(2))))
-                    .hasMessageContaining("is not available"));
+    refuseUnknownKeyForAGap("gapped");
     Owner owner = new Owner(client);
     String sound =
         "features: ['%s']\nmodel: {kind: linear, weights: [1], missing: 0}".formatted(whole);
@@ -164,6 +155,30 @@ class FreshOrMarkedTest {
     assertThatThrownBy(() -> client.promote("gapped", Promotion.of(strict)))
         .hasMessageContaining("unknown_entity: refuse");
     owner.promote("gapped", sound);
+  }
+
+  @Test
+  void aKeyThatBothVersionsWouldRefuseDoesNotBlockThePromotionOffAGap() {
+    String strict = "features: ['%s']\nmodel: {kind: linear, weights: [1]}\nunknown_entity: refuse";
+    Owner owner = new Owner(client);
+    owner.promote("mistyped", strict.formatted(servedBatchView("mistyped", NOW)));
+    int sound = owner.registerApproved("mistyped", strict.formatted(servedBatchView("sound", NOW)));
+    refuseUnknownKeyForAGap("mistyped");
+
+    client.promote("mistyped", Promotion.of(sound));
+  }
+
+  private static void refuseUnknownKeyForAGap(String name) {
+    TimeRange earlier = new TimeRange(NOW - 3 * Times.DAY, NOW - 2 * Times.DAY);
+    publish(LoadRequest.load(name + "@v1", earlier), Payments.events(0, 1, earlier.from()));
+    String gap = client.get("/v1/gaps?target=" + name + "@v1").at("/gaps/0/id").asString();
+    client.post("/v1/gaps/" + gap + "/reopen", Map.of("reason", "the rows are lost"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> client.score(ScoreRequest.of(name, EntityKey.of(2))))
+                    .hasMessageContaining("is not available"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.furrow.acceptance.models;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Owner;
@@ -10,6 +11,7 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
+import dev.furrow.client.ReadRequest;
 import dev.furrow.client.Request;
 import dev.furrow.client.Rollback;
 import dev.furrow.client.Score;
@@ -101,12 +103,56 @@ class DecisionLogTest {
         Body.json(List.of(Map.of("borrower", 350, "at", Times.format(seen - 1), "amount", 912))));
     load.publish(new Load.Options(false, 1.0, false));
 
-    JsonNode rows = CLUSTER.cli().json("explain", decided.decisionId()).get("rows");
+    assertThat(laterAmounts(decided)).containsExactly(912);
+  }
 
-    assertThat(
-            rows.findValues("later").stream().flatMap(later -> later.findValues("amount").stream()))
-        .extracting(JsonNode::asInt)
-        .containsExactly(912);
+  @Test
+  void explainShowsTheOlderRowThatARetractionUncovers() {
+    owner.promote("uncovered", MODEL);
+    Map<String, ?> older = Map.of("borrower", 441, "at", "2024-01-01T03:00:00Z", "amount", 864);
+    Map<String, ?> seen = Map.of("borrower", 441, "at", "2024-01-01T05:00:00Z", "amount", 965);
+    client.write("limits@v1", Body.json(List.of(older, seen)));
+    Score decided = client.score(request("uncovered", 441, 8));
+    assertThat(laterAmounts(decided)).isEmpty();
+
+    client.write(
+        "limits@v1", Body.json(Map.of("borrower", 441, "at", seen.get("at"), "_deleted", true)));
+
+    assertThat(laterAmounts(decided)).containsExactly(864);
+  }
+
+  private static List<Integer> laterAmounts(Score decided) {
+    JsonNode rows = CLUSTER.cli().json("explain", decided.decisionId()).get("rows");
+    return rows.findValues("later").stream()
+        .flatMap(later -> later.findValues("amount").stream())
+        .filter(JsonNode::isNumber)
+        .map(JsonNode::asInt)
+        .toList();
+  }
+
+  @Test
+  void aFloatInputIsRefusedOnlyWhereItHasProbablyBeenRounded() {
+    owner.apply(
+        """
+        views:
+          - {name: asked, version: 1, team: cards, uses: {spent: "spend@v1:total"},
+             inputs: {debt: decimal(2), income: double}, features: {both: {expr: debt + income}}}
+        """);
+    owner.promote("floats", "features: ['asked@v1:both']\nmodel: {kind: linear, weights: [1]}");
+    Map<String, ?> rounded = Map.of("debt", 1234567.5f, "income", 0);
+    ScoreRequest score = ScoreRequest.of("floats", EntityKey.of(442));
+    ReadRequest read = ReadRequest.of(EntityKey.of(442), List.of("asked@v1:both"));
+
+    assertThatThrownBy(() -> client.score(score.withInputs(rounded)))
+        .hasMessageContainingAll("field 'debt'", "32-bit float");
+    assertThatThrownBy(() -> client.read(read.withInputs(rounded)))
+        .hasMessageContainingAll("field 'debt'", "32-bit float");
+    Score sound =
+        client.score(score.withInputs(Map.of("debt", 0.5f, "income", 2e8f, "unread", 2e8f)));
+    assertThat(sound.score()).isEqualTo(200_000_000.5);
+    assertThat(client.score(score.withInputs(rounded).replaying(sound.asOf())).score())
+        .as("a replay, as of what an earlier release answered")
+        .isEqualTo(1234567.5);
   }
 
   @Test

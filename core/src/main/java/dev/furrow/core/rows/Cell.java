@@ -132,7 +132,8 @@ public final class Cell {
     number(value);
   }
 
-  void requireIntact(float value) {
+  /** Only the check of {@link #float32}. */
+  public void requireIntact(float value) {
     requireIntact(value, Float.SIZE, Math.ulp(value));
   }
 

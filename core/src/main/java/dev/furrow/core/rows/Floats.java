@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The largest 32-bit float of each column of some JSON rows. JSON hides that a number was one, and
@@ -43,6 +44,15 @@ public final class Floats {
       }
     }
     return list.toString();
+  }
+
+  /** What a request's field {@code float32} lists, or null if no input is a float. */
+  public static @Nullable List<String> namesIn(@Nullable Map<String, ?> inputs) {
+    List<String> names =
+        inputs == null
+            ? List.of()
+            : inputs.keySet().stream().filter(name -> inputs.get(name) instanceof Float).toList();
+    return names.isEmpty() ? null : names;
   }
 
   /** Refuses an entry of such a list as a file's float would be refused. */

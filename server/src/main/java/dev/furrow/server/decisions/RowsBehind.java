@@ -16,13 +16,15 @@ import dev.furrow.store.Sight;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's rows behind a decision. Each list holds the newest of its rows, oldest first.
  *
  * @param seen a source's events in the manifest's widest window, or a stored view's latest row,
  *     each with its standing today
- * @param later late rows and corrections for the same span, which the decision could not see
+ * @param later late rows and corrections for the same span, which the decision could not see,
+ *     and the older row of a stored view that counts in place of the one that it saw
  */
 record RowsBehind(
     String target,
@@ -84,6 +86,8 @@ record RowsBehind(
     Tail seen = new Tail(table, limit, maxBytes);
     Sight served = Sight.at(then, catalog::loadStates);
     Sight today = Sight.at(now, catalog::loadStates);
+    RowVersion latest = stored ? store.latest(table.id(), decision.entity(), then, served) : null;
+    RowVersion corrected = stored ? store.latest(table.id(), decision.entity(), then, today) : null;
     if (!stored) {
       store.history(
           table.id(),
@@ -96,12 +100,10 @@ record RowsBehind(
             }
             return true;
           });
-    } else if (store.latest(table.id(), decision.entity(), then, served)
-        instanceof RowVersion row) {
-      seen.add(row);
+    } else if (latest != null) {
+      seen.add(latest);
       // The row that corrects it may be dated before it.
-      RowVersion corrected = store.latest(table.id(), decision.entity(), then, today);
-      long first = Math.min(row.eventTime(), requireNonNullElse(corrected, row).eventTime());
+      long first = Math.min(latest.eventTime(), requireNonNullElse(corrected, latest).eventTime());
       span = new TimeRange(first, span.to());
     }
     Standings standings = Standings.of(store, table, decision.entity(), now, today);
@@ -112,7 +114,8 @@ record RowsBehind(
         span,
         today,
         row -> {
-          if (row.acceptedAt() > then) {
+          // A retraction or a revert may uncover a row that was there all along.
+          if (row.acceptedAt() > then || (isSame(row, corrected) && !isSame(row, latest))) {
             later.add(standings.mend(row));
           } else {
             seen.rows.replace(Key.of(row), standings.mend(row));
@@ -120,6 +123,10 @@ record RowsBehind(
           return true;
         });
     return new RowsBehind(table.name(), seen.count, seen.shown(), later.count, later.shown());
+  }
+
+  private static boolean isSame(RowVersion row, @Nullable RowVersion other) {
+    return other != null && Key.of(row).equals(Key.of(other));
   }
 
   private static long firstInstant(Catalog catalog, List<FeatureRef> refs, Table table, long time) {

@@ -70,18 +70,13 @@ record Assessment(
 
   Answer make(Evaluator evaluator) {
     ScoreRequest request = question.request();
-    Inputs inputs = Inputs.parse(model.plan(), request.inputs(), request.isReplay());
+    Inputs inputs = Inputs.parse(model.plan(), request.inputs(), request.float32(), request.isReplay());
     // A node that is behind needs its time for catching up.
     requireWithinLag();
     Values values =
         evaluator.read(model.plan(), catalog, store, request.entity(), asOf, asOf, inputs);
     requireAvailable(values);
-    boolean known = evaluator.knows(model.plan(), catalog, store, request.entity(), asOf);
-    if (!known && version.spec().unknownEntity() == ModelSpec.UnknownEntity.REFUSE) {
-      throw FurrowException.refused(
-          "no table has a row of this entity at %s, and %s has `unknown_entity: refuse`; check the key"
-              .formatted(Times.format(asOf), question.model()));
-    }
+    boolean known = knows(evaluator);
     Double score = model.scorer() == null ? null : finite(model.scorer().score(values));
     // Again, so that a pause during the evaluation counts as lag.
     long lag = Math.max(requireWithinLag(), feeds.late());
@@ -93,6 +88,25 @@ record Assessment(
     Decision decision =
         question.answered(asOf, outcome, version, score, lag / Times.MILLISECOND, !known);
     return new Answer(decision, ScoreWriter.write(question, decision, degraded, model, values));
+  }
+
+  /** Throws if the version would refuse this key even with no lag and no gap. */
+  void requireAcceptedKey(Evaluator evaluator) {
+    evaluator.read(
+        model.plan(), catalog, store, question.request().entity(), asOf, asOf, Inputs.NONE);
+    knows(evaluator);
+  }
+
+  /** Follows a read. Throws rather than say no, if the version refuses unknown keys. */
+  private boolean knows(Evaluator evaluator) {
+    boolean known =
+        evaluator.knows(model.plan(), catalog, store, question.request().entity(), asOf);
+    if (!known && version.spec().unknownEntity() == ModelSpec.UnknownEntity.REFUSE) {
+      throw FurrowException.refused(
+          "no table has a row of this entity at %s, and %s has `unknown_entity: refuse`; check the key"
+              .formatted(Times.format(asOf), question.model()));
+    }
+    return known;
   }
 
   /** Throws if the streams' lag or a gap would refuse any entity of this shard. */

@@ -41,7 +41,8 @@ public final class Reading {
       List<String> features,
       @Micros long eventTime,
       @Micros long asOf,
-      @Nullable JsonNode inputs) {
+      @Nullable JsonNode inputs,
+      @Nullable List<String> float32) {
     public Query {
       Bodies.required(entity, "entity");
       if (Bodies.required(features, "features").isEmpty()) {
@@ -157,7 +158,7 @@ public final class Reading {
             features ->
                 Plan.compileWithTimes(
                     node.catalog(), features.stream().map(FeatureRef::parse).toList()));
-    Inputs inputs = Inputs.parse(plan, query.inputs(), query.asOf() != Times.NEVER);
+    Inputs inputs = Inputs.parse(plan, query.inputs(), query.float32(), query.asOf() != Times.NEVER);
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);
     Long lag =

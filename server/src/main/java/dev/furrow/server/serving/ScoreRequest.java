@@ -23,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  *     loses the record. Off by default, since the p50 is then 20.2 ms against 1.0. Turn it on where
  *     every decision must be explainable. See journal/decision-log.md.
  * @param batch whether it is part of a job, and so no live traffic
+ * @param float32 the inputs that the caller held as 32-bit floats
  */
 public record ScoreRequest(
     EntityKey entity,
@@ -32,7 +33,8 @@ public record ScoreRequest(
     boolean includeFeatures,
     @Micros long asOf,
     boolean durable,
-    boolean batch) {
+    boolean batch,
+    @Nullable List<String> float32) {
   private static final int MAX_TEXT_LENGTH = 256;
 
   /**
@@ -65,13 +67,13 @@ public record ScoreRequest(
       boolean includeFeatures,
       long asOf,
       boolean durable) {
-    this(entity, alias, inputs, reference, includeFeatures, asOf, durable, false);
+    this(entity, alias, inputs, reference, includeFeatures, asOf, durable, false, null);
   }
 
   /** The same as one of a call's rows, which are a batch if there are several. */
   public ScoreRequest among(int rows) {
     return new ScoreRequest(
-        entity, alias, inputs, reference, includeFeatures, asOf, durable, rows > 1);
+        entity, alias, inputs, reference, includeFeatures, asOf, durable, rows > 1, float32);
   }
 
   /** Reads a body. One that is not plainly right goes to Jackson, which can say what is wrong. */

@@ -305,6 +305,12 @@ final class Stage {
     boolean tried = scene.target().loading().isDone();
     Refusal target = refusal(scene.target(), one.store, one.question, Assessment::make);
     Refusal holder = refusal(scene.holder(), one.store, one.question, Assessment::make);
+    if (holder != null && holder.passes() && target != null && !target.passes()) {
+      // Lag or a gap comes first, and may hide that the holder would not take this key either.
+      Refusal ofKey =
+          refusal(scene.holder(), one.store, one.question, Assessment::requireAcceptedKey);
+      holder = ofKey != null && !ofKey.passes() ? ofKey : holder;
+    }
     one.take = new Take(null, one.take.way(), one.call.time(), tried, holder, target);
     if (tried && THREADS.getCurrentThreadCpuTime() - began > COSTLY.toNanos()) {
       costly.put(key, one.take);
