@@ -30,6 +30,7 @@ final class CsvColumns implements UntypedColumns {
   private final int[] named;
   private final int key;
   private final Nulls nulls;
+  private final Numerals numerals;
   private final List<DecimalMark> marks = new ArrayList<>();
   private final SequencedMap<String, ValueKind> own = new LinkedHashMap<>();
 
@@ -50,6 +51,7 @@ final class CsvColumns implements UntypedColumns {
     List<String> header = layout.header();
     named = IntStream.range(0, header.size()).filter(i -> !header.get(i).isEmpty()).toArray();
     key = ColumnNames.find(header, schema.entityColumn());
+    numerals = new Numerals(stated, layout.separator());
     findKinds(stated);
     for (Binding.Column column : binding.columns()) {
       int field = schema.indexOf(column.cell().name());
@@ -141,6 +143,10 @@ final class CsvColumns implements UntypedColumns {
     }
   }
 
+  private String keyOf(String text) {
+    return EntityKey.of(numerals.normalizeKey(text)).text();
+  }
+
   private interface ValueAction {
     void accept(int column, @Nullable String text);
   }
@@ -154,7 +160,7 @@ final class CsvColumns implements UntypedColumns {
             if (text.isEmpty() || nulls.hasText(text)) {
               action.accept(column, null);
             } else {
-              action.accept(column, named[column] == key ? EntityKey.of(text).text() : text);
+              action.accept(column, named[column] == key ? keyOf(text) : text);
             }
           }
         }

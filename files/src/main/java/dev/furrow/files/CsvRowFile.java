@@ -50,6 +50,9 @@ final class CsvRowFile extends RowFile {
   private String prepare(String text, Cell cell) {
     try {
       records.requireDecoded(text);
+      if (cell.holdsKey()) {
+        return numerals.normalizeKey(text);
+      }
       return cell.holdsNumber() ? numerals.normalize(text) : text;
     } catch (FurrowException e) {
       throw cell.refusal(e.getMessage());

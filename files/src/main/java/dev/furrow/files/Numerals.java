@@ -1,6 +1,7 @@
 package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the numbers of one CSV file, which has one decimal mark throughout. */
@@ -8,7 +9,10 @@ final class Numerals {
   private static final String OPTION =
       "say which with --decimal-mark point or --decimal-mark comma";
 
+  private static final Pattern WHOLE_WITH_COMMA = Pattern.compile("-?(0|[1-9]\\d*),0+");
+
   private final @Nullable DecimalMark mark;
+  private final char separator;
   private final boolean pointIsSafe;
 
   /**
@@ -17,6 +21,7 @@ final class Numerals {
    */
   Numerals(@Nullable DecimalMark mark, char separator) {
     this.mark = mark;
+    this.separator = separator;
     pointIsSafe = mark == DecimalMark.POINT || (mark == null && separator != ';');
   }
 
@@ -42,6 +47,18 @@ final class Numerals {
                   OPTION));
     }
     return number == null ? text : number;
+  }
+
+  /** Under a decimal comma, the key 7,0 is 7.0, and so 7. Under a point it is a code. */
+  String normalizeKey(String text) {
+    if (text.indexOf(',') < 0 || !WHOLE_WITH_COMMA.matcher(text).matches()) {
+      return text;
+    }
+    if (mark == null && separator != ',') {
+      throw FurrowException.badInput(
+          "'%s' could be a whole number or a code; %s".formatted(text, OPTION));
+    }
+    return mark == DecimalMark.COMMA ? text.replace(',', '.') : text;
   }
 
   /** How NumPy, Spark and R write a missing number. */

@@ -162,6 +162,15 @@ class LabelColumnsTest {
   }
 
   @Test
+  void aWholeKeyMayHaveADecimalComma() throws IOException {
+    write("a.csv", "borrower_id;event_time\n", "%s;" + AT + "\n", "7,0 8,0");
+    assertThatThrownBy(() -> column("borrower_id")).hasMessageContaining("--decimal-mark");
+
+    options = new CsvOptions(null, DecimalMark.COMMA, Set.of());
+    assertThat(column("borrower_id")).isEqualTo("7 8");
+  }
+
+  @Test
   void csvNeverChangesAKey() throws IOException {
     write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", "+420777000111");
     assertThatThrownBy(() -> new TrainingFile(labels(), dir.resolve("out.csv"), List.of()))

@@ -51,6 +51,7 @@ class TextFilesTest {
         CSV.replace("1234.50", "\"1,234.50\""),
         CSV.replace("1234.50", "123.450E+01").replace("3.10", "3.100E+00"),
         SEMICOLONS.replace('.', ','),
+        SEMICOLONS.replace("1;7;", "1.0;7.00;").replace('.', ','),
         SEMICOLONS.replace("1234.50", "1.234,50").replace("3.10", "3,10"),
         SEMICOLONS.replace("1234.50", "1\u00A0234,5").replace("3.10", "3,1"));
   }
@@ -152,6 +153,16 @@ class TextFilesTest {
     bytes[lastStart]++;
     Files.write(file, bytes);
     assertThatThrownBy(() -> Samples.read(file)).hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aKeyWithACommaIsNotGuessedAt() throws IOException {
+    String rows = SEMICOLONS.replace("1;7;", "1;7,0;");
+    assertThat(Samples.read(write("points.csv", rows)).getFirst()).startsWith("7,0 ");
+
+    Path unclear = write("unclear.csv", rows.replace(".50", "").replace(".10", ""));
+    assertThatThrownBy(() -> Samples.read(unclear))
+        .hasMessageContainingAll("'7,0'", "--decimal-mark");
   }
 
   private Path write(String name, String text) throws IOException {

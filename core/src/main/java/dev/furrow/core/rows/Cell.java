@@ -49,6 +49,11 @@ public final class Cell {
         && twin == null;
   }
 
+  /** Whether it fills the entity or the id. */
+  public boolean holdsKey() {
+    return converter instanceof Converter.Key || (twin != null && twin.holdsKey());
+  }
+
   public boolean holdsDouble() {
     return converter instanceof Converter.Real;
   }
