@@ -12,7 +12,7 @@
 
 **Test.** `HttpIngestTest.aFloatIsRefusedOnlyWhereItHasProbablyBeenRounded`.
 
-**Cost and limits.** The list holds 4,096 characters, about 200 columns; beyond that, those with the smallest floats go unchecked. An older node ignores it.
+**Cost and limits.** The list holds 4,096 characters, about 200 columns; beyond that, those with the smallest floats go unchecked (`BodyTest.everyFloatOfAWideRowIsListed` is expected to fail). An older node ignores it.
 
 **A flaw in the fix.** A second tester (a model) found that a score's or a read's input of `123456789f` still counted as 123456790. So did Python's `np.float32`, though training refuses such a label column.
 Both clients now name those inputs in the request's `float32`, and the node checks them by their types. A replay is exempt, so that it still answers.

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.testing.KnownBug;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +25,18 @@ class BodyTest {
   @Test
   void aRecordsNullIsSentAsANull() {
     assertThat(json(new Payment(7, null))).isEqualTo("[{\"borrower_id\":7,\"amount\":null}]");
+  }
+
+  /** The node checks only the floats that the media type lists. */
+  @Test
+  @KnownBug(failsWith = "a rounded key among many larger floats")
+  void everyFloatOfAWideRowIsListed() {
+    Map<String, Float> row = new HashMap<>(Map.of("borrower_id", 1.2345679E8f));
+    IntStream.range(0, 300).forEach(i -> row.put("column_" + i, 1e9f));
+
+    assertThat(Body.json(row).contentType())
+        .as("a rounded key among many larger floats")
+        .contains("borrower_id");
   }
 
   @Test

@@ -62,7 +62,11 @@ public record Inputs(RowBatch rows, int row) {
   }
 
   private static Inputs parse(
-      Plan plan, RowReader reader, @Nullable JsonNode json, @Nullable List<String> float32, boolean isReplay) {
+      Plan plan,
+      RowReader reader,
+      @Nullable JsonNode json,
+      @Nullable List<String> float32,
+      boolean isReplay) {
     reader.begin();
     cell(reader, ENTITY).number(0);
     cell(reader, TIME).instant(Instant.EPOCH);

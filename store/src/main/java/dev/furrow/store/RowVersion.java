@@ -39,6 +39,16 @@ public record RowVersion(
     return new RowVersion(entity, eventTime, id, acceptedAt, loadId, retraction, other, values);
   }
 
+  /** Without trailing nulls, of which two reads of one row may have different numbers. */
+  public RowVersion trimmed() {
+    int size = values.size();
+    while (size > 0 && values.get(size - 1) == null) {
+      size--;
+    }
+    return new RowVersion(
+        entity, eventTime, id, acceptedAt, loadId, retraction, standing, values.subList(0, size));
+  }
+
   /** A field's value, or null. */
   public @Nullable Object value(int field) {
     return field < values.size() ? values.get(field) : null;

@@ -121,6 +121,35 @@ class DecisionLogTest {
     assertThat(laterAmounts(decided)).containsExactly(864);
   }
 
+  @Test
+  void theServedRowStaysCurrentOnceItsViewHasAnotherField() {
+    String view =
+        "views: [{name: widened, version: 1, team: cards, entity: borrower, time: at, features: {%s}}]";
+    long day = Times.wallClock() - 2 * Times.DAY;
+    owner.apply(view.formatted("a: long"));
+    loadDay("widened@v1", day, Map.of("borrower", 1, "at", Times.format(day), "a", 1));
+    owner.apply(view.formatted("a: long, b: long"));
+    long before = day - Times.DAY;
+    long loaded =
+        loadDay(
+            "widened@v1",
+            before,
+            Map.of("borrower", 1, "at", Times.format(before), "a", 2, "b", 7));
+
+    JsonNode history =
+        client.post(
+            "/v1/history",
+            Map.of("entity", 1, "target", "widened@v1", "as_of", Times.format(loaded)));
+
+    assertThat(history.findValuesAsString("standing")).containsExactly("current", "current");
+  }
+
+  private static long loadDay(String target, long day, Map<String, ?> row) {
+    Load load = client.begin(LoadRequest.load(target, new TimeRange(day, day + Times.DAY)));
+    load.stage(Body.json(row));
+    return load.publish().acceptedAt();
+  }
+
   private static List<Integer> laterAmounts(Score decided) {
     JsonNode rows = CLUSTER.cli().json("explain", decided.decisionId()).get("rows");
     return rows.findValues("later").stream()

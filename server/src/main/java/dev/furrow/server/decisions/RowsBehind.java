@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seen a source's events in the manifest's widest window, or a stored view's latest row,
  *     each with its standing today
- * @param later late rows and corrections for the same span, which the decision could not see,
- *     and the older row of a stored view that counts in place of the one that it saw
+ * @param later late rows and corrections for the same span, which the decision could not see, and
+ *     the older row of a stored view that counts in place of the one that it saw
  */
 record RowsBehind(
     String target,

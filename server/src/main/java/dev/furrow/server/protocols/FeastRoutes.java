@@ -103,7 +103,8 @@ public final class FeastRoutes {
         asked.size(),
         row ->
             reading.readFresh(
-                new Reading.Query(keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row, null)),
+                new Reading.Query(
+                    keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row, null)),
         readings ->
             FeastAnswer.ofReadings(
                 entity, rows, names, i -> !refs.contains(asked.get(i)), readings));

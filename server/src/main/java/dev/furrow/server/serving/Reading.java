@@ -158,7 +158,8 @@ public final class Reading {
             features ->
                 Plan.compileWithTimes(
                     node.catalog(), features.stream().map(FeatureRef::parse).toList()));
-    Inputs inputs = Inputs.parse(plan, query.inputs(), query.float32(), query.asOf() != Times.NEVER);
+    Inputs inputs =
+        Inputs.parse(plan, query.inputs(), query.float32(), query.asOf() != Times.NEVER);
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);
     Long lag =

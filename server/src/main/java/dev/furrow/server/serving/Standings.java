@@ -26,7 +26,7 @@ public record Standings(@Nullable RowVersion served, long time) {
     if (served == null || row.eventTime() < served.eventTime() || row.eventTime() > time) {
       return row;
     }
-    if (row.equals(served)) {
+    if (row.trimmed().equals(served.trimmed())) {
       return row.with(Standing.CURRENT);
     }
     if (row.standing() != Standing.CURRENT) {
