@@ -1,14 +1,18 @@
-# A lost copy was not rebuilt while its learner's disk was full
+# A new copy waited for a node that had no room for it
 
-**Found by** a model, by reading. An engineer (a model) showed it on five real nodes.
+**Found by** a tester (a model), on five real nodes. An engineer (a model) showed the same with a disk that was quite full.
 
-**How it showed.** One node's disk was full and another was lost. Two shards called the full node for their third copy, and had two for as long as it was full, though sound nodes were free.
+**How it showed.** A node had 200 MB free, and its own copies were current. Two others died. The shards that called it took no writes 73 s later, beside a sound spare.
+After one loss, two shards stayed at two copies for as long as it had no room.
 
-**Cause.** Only a shard that was being re-formed [looked at a node's health](bug-342-waiting-for-a-full-disk.md). An ordinary move chose the emptiest node, and waited for its learner unless that was leaving.
+**Cause.** [The fix for a full disk](bug-342-waiting-for-a-full-disk.md) looked for a node with no healthy copy. But a node refuses a store that would fill its disk, and so stays healthy.
+An ordinary move ignored health altogether, and waited for its learner unless that was leaving.
 
-**Fix.** A node is failing if none of its copies is healthy and one of them is a follower. It is given no copy, and its learners are dropped while the primary is current.
-Ailing alone would not do: a new node looks so while it builds its first copies, and would never finish one.
+**Fix.** A copy's report now tells `failing` from being built. A shard that is being re-formed does not count on a failing learner. In an ordinary move, another node takes its place if one would do,
+and the shard remembers for a minute who failed, lest two such nodes take turns.
 
-**Test.** `ZonesTest.aLostCopyIsRebuiltPastANodeWithAFullDisk` failed before, in both cases.
+**Failed attempt.** At first, nodes with no healthy copy were given no more. That cured only the full disk.
 
-**Cost.** An emptied node takes no further shard until one of its own is restored. A full node that follows no shard can't be told from one that is copying, and is waited for until it has room or is drained.
+**Test.** `ZonesTest.shardsPassOverNodesThatHaveNoRoomForAnotherCopy` and `aLostCopyIsRebuiltPastANodeWithAFullDisk` failed before.
+
+**Cost.** A third value for one byte of the heartbeat, which an earlier release reads as unhealthy. A learner whose source failed once may be replaced too.

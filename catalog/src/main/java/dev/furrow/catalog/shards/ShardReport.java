@@ -11,6 +11,7 @@ package dev.furrow.catalog.shards;
  * @param lagMillis how long the oldest accepted entry that it has not applied has been waiting
  * @param healthy false while the node's log is failing, the copy is being rebuilt, or other nodes'
  *     writes don't reach it
+ * @param failing whether it is unhealthy because its log or its store fails, as for lack of room
  */
 public record ShardReport(
     int shard,
@@ -19,9 +20,10 @@ public record ShardReport(
     long timesSyncedThrough,
     long heldThrough,
     long lagMillis,
-    boolean healthy) {
+    boolean healthy,
+    boolean failing) {
   public ShardReport unhealthy() {
     return new ShardReport(
-        shard, epoch, durablePosition, timesSyncedThrough, heldThrough, lagMillis, false);
+        shard, epoch, durablePosition, timesSyncedThrough, heldThrough, lagMillis, false, failing);
   }
 }

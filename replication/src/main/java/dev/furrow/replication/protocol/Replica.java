@@ -227,8 +227,7 @@ final class Replica {
     if (placement == null || !(applier.isOpen() || applier.isFailing())) {
       return null;
     }
-    boolean troubled =
-        applier.isFailing() || applier.isRestoring() || environment.journal().isFailing();
+    boolean failing = applier.isFailing() || environment.journal().isFailing();
     return new ShardReport(
         shard,
         epoch.epoch(),
@@ -236,7 +235,8 @@ final class Replica {
         log.timesSynced(),
         Math.min(log.synced(), log.timesSynced()),
         accepted == null ? 0 : applier.lagBehind(accepted) / Times.MILLISECOND,
-        !troubled && (leadership == null || !leadership.isCutOff()));
+        !failing && !applier.isRestoring() && (leadership == null || !leadership.isCutOff()),
+        failing);
   }
 
   @Nullable CopyStatus status() {

@@ -28,7 +28,7 @@ public final class Reports {
         return report;
       }
     }
-    return new ShardReport(placement.shard(), placement.epochNumber(), 0, 0, 0, 0, true);
+    return new ShardReport(placement.shard(), placement.epochNumber(), 0, 0, 0, 0, true, false);
   }
 
   public ShardProgress progress(ShardPlacement placement) {

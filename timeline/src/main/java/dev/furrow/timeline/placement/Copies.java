@@ -12,10 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -36,7 +34,6 @@ final class Copies {
   private final Predicate<String> keepsItsCopies;
   private final Tally load = new Tally();
   private final Tally incoming = new Tally();
-  private final Set<String> followers = new HashSet<>();
   private final Map<Integer, List<String>> plannedMembers = new HashMap<>();
 
   /** Nodes that can take a copy now, emptiest first. */
@@ -48,10 +45,7 @@ final class Copies {
     this.catalog = catalog;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
-    for (ShardPlacement placement : catalog.placements()) {
-      placement.members().forEach(load::add);
-      followers.addAll(without(placement.members(), placement.primary()));
-    }
+    catalog.placements().forEach(placement -> placement.members().forEach(load::add));
     for (ShardPlacement placement : catalog.placements()) {
       if (hasSource(placement)) {
         placement.learners().forEach(learner -> plan(placement, learner));
@@ -85,7 +79,7 @@ final class Copies {
   }
 
   /** A node whose joining would improve the shard's placement. It then counts as on its way. */
-  @Nullable String recruit(ShardPlacement placement) {
+  @Nullable String recruit(ShardPlacement placement, Predicate<String> mayTry) {
     List<String> members = placement.members();
     boolean wanting =
         members.size() < catalog.cluster().copies()
@@ -103,7 +97,7 @@ final class Copies {
         break;
       }
       int shared = sharing(node, staying);
-      if (shared < fewestShared && !placement.hosts(node) && improves(placement, node)) {
+      if (shared < fewestShared && !placement.hosts(node) && mayTry.test(node) && improves(placement, node)) {
         chosen = node;
         fewestShared = shared;
       }
@@ -136,7 +130,12 @@ final class Copies {
   }
 
   private boolean isAilingLearner(String node, ShardPlacement placement) {
-    return placement.learners().contains(node) && roster.isAiling(node);
+    return placement.learners().contains(node) && isAiling(node, placement);
+  }
+
+  /** A node may have room for the copies that it has, and none for this one. */
+  boolean isAiling(String node, ShardPlacement placement) {
+    return roster.isAiling(node) || roster.isFailing(node, placement.shard());
   }
 
   /** The nodes that could take a copy of the shard, however busy or lately heard of. */
@@ -218,7 +217,7 @@ final class Copies {
         .orElseThrow();
   }
 
-  private static List<String> without(List<String> nodes, @Nullable String out) {
+  private static List<String> without(List<String> nodes, String out) {
     return nodes.stream().filter(node -> !node.equals(out)).toList();
   }
 
@@ -245,17 +244,9 @@ final class Copies {
   }
 
   private void offer(String node) {
-    if (roster.isSettled(node)
-        && !isLeaving(node)
-        && !isFailing(node)
-        && incoming.of(node) < MAX_INCOMING) {
+    if (roster.isSettled(node) && !isLeaving(node) && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
-  }
-
-  /** Ailing by its own fault: a learner is unhealthy while it copies, a primary if others fail. */
-  boolean isFailing(String node) {
-    return followers.contains(node) && roster.isAiling(node);
   }
 
   /** How many of the others are in the node's zone. */

@@ -48,9 +48,13 @@ public final class Placer {
   /** Nothing tells when the links are mended, and balancing before then stops writes again. */
   private static final Duration BRIDGE_FOR = Duration.ofHours(1);
 
+  /** How long a learner that failed is not tried again in another's place. */
+  private static final Duration RETRY_LEARNER_AFTER = Duration.ofMinutes(1);
+
   /** What is remembered of a shard between calls. */
   private static final class Watch {
     final Stall stall = new Stall();
+    final Map<String, Duration> learnerFailedAt = new HashMap<>();
     int epoch = -1;
     Duration epochSince = Duration.ZERO;
     Duration patience = FIRST_PATIENCE;
@@ -273,7 +277,7 @@ public final class Placer {
     }
 
     private @Nullable PlacementStep startMove(ShardPlacement placement) {
-      String learner = copies().recruit(placement);
+      String learner = copies().recruit(placement, _ -> true);
       return learner == null ? null : setLearners(placement, List.of(learner));
     }
 
@@ -281,12 +285,12 @@ public final class Placer {
       int shard = placement.shard();
       String learner = placement.learners().getLast();
       // A member may have begun to leave since this move began, and its place comes first.
-      boolean isDetour = copies().isDetour(placement, learner) && !isBridge(learner);
-      boolean givesWay =
-          (isDetour || copies().isFailing(learner))
-              && primaries.isCurrent(epoch.primary(), shard, watch.caughtUpAt);
-      if (givesWay || copies().isLeaving(learner)) {
+      boolean givesWay = !isBridge(learner) && primaries.isCurrent(epoch.primary(), shard, watch.caughtUpAt);
+      if ((givesWay && copies().isDetour(placement, learner)) || copies().isLeaving(learner)) {
         return setLearners(placement, List.of());
+      }
+      if (givesWay && roster.isFailing(learner, shard)) {
+        return replaceLearner(placement, learner, watch);
       }
       List<String> members = copies().membersAfterMove(placement);
       // A swap must not leave the shard without a majority that can take writes. A primary whose
@@ -301,6 +305,15 @@ public final class Placer {
       }
       boolean stays = members.contains(epoch.primary());
       return newEpoch(placement, stays ? epoch.primary() : primaries.best(shard, members), members);
+    }
+
+    /** The one that fails keeps trying until another node can take its place. */
+    private @Nullable PlacementStep replaceLearner(ShardPlacement placement, String failing, Watch watch) {
+      Map<String, Duration> failedAt = watch.learnerFailedAt;
+      failedAt.put(failing, roster.now());
+      failedAt.values().removeIf(at -> roster.now().minus(at).compareTo(RETRY_LEARNER_AFTER) > 0);
+      String other = copies().recruit(placement, node -> !failedAt.containsKey(node));
+      return other == null ? null : setLearners(placement, List.of(other));
     }
 
     private @Nullable PlacementStep release(ShardPlacement placement, Epoch epoch) {

@@ -133,7 +133,7 @@ final class Reformation {
   }
 
   private boolean isSound(String node) {
-    return whole.containsKey(node) || !roster.isAiling(node);
+    return whole.containsKey(node) || !copies.isAiling(node, placement);
   }
 
   private List<String> hopeful() {

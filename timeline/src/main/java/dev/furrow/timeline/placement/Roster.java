@@ -122,6 +122,11 @@ public final class Roster {
     return !reports.isEmpty() && reports.stream().noneMatch(ShardReport::healthy);
   }
 
+  /** Whether its copy of that shard fails, as when there is no room for it. */
+  public boolean isFailing(String node, int shard) {
+    return report(node, shard) instanceof ShardReport report && report.failing();
+  }
+
   /** 0 if the node has not been heard. */
   public long processId(String node) {
     return entry(node).processId;

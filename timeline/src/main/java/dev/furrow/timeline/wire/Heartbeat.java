@@ -33,6 +33,11 @@ public record Heartbeat(
     List<ShardReport> reports,
     @Nullable Arrival arrival) {
 
+  private static final int HEALTHY = 1;
+
+  /** An earlier release reads this as merely unhealthy. */
+  private static final int FAILING = 2;
+
   /** The entry of this time came {@code microsAgo}, by the node's steady clock. */
   public record Arrival(long time, long microsAgo) {}
 
@@ -45,7 +50,7 @@ public record Heartbeat(
     for (ShardReport report : reports) {
       out.varint(report.shard()).varint(report.epoch()).varint(report.durablePosition());
       out.varint(report.timesSyncedThrough()).varint(report.heldThrough());
-      out.varint(report.lagMillis()).int8(report.healthy() ? 1 : 0);
+      out.varint(report.lagMillis()).int8(report.healthy() ? HEALTHY : report.failing() ? FAILING : 0);
     }
     if (arrival != null) {
       out.int64(arrival.time()).int64(arrival.microsAgo());
@@ -73,16 +78,19 @@ public record Heartbeat(
   private static List<ShardReport> readReports(Bytes.Reader in) {
     List<ShardReport> reports = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
-      reports.add(
-          new ShardReport(
-              in.count(),
-              in.count(),
-              in.varint(),
-              in.varint(),
-              in.varint(),
-              in.varint(),
-              in.int8() == 1));
+      reports.add(readReport(in));
     }
     return reports;
+  }
+
+  private static ShardReport readReport(Bytes.Reader in) {
+    int shard = in.count();
+    int epoch = in.count();
+    long durable = in.varint();
+    long timesSynced = in.varint();
+    long held = in.varint();
+    long lag = in.varint();
+    int health = in.int8();
+    return new ShardReport(shard, epoch, durable, timesSynced, held, lag, health == HEALTHY, health == FAILING);
   }
 }

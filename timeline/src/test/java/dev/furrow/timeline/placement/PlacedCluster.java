@@ -34,6 +34,9 @@ final class PlacedCluster {
 
   final Set<String> unhealthy = new HashSet<>();
 
+  /** Nodes whose copies are healthy, but that have no room for another. */
+  final Set<String> cramped = new HashSet<>();
+
   /** Nodes whose copies hold only this much. */
   final Map<String, Long> holdsOnly = new HashMap<>();
 
@@ -136,7 +139,9 @@ final class PlacedCluster {
         .filter(placement -> placement.hosts(node))
         .map(
             p -> {
-              long held = hasSource(p) ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
+              boolean noRoom = cramped.contains(node) && p.learners().contains(node);
+              boolean failing = noRoom || unhealthy.contains(node);
+              long held = hasSource(p) && !noRoom ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
               boolean cutOff = node.equals(p.primary()) && !takesWrites(p);
               return new ShardReport(
                   p.shard(),
@@ -145,7 +150,8 @@ final class PlacedCluster {
                   held,
                   held,
                   lags.getOrDefault(node, 0L),
-                  !unhealthy.contains(node) && !cutOff);
+                  !failing && !cutOff,
+ failing);
             })
         .toList();
   }

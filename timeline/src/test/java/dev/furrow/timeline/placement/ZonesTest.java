@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,8 +150,21 @@ class ZonesTest {
 
     assertThat(cluster.placements())
         .filteredOn(p -> others.contains(p.shard()))
-        .allMatch(p -> !p.hosts("n5") && cluster.running().containsAll(p.hosts()));
+        .allMatch(p -> cluster.running().containsAll(p.members()));
     assertThat(cluster.isAtRest()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n2", "n1 n2 n4 n7"})
+  void shardsPassOverNodesThatHaveNoRoomForAnotherCopy(String lost) {
+    var cluster = watched(12, 3, 3, "cramped");
+    cluster.cramped.addAll(List.of("n5", "n8"));
+    Stream.of(lost.split(" ", -1)).forEach(cluster::kill);
+
+    cluster.run(PlacedCluster.REPLACE_AFTER.minusSeconds(1));
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+    cluster.run(ofSeconds(60));
+    assertThat(cluster.placements()).allMatch(p -> cluster.running().containsAll(p.members()));
   }
 
   private static List<Integer> shardsWithout(String node, PlacedCluster cluster) {
