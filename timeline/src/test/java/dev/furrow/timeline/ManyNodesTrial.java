@@ -177,7 +177,8 @@ final class ManyNodesTrial {
             }
             long durable = leads ? held + 1 : 0;
             reports.add(
-                new ShardReport(shard, placement.epochNumber(), durable, held, held, 0, true, false));
+                new ShardReport(
+                    shard, placement.epochNumber(), durable, held, held, 0, true, false));
           });
       var heartbeat =
           new Heartbeat(

@@ -57,7 +57,8 @@ final class PretendShards {
               int shard = placement.shard();
               long held = position(shard);
               long durable = leads(shard) ? Math.max(held, written.getOrDefault(shard, 0L)) : 0;
-              return new ShardReport(shard, placement.epochNumber(), durable, held, held, 0, true, false);
+              return new ShardReport(
+                  shard, placement.epochNumber(), durable, held, held, 0, true, false);
             })
         .toList();
   }

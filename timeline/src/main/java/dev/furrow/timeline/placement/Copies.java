@@ -97,7 +97,10 @@ final class Copies {
         break;
       }
       int shared = sharing(node, staying);
-      if (shared < fewestShared && !placement.hosts(node) && mayTry.test(node) && improves(placement, node)) {
+      if (shared < fewestShared
+          && !placement.hosts(node)
+          && mayTry.test(node)
+          && improves(placement, node)) {
         chosen = node;
         fewestShared = shared;
       }

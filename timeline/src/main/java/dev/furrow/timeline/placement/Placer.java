@@ -285,7 +285,8 @@ public final class Placer {
       int shard = placement.shard();
       String learner = placement.learners().getLast();
       // A member may have begun to leave since this move began, and its place comes first.
-      boolean givesWay = !isBridge(learner) && primaries.isCurrent(epoch.primary(), shard, watch.caughtUpAt);
+      boolean givesWay =
+          !isBridge(learner) && primaries.isCurrent(epoch.primary(), shard, watch.caughtUpAt);
       if ((givesWay && copies().isDetour(placement, learner)) || copies().isLeaving(learner)) {
         return setLearners(placement, List.of());
       }
@@ -308,7 +309,8 @@ public final class Placer {
     }
 
     /** The one that fails keeps trying until another node can take its place. */
-    private @Nullable PlacementStep replaceLearner(ShardPlacement placement, String failing, Watch watch) {
+    private @Nullable PlacementStep replaceLearner(
+        ShardPlacement placement, String failing, Watch watch) {
       Map<String, Duration> failedAt = watch.learnerFailedAt;
       failedAt.put(failing, roster.now());
       failedAt.values().removeIf(at -> roster.now().minus(at).compareTo(RETRY_LEARNER_AFTER) > 0);

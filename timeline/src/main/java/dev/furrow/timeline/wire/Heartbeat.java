@@ -50,7 +50,8 @@ public record Heartbeat(
     for (ShardReport report : reports) {
       out.varint(report.shard()).varint(report.epoch()).varint(report.durablePosition());
       out.varint(report.timesSyncedThrough()).varint(report.heldThrough());
-      out.varint(report.lagMillis()).int8(report.healthy() ? HEALTHY : report.failing() ? FAILING : 0);
+      out.varint(report.lagMillis())
+          .int8(report.healthy() ? HEALTHY : report.failing() ? FAILING : 0);
     }
     if (arrival != null) {
       out.int64(arrival.time()).int64(arrival.microsAgo());
@@ -91,6 +92,7 @@ public record Heartbeat(
     long held = in.varint();
     long lag = in.varint();
     int health = in.int8();
-    return new ShardReport(shard, epoch, durable, timesSynced, held, lag, health == HEALTHY, health == FAILING);
+    return new ShardReport(
+        shard, epoch, durable, timesSynced, held, lag, health == HEALTHY, health == FAILING);
   }
 }

@@ -141,7 +141,8 @@ final class PlacedCluster {
             p -> {
               boolean noRoom = cramped.contains(node) && p.learners().contains(node);
               boolean failing = noRoom || unhealthy.contains(node);
-              long held = hasSource(p) && !noRoom ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
+              long held =
+                  hasSource(p) && !noRoom ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
               boolean cutOff = node.equals(p.primary()) && !takesWrites(p);
               return new ShardReport(
                   p.shard(),
@@ -151,7 +152,7 @@ final class PlacedCluster {
                   held,
                   lags.getOrDefault(node, 0L),
                   !failing && !cutOff,
- failing);
+                  failing);
             })
         .toList();
   }

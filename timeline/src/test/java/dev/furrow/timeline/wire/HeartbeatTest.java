@@ -1,0 +1,22 @@
+package dev.furrow.timeline.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.shards.ShardReport;
+import dev.furrow.net.NodeAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatTest {
+  @Test
+  void tellsAFailingCopyFromOneThatIsBeingBuilt() {
+    var healthy = new ShardReport(1, 2, 3, 4, 5, 6, true, false);
+    var failing = new ShardReport(1, 2, 3, 4, 5, 6, false, true);
+    var reports = List.of(healthy, healthy.unhealthy(), failing);
+    var sent =
+        new Heartbeat(
+            1, new NodeAddress("h", 1), "", 0, 0, 0, false, 0, 0, Bookmark.NONE, reports, null);
+
+    assertThat(Heartbeat.decode(sent.encode())).isEqualTo(sent);
+  }
+}
