@@ -5,6 +5,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pandas as pd
 import pytest
+from conftest import Node
 from sklearn.ensemble import (
     BaggingClassifier,
     ExtraTreesClassifier,
@@ -17,6 +18,7 @@ from sklearn.preprocessing import StandardScaler
 from sklearn.tree import DecisionTreeClassifier
 
 import furrow
+from furrow._export import export
 
 FEATURES = {"income": "means@v1:income", "debt": "means@v1:debt"}
 WHOLE, NO_INCOME, NO_DEBT = "whole", "no-income", "no-debt"
@@ -100,3 +102,28 @@ def test_an_inference_call_fails_with_the_clusters_code_and_message(client: furr
         client.post("/v2/models/missing/infer", {"inputs": []})
 
     assert refusal.value.code == "not_found"
+
+
+def test_a_model_that_is_registered_again_shares_its_failures(client: furrow.Client, node: Node) -> None:
+    client.apply({"gates": [{"model": "twice", "team": "risk", "checks": {"recorded": ["review"]}}]})
+    model = LogisticRegression().fit(SAMPLE, LABELS)
+    first, second = (
+        client.register("twice", model, team="risk", features=FEATURES, sample=SAMPLE) for _ in range(2)
+    )
+    token = client.post("/v1/tokens", {"name": "auditor", "team": "audit", "roles": ["approver"]})
+    with furrow.Client(node.url, token["token"]) as auditor:
+        auditor.record("twice", first, "review", passed=False, evidence="it discriminates")
+    client.record("twice", second, "review", passed=True)
+
+    with pytest.raises(furrow.FurrowError, match="failure by another team"):
+        client.promote("twice", second)
+
+
+def test_the_order_in_which_a_converter_lists_its_opsets_makes_no_other_file() -> None:
+    exported = export(LogisticRegression().fit(SAMPLE, LABELS), list(FEATURES))
+    before, _, _ = exported.checked_on(SAMPLE)
+
+    exported.graph.opset_import.reverse()
+
+    assert len(exported.graph.opset_import) > 1
+    assert exported.checked_on(SAMPLE)[0] == before

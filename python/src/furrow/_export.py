@@ -48,6 +48,9 @@ class Exported:
         graph = copy.deepcopy(self.graph)
         if refused:
             refuse_nulls(graph, self.selection.get("output", graph.graph.output[0].name), refused)
+        # Only equal files are twins, and converters leave these two to chance.
+        graph.graph.name = "model"
+        graph.opset_import.sort(key=lambda opset: opset.domain)
         return graph.SerializeToString(), given, tried
 
 
