@@ -1,5 +1,8 @@
 package dev.furrow.server.gates;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.furrow.catalog.gates.Chart;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
@@ -36,7 +39,13 @@ final class DriftChecks {
     }
     List<String> names = names(contest);
     double[] psi = new double[names.size()];
-    Arrays.setAll(psi, i -> new Bins(trained.feature(i)).psi(trained.feature(i), live.feature(i)));
+    Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec().refs());
+    Arrays.setAll(
+        psi,
+        i ->
+            plan.type(i).equals(FieldType.STRING)
+                ? textPsi(trained.feature(i), live.feature(i))
+                : psi(trained.feature(i), live.feature(i)));
     List<Integer> worst = worstFirst(psi);
     worst.forEach(
         i -> report.atMost("the PSI of " + names.get(i), psi[i], "max_psi", check.maxPsi()));
@@ -49,7 +58,6 @@ final class DriftChecks {
                 live.origin(),
                 trained.origin()));
     report.chart(byFeature("Drift by feature", "PSI", names, worst, Map.of("PSI", psi)));
-    Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec().refs());
     worst.stream()
         .filter(i -> !plan.type(i).equals(FieldType.STRING))
         .limit(HISTOGRAMS_KEPT)
@@ -94,6 +102,27 @@ final class DriftChecks {
       series.put("holdout", before);
     }
     report.chart(byFeature("Nulls by feature", "share of rows", names, worst, series));
+  }
+
+  private static double psi(double[] reference, double[] actual) {
+    return new Bins(reference).psi(reference, actual);
+  }
+
+  /**
+   * The codes of any two large sets of texts are spread alike, so the share of new texts counts
+   * too. One that the reference has only once is as new to the rest of it.
+   */
+  static double textPsi(double[] reference, double[] actual) {
+    Map<Double, Long> counts =
+        Arrays.stream(reference).boxed().collect(groupingBy(code -> code, counting()));
+    return Math.max(
+        psi(reference, actual), psi(areNew(reference, counts, 1), areNew(actual, counts, 0)));
+  }
+
+  private static double[] areNew(double[] codes, Map<Double, Long> counts, int ownCount) {
+    return Arrays.stream(codes)
+        .map(code -> !Double.isNaN(code) && counts.getOrDefault(code, 0L) == ownCount ? 1 : 0)
+        .toArray();
   }
 
   private static double[] nullRates(Observations seen, int features) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.gates;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -73,5 +76,28 @@ class MeasuresTest {
       assertThat(new Bins(reference).psi(reference, live))
           .isCloseTo(0.48 * Math.log(0.5 / 0.02) + 0.48 * Math.log(0.98 / 0.5), within(1e-12));
     }
+  }
+
+  @Test
+  void manyTextsThatAreAllReplacedAreDrift() {
+    assertThat(DriftChecks.textPsi(texts(1, 5_000, 0, 500), texts(2, 1_000, 500, 1_000)))
+        .isGreaterThan(1);
+  }
+
+  @Test
+  void anotherDrawOfTheSameTextsIsNoDriftHoweverManyThereAre() {
+    for (int kinds : new int[] {1, 5, 500, 5_000, 1_000_000}) {
+      assertThat(DriftChecks.textPsi(texts(1, 5_000, 0, kinds), texts(2, 1_000, 0, kinds)))
+          .as("%d kinds", kinds)
+          .isLessThan(0.05);
+    }
+  }
+
+  private static double[] texts(long seed, int rows, int firstKind, int endOfKinds) {
+    return new Random(seed)
+        .ints(rows, firstKind, endOfKinds)
+        .mapToObj(kind -> UUID.nameUUIDFromBytes(Integer.toString(kind).getBytes(UTF_8)))
+        .mapToDouble(text -> Observations.code(text.toString().getBytes(UTF_8)))
+        .toArray();
   }
 }
