@@ -16,5 +16,5 @@
 
 **A flaw in the fix.** A second tester (a model) found that a score's or a read's input of `123456789f` still counted as 123456790. So did Python's `np.float32`, though training refuses such a label column.
 Both clients now name those inputs in the request's `float32`, and the node checks them by their types. A replay is exempt, so that it still answers.
-`DecisionLogTest.aFloatInputIsRefusedOnlyWhereItHasProbablyBeenRounded` and `test_an_input_that_a_32_bit_float_has_rounded_is_refused` show it.
+`DecisionLogTest.aFloatInputIsRefusedOnlyWhereItHasProbablyBeenRounded` and `test_an_input_is_taken_as_a_label_would_be` show it.
 A caller that sends a `decimal(2)` input as a float is now refused from 131,072 up, as over the inference protocol. An older node refuses the new field. A body that is given to `post` is sent as it is.

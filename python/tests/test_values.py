@@ -90,7 +90,7 @@ def test_a_decimal_in_a_text_field_is_taken_as_from_a_file(client: furrow.Client
             client.ingest("codes@v1", pd.DataFrame({"borrower": [2], "at": AT, "code": fraction}))
 
 
-def test_an_input_that_a_32_bit_float_has_rounded_is_refused(client: furrow.Client) -> None:
+def test_an_input_is_taken_as_a_label_would_be(client: furrow.Client) -> None:
     view = {"name": "asked", "version": 1, "team": "risk", "uses": {"units": f"{VIEW}:units"}}
     client.apply(
         {"views": [view | {"inputs": {"debt": "decimal(2)"}, "features": {"debt": {"expr": "debt"}}}]}
@@ -99,7 +99,10 @@ def test_an_input_that_a_32_bit_float_has_rounded_is_refused(client: furrow.Clie
     def read(debt: object) -> object:
         return client.read(1, ["asked@v1:debt"], inputs={"debt": debt})["asked@v1:debt"].value
 
-    assert [read(np.float32(0.1)), read(np.float32("nan"))] == [0.1, None]
+    assert read(np.float32(0.1)) == 0.1
+    assert [read(null) for null in (np.float32("nan"), pd.NA, pd.NaT, np.datetime64("NaT"))] == [None] * 4
+    with pytest.raises(furrow.FurrowError, match="not a number"):
+        read(np.timedelta64(5_000_000, "ns"))
     assert read(Decimal("90071992547409.93")) == Decimal("90071992547409.93")
     with pytest.raises(furrow.FurrowError, match="32-bit float"):
         read(np.float32(1234567.53))

@@ -50,6 +50,8 @@ def _spell(value: object) -> object:
         return int(value) if value == int(value) else f"{_BARE}{value:f}{_BARE}"
     if isinstance(value, np.datetime64):
         return _spell(pd.Timestamp(value))  # Its item() may be a count of nanoseconds.
+    if isinstance(value, np.timedelta64):
+        return _spell(pd.Timedelta(value))
     if isinstance(value, np.float32):
         return float(str(value))
     if isinstance(value, np.generic):
@@ -58,12 +60,14 @@ def _spell(value: object) -> object:
 
 
 def without_nan(row: Json) -> Json:
-    """NaN is how NumPy spells null."""
+    """NaN, NaT and NA are how NumPy and pandas spell null."""
     return {name: None if _is_nan(value) else value for name, value in row.items()}
 
 
 def _is_nan(value: object) -> bool:
-    return isinstance(value, float | np.floating) and math.isnan(value)
+    if isinstance(value, np.datetime64 | np.timedelta64):
+        return bool(np.isnat(value))
+    return value is pd.NA or value is pd.NaT or (isinstance(value, float | np.floating) and math.isnan(value))
 
 
 def to_arrow(table: Table) -> pa.Table:
