@@ -122,6 +122,23 @@ class DecisionLogTest {
   }
 
   @Test
+  void andTheEventThatARevertUncovers() {
+    owner.promote("reverted", MODEL);
+    pay(443, 1, YESTERDAY, "100");
+    pay(443, 2, YESTERDAY, "3");
+    Load patch = client.begin(LoadRequest.patch("payments"));
+    patch.stage(Body.json(Map.of("borrower", 443, "id", 1, "at", YESTERDAY, "amount", "7")));
+    patch.publish();
+    client.write("limits@v1", Body.json(Map.of("borrower", 443, "at", YESTERDAY, "amount", 1)));
+    Score decided = client.score(request("reverted", 443, 8));
+    assertThat(laterAmounts(decided)).isEmpty();
+
+    patch.revert();
+
+    assertThat(laterAmounts(decided)).containsExactly(100);
+  }
+
+  @Test
   void theServedRowStaysCurrentOnceItsViewHasAnotherField() {
     String view =
         "views: [{name: widened, version: 1, team: cards, entity: borrower, time: at, features: {%s}}]";

@@ -13,9 +13,12 @@ import dev.furrow.server.serving.Standings;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param seen a source's events in the manifest's widest window, or a stored view's latest row,
  *     each with its standing today
  * @param later late rows and corrections for the same span, which the decision could not see, and
- *     the older row of a stored view that counts in place of the one that it saw
+ *     older rows that count only now
  */
 record RowsBehind(
     String target,
@@ -88,14 +91,18 @@ record RowsBehind(
     Sight today = Sight.at(now, catalog::loadStates);
     RowVersion latest = stored ? store.latest(table.id(), decision.entity(), then, served) : null;
     RowVersion corrected = stored ? store.latest(table.id(), decision.entity(), then, today) : null;
+    // By place among a source's versions, as their keys might not fit in memory.
+    BitSet countedThen = new BitSet();
     if (!stored) {
+      AtomicInteger next = new AtomicInteger();
       store.history(
           table.id(),
           decision.entity(),
           span,
           served,
           row -> {
-            if (row.standing() == RowVersion.Standing.CURRENT && !row.retraction()) {
+            countedThen.set(next.getAndIncrement(), counts(row));
+            if (counts(row)) {
               seen.add(row);
             }
             return true;
@@ -108,14 +115,19 @@ record RowsBehind(
     }
     Standings standings = Standings.of(store, table, decision.entity(), now, today);
     Tail later = new Tail(table, limit, maxBytes);
+    AtomicInteger place = new AtomicInteger();
+    // A retraction or a revert may uncover a row that was there all along.
+    Predicate<RowVersion> isUncovered =
+        stored
+            ? row -> isSame(row, corrected) && !isSame(row, latest)
+            : row -> !countedThen.get(place.getAndIncrement()) && counts(row);
     store.history(
         table.id(),
         decision.entity(),
         span,
         today,
         row -> {
-          // A retraction or a revert may uncover a row that was there all along.
-          if (row.acceptedAt() > then || (isSame(row, corrected) && !isSame(row, latest))) {
+          if (row.acceptedAt() > then || isUncovered.test(row)) {
             later.add(standings.mend(row));
           } else {
             seen.rows.replace(Key.of(row), standings.mend(row));
@@ -123,6 +135,10 @@ record RowsBehind(
           return true;
         });
     return new RowsBehind(table.name(), seen.count, seen.shown(), later.count, later.shown());
+  }
+
+  private static boolean counts(RowVersion row) {
+    return row.standing() == RowVersion.Standing.CURRENT && !row.retraction();
   }
 
   private static boolean isSame(RowVersion row, @Nullable RowVersion other) {
