@@ -107,6 +107,18 @@ public final class EventLoops implements AutoCloseable {
             loop);
   }
 
+  /**
+   * Hands a channel that nothing is writing to over to {@code loop}, and then runs {@code next}.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A channel that can't be registered is closed.
+  static void move(Channel channel, EventLoop loop, Runnable next) {
+    if (loop.inEventLoop()) {
+      next.run();
+    } else {
+      channel.deregister().addListener(_ -> loop.register(channel).addListener(_ -> next.run()));
+    }
+  }
+
   private static Bootstrap bootstrap(EventLoop loop, Consumer<Channel> setUp) {
     Bootstrap bootstrap =
         new Bootstrap()

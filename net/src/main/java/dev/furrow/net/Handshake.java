@@ -3,48 +3,76 @@ package dev.furrow.net;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.net.MessageType.Lane;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.security.MessageDigest;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Each end sends its name and a fresh challenge, then signs both challenges with the cluster's
  * secret. The signature names the signer's side, so that it can't be reflected back.
+ *
+ * <p>The caller also names its lane, and the listener moves the connection to a loop of that lane
+ * before it signs. Until then the caller sends no message, so none is under way during the move.
  */
 final class Handshake extends SimpleChannelInboundHandler<Frame> {
   /** Which end of the connection this is. */
-  enum Side {
+  private enum Side {
     CALLER,
     LISTENER
   }
 
   /** Raise it whenever an earlier release would misread a message, or decide an entry otherwise. */
-  private static final int PROTOCOL_VERSION = 5;
+  private static final int PROTOCOL_VERSION = 6;
 
   private static final int TIMEOUT_SECONDS = 5;
 
   private final LocalNode self;
   private final Side side;
+  private final Lane lane;
+  private final @Nullable Function<Lane, EventLoop> loops;
   private final Consumer<String> onTrusted;
   private final String challenge = UUID.randomUUID().toString();
   private @Nullable String peer;
   private String peerChallenge = "";
 
-  Handshake(LocalNode self, Side side, Consumer<String> onTrusted) {
+  private Handshake(
+      LocalNode self,
+      Side side,
+      Lane lane,
+      @Nullable Function<Lane, EventLoop> loops,
+      Consumer<String> onTrusted) {
     this.self = self;
     this.side = side;
+    this.lane = lane;
+    this.loops = loops;
     this.onTrusted = onTrusted;
+  }
+
+  static Handshake ofCaller(LocalNode self, Lane lane, Consumer<String> onTrusted) {
+    return new Handshake(self, Side.CALLER, lane, null, onTrusted);
+  }
+
+  /** Every connection is accepted as if it were of the control lane. */
+  static Handshake ofListener(
+      LocalNode self, Function<Lane, EventLoop> loops, Consumer<String> onTrusted) {
+    return new Handshake(self, Side.LISTENER, Lane.CONTROL, loops, onTrusted);
   }
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The timer does nothing once the peer is trusted.
   public void channelActive(ChannelHandlerContext context) {
     Bytes.Writer hello = new Bytes.Writer().int8(PROTOCOL_VERSION);
-    send(context, hello.string(self.name()).string(challenge).toArray());
+    send(
+        context.channel(),
+        hello.string(self.name()).string(challenge).int8(lane.ordinal()).toArray());
     Runnable giveUp =
         () -> {
           if (!context.isRemoved()) {
@@ -61,7 +89,11 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
       requireSameProtocol(hello.int8());
       peer = hello.string();
       peerChallenge = hello.string();
-      send(context, signature(side, self.name(), challenge, peerChallenge));
+      byte[] signature = signature(side, self.name(), challenge, peerChallenge);
+      Channel channel = context.channel();
+      EventLoop loop =
+          loops == null ? channel.eventLoop() : loops.apply(Lane.values()[hello.int8()]);
+      EventLoops.move(channel, loop, () -> send(channel, signature));
       return;
     }
     Side peerSide = side == Side.CALLER ? Side.LISTENER : Side.CALLER;
@@ -86,7 +118,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
-  private static void send(ChannelHandlerContext context, byte[] body) {
-    context.writeAndFlush(new Frame(Frame.HANDSHAKE, Frame.NO_REPLY, body), context.voidPromise());
+  private static void send(Channel channel, byte[] body) {
+    channel.writeAndFlush(new Frame(Frame.HANDSHAKE, Frame.NO_REPLY, body), channel.voidPromise());
   }
 }
