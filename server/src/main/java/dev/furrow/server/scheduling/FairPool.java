@@ -2,18 +2,28 @@ package dev.furrow.server.scheduling;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Threads that teams take turns at. A task counts for the ticket of whoever hands it in. */
+/**
+ * Threads that teams take turns at. A task counts for the ticket of whoever hands it in.
+ *
+ * <p>Handing one in takes no lock that the threads use. Event loops do it, and on a busy machine a
+ * thread that yields can go a second without a core, whatever it holds.
+ */
 public final class FairPool implements Executor, AutoCloseable {
   /** What a task counts for until it ends, so that free threads don't all go to one team. */
   private static final long ADVANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -21,14 +31,21 @@ public final class FairPool implements Executor, AutoCloseable {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final FairQueue queue;
+  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+  private final Map<Account, Load> loads = new ConcurrentHashMap<>();
   private final int longestLine;
   private final ThreadPoolExecutor threads;
   private final @Nullable Overflow overflow;
 
   /** Takes a team's tasks while it has {@code share} in the first pool. */
-  private record Overflow(int share, FairPool pool) {}
+  record Overflow(int share, FairPool pool) {}
 
-  private FairPool(
+  private record Arrival(Ticket ticket, Runnable task, long nanos) {}
+
+  /** A team's tasks. Threads that hand some in at the same moment may each pass a limit by one. */
+  private record Load(AtomicInteger waiting, AtomicInteger unfinished) {}
+
+  FairPool(
       int size,
       FairQueue queue,
       int longestLine,
@@ -39,7 +56,7 @@ public final class FairPool implements Executor, AutoCloseable {
     this.longestLine = longestLine;
     threads =
         new ThreadPoolExecutor(
-            size, size, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
+            size, size, 1, TimeUnit.MINUTES, new LinkedTransferQueue<>(), factory);
     threads.allowCoreThreadTimeOut(true);
   }
 
@@ -113,24 +130,33 @@ public final class FairPool implements Executor, AutoCloseable {
     if (threads.isShutdown()) {
       throw new RejectedExecutionException();
     }
-    synchronized (queue) {
-      if (overflow != null
-          && !ticket.team().equals(Ticket.CLUSTER.team())
-          && queue.loadOf(ticket.team()) >= overflow.share()) {
-        overflow.pool().execute(ticket, task);
-        return;
-      }
-      if (queue.lengthFor(ticket.team()) >= longestLine) {
-        throw new FurrowException(
-            ErrorCode.OVERLOADED,
-            "the node is busy with team " + ticket.team().name() + "'s work; try again shortly");
-      }
-      queue.add(ticket, task, System.nanoTime());
+    Load load = loadOf(ticket);
+    if (overflow != null
+        && !ticket.team().equals(Ticket.CLUSTER.team())
+        && load.unfinished().get() >= overflow.share()) {
+      overflow.pool().execute(ticket, task);
+      return;
     }
+    if (load.waiting().get() >= longestLine) {
+      throw new FurrowException(
+          ErrorCode.OVERLOADED,
+          "the node is busy with team " + ticket.team().name() + "'s work; try again shortly");
+    }
+    load.waiting().incrementAndGet();
+    load.unfinished().incrementAndGet();
+    arrivals.add(new Arrival(ticket, task, System.nanoTime()));
     // One call is enough for any number of tasks, since a thread works until there are none.
     if (threads.getQueue().size() < threads.getCorePoolSize()) {
       threads.execute(this::work);
     }
+  }
+
+  private Load loadOf(Ticket ticket) {
+    Load known = loads.get(ticket.team());
+    return known != null
+        ? known
+        : loads.computeIfAbsent(
+            ticket.team(), _ -> new Load(new AtomicInteger(), new AtomicInteger()));
   }
 
   private void work() {
@@ -141,6 +167,7 @@ public final class FairPool implements Executor, AutoCloseable {
       } finally {
         long spent = System.nanoTime() - began;
         job.ticket().charge(spent);
+        loadOf(job.ticket()).unfinished().decrementAndGet();
         synchronized (queue) {
           queue.end(job.ticket());
           queue.charge(job.ticket(), spent - ADVANCE_NANOS);
@@ -151,8 +178,12 @@ public final class FairPool implements Executor, AutoCloseable {
 
   private FairQueue.@Nullable Job next() {
     synchronized (queue) {
+      while (arrivals.poll() instanceof Arrival arrival) {
+        queue.add(arrival.ticket(), arrival.task(), arrival.nanos());
+      }
       FairQueue.Job job = queue.poll(System.nanoTime());
       if (job != null) {
+        loadOf(job.ticket()).waiting().decrementAndGet();
         queue.begin(job.ticket());
         queue.charge(job.ticket(), ADVANCE_NANOS);
       }

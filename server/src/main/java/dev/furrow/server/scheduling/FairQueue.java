@@ -118,12 +118,6 @@ final class FairQueue {
     return line == null ? 0 : line.jobs.size();
   }
 
-  /** Its jobs that wait or are under way. */
-  int loadOf(Account team) {
-    Line line = lines.get(team);
-    return line == null ? 0 : line.jobs.size() + line.underWay;
-  }
-
   private static void shedIfStanding(Line line, Job job, long now) {
     long waited = now - job.since();
     if (line.jobs.size() < FEW_JOBS / 2 || waited < LONGEST_WAIT_NANOS / 4) {

@@ -1,6 +1,7 @@
 package dev.furrow.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.Futures;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -55,6 +56,43 @@ class FairPoolTest {
           .failsWithin(Duration.ofMinutes(1))
           .withThrowableThat()
           .withMessageContaining("given up");
+    }
+  }
+
+  /** As when the thread that has the queue yields, and gets no core. */
+  @Test
+  void handingInATaskDoesNotWaitForWhoeverHasTheQueue() {
+    FairQueue queue = new FairQueue(1, false);
+    try (FairPool pool = new FairPool(1, queue, 100, Thread.ofPlatform().factory(), null)) {
+      CompletableFuture<CompletableFuture<Integer>> handedIn;
+      synchronized (queue) {
+        handedIn = CompletableFuture.supplyAsync(() -> pool.run(Ticket.CLUSTER, () -> 1));
+        assertThat(handedIn).succeedsWithin(Duration.ofSeconds(30));
+      }
+      assertThat(handedIn.join()).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void aFullLineRefusesOnlyItsTeamAndOnlyUntilItMoves() {
+    try (FairPool pool = FairPool.patient(1, 2, Thread.ofPlatform().factory())) {
+      Ticket busy = Ticket.forChange(accounts.ofTeam("busy"));
+      CompletableFuture<Void> begun = new CompletableFuture<>();
+      pool.execute(
+          busy,
+          () -> {
+            begun.complete(null);
+            gate.join();
+          });
+      begun.join();
+      var waiting = start(pool, busy, 2);
+
+      assertThatThrownBy(() -> pool.execute(busy, () -> {})).hasMessageContaining("team busy");
+      var light = start(pool, Ticket.forChange(accounts.ofTeam("light")), 2);
+      gate.complete(null);
+      Futures.awaitAll(waiting);
+      Futures.awaitAll(light);
+      assertThat(Futures.awaitAll(start(pool, busy, 2))).hasSize(2);
     }
   }
 
