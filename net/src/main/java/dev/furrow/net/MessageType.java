@@ -6,7 +6,7 @@ package dev.furrow.net;
  * @param id 1 to 31 for the timeline, 32 to 63 for replication, 64 to 127 for the server
  */
 public record MessageType(int id, Lane lane) {
-  /** Each lane has its own connection, so a heartbeat never waits behind a file. */
+  /** Each has its own connection, and CONTROL its own thread, so no file delays a heartbeat. */
   public enum Lane {
     CONTROL,
     DATA,
