@@ -72,7 +72,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
     Bytes.Writer hello = new Bytes.Writer().int8(PROTOCOL_VERSION);
     send(
         context.channel(),
-        hello.string(self.name()).string(challenge).int8(lane.ordinal()).toArray());
+        hello.string(self.name()).string(challenge).string(lane.name()).toArray());
     Runnable giveUp =
         () -> {
           if (!context.isRemoved()) {
@@ -92,7 +92,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
       byte[] signature = signature(side, self.name(), challenge, peerChallenge);
       Channel channel = context.channel();
       EventLoop loop =
-          loops == null ? channel.eventLoop() : loops.apply(Lane.values()[hello.int8()]);
+          loops == null ? channel.eventLoop() : loops.apply(Lane.valueOf(hello.string()));
       EventLoops.move(channel, loop, () -> send(channel, signature));
       return;
     }

@@ -6,11 +6,11 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -31,11 +31,11 @@ public final class SlowRequests {
   private final LongSupplier nanoTime;
   private final Cache<Object, Boolean> slowSubjects;
 
-  /** Of all teams. While they are few, a request needs no lock and no look-up. */
+  /** Of all teams. While they are few, a request needs no look-up. */
   private final AtomicInteger count = new AtomicInteger();
 
-  /** When each began, oldest first. */
-  private final Map<Account, Deque<Long>> underWay = new HashMap<>();
+  /** When each began, oldest first. It has no lock, for the reason that {@link FairPool} gives. */
+  private final Map<Account, Queue<Long>> underWay = new ConcurrentHashMap<>();
 
   public SlowRequests(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -80,13 +80,16 @@ public final class SlowRequests {
             .formatted(ticket.team().name()));
   }
 
-  private synchronized boolean isFull(Ticket ticket, long now) {
-    Deque<Long> line = lineOf(ticket);
+  private boolean isFull(Ticket ticket, long now) {
+    Queue<Long> line = lineOf(ticket);
     long timeout = ticket.statedTimeoutAt(now);
-    return timeout > 0 && line.size() >= FEW && now - line.getFirst() > timeout / PART_OF_TIMEOUT;
+    return timeout > 0
+        && line.peek() instanceof Long oldest
+        && now - oldest > timeout / PART_OF_TIMEOUT
+        && line.size() >= FEW;
   }
 
-  private synchronized boolean enter(Ticket ticket, long now) {
+  private boolean enter(Ticket ticket, long now) {
     if (isFull(ticket, now)) {
       return false;
     }
@@ -94,12 +97,12 @@ public final class SlowRequests {
     return lineOf(ticket).add(now);
   }
 
-  private synchronized void leave(Ticket ticket, long beganAt) {
+  private void leave(Ticket ticket, long beganAt) {
     count.decrementAndGet();
-    lineOf(ticket).removeFirstOccurrence(beganAt);
+    lineOf(ticket).remove(beganAt);
   }
 
-  private Deque<Long> lineOf(Ticket ticket) {
-    return underWay.computeIfAbsent(ticket.team(), _ -> new ArrayDeque<>());
+  private Queue<Long> lineOf(Ticket ticket) {
+    return underWay.computeIfAbsent(ticket.team(), _ -> new ConcurrentLinkedQueue<>());
   }
 }

@@ -64,12 +64,12 @@ class FairPoolTest {
   void handingInATaskDoesNotWaitForWhoeverHasTheQueue() {
     FairQueue queue = new FairQueue(1, false);
     try (FairPool pool = new FairPool(1, queue, 100, Thread.ofPlatform().factory(), null)) {
-      CompletableFuture<CompletableFuture<Integer>> handedIn;
+      Runnable task = () -> gate.complete(null);
       synchronized (queue) {
-        handedIn = CompletableFuture.supplyAsync(() -> pool.run(Ticket.CLUSTER, () -> 1));
-        assertThat(handedIn).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(CompletableFuture.runAsync(() -> pool.execute(task)))
+            .succeedsWithin(Duration.ofSeconds(30));
       }
-      assertThat(handedIn.join()).succeedsWithin(Duration.ofMinutes(1));
+      assertThat(gate).succeedsWithin(Duration.ofMinutes(1));
     }
   }
 

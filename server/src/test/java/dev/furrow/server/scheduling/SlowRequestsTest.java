@@ -34,6 +34,14 @@ class SlowRequestsTest {
   }
 
   @Test
+  void aRequestDoesNotWaitForAThreadThatYields() {
+    synchronized (slow) {
+      assertThat(CompletableFuture.runAsync(() -> assertThat(ask("busy", TIMEOUT)).isNotDone()))
+          .succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
   void whatHasJustProvedSlowIsRefusedUntriedWhileTheLineIsFull() {
     slow.note("giant");
     assertThat(isForeseen("busy", "giant")).isFalse();

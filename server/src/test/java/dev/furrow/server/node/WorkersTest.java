@@ -1,0 +1,42 @@
+package dev.furrow.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.testing.KnownBug;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class WorkersTest {
+  /** Where nodes share their cores, each step of a heartbeat waits behind all of those threads. */
+  @Test
+  @KnownBug(failsWith = "more threads than cores")
+  void oneTeamsReadsDoNotComputeOnMoreThreadsThanThereAreCores() throws InterruptedException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    assumeTrue(cores <= 64, "the pools grow no further");
+    Ticket ticket = Ticket.forChange(new Accounts(new SimpleMeterRegistry()).ofTeam("busy"));
+    CountDownLatch begun = new CountDownLatch(cores + 1);
+    AtomicBoolean over = new AtomicBoolean();
+    Runnable read =
+        () -> {
+          begun.countDown();
+          while (!over.get()) {
+            Thread.onSpinWait();
+          }
+        };
+    try (Workers workers = new Workers()) {
+      for (int i = 0; i <= cores; i++) {
+        workers.interactive().execute(ticket, read);
+      }
+
+      assertThat(begun.await(1, TimeUnit.MINUTES)).as("more threads than cores").isFalse();
+    } finally {
+      over.set(true);
+    }
+  }
+}
