@@ -122,6 +122,13 @@ def test_a_folder_of_definitions_is_applied_without_its_hidden_ones(
     assert "shown" in str(change)
 
 
+def test_a_folder_without_definitions_is_refused(client: furrow.Client, tmp_path: Path) -> None:
+    (tmp_path / "gates.txt").write_text("gates: []")
+
+    with pytest.raises(ValueError, match="holds no"):
+        client.apply(tmp_path)
+
+
 def test_a_labels_id_beside_a_null_keeps_its_digits(client: furrow.Client) -> None:
     accepted = client.ingest(VIEW, rows(50, loan=1))
     labels = pd.DataFrame(

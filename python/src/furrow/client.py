@@ -439,4 +439,6 @@ def _definition_files(given: os.PathLike[str] | str | Json) -> list[dict[str, An
         if place.is_dir()
         else [place]
     )
+    if not files:
+        raise ValueError(f"{place} holds no .yaml, .yml or .json file")
     return [{"name": str(file), "text": file.read_text(encoding="utf-8-sig")} for file in files]
