@@ -41,6 +41,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -254,8 +255,7 @@ class KafkaGapsTest {
 
       broker.process().kill();
       for (TestTopic topic : List.of(watched, regrown)) {
-        Path log = CLUSTER.dir().resolve("broker/data/%s-0/%020d.log".formatted(topic.name, 0));
-        Files.write(log, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+        emptyLog(topic, 0);
       }
       broker.restart();
       try (KafkaProducer<byte[], byte[]> producer = broker.producer(Map.of())) {
@@ -273,6 +273,47 @@ class KafkaGapsTest {
         reading.awaitTotals(1, List.of(event(0), event(1), later));
       }
       assertThat(rows(away)).hasSize(5);
+    }
+  }
+
+  @Test
+  void anEmptyFetchDoesNotHideALaterTruncation() throws IOException {
+    int partitions = 12;
+    try (TestTopic topic = new TestTopic(broker, "emptied", partitions);
+        Accounts accounts = reading(topic, "");
+        KafkaProducer<byte[], byte[]> open =
+            broker.producer(Map.of("transactional.id", "emptied", "linger.ms", 0));
+        KafkaProducer<byte[], byte[]> plain = broker.producer(Map.of("linger.ms", 0))) {
+      open.initTransactions();
+      open.beginTransaction();
+      for (int partition = 1; partition < partitions; partition++) {
+        // The first record ends one fetch. The open transaction puts its partition into the next.
+        CLUSTER.nodes().pause("n1");
+        Futures.await(plain.send(recordFor(topic, partition, event(2 * partition))));
+        open.send(recordFor(topic, partition, event(0)));
+        open.flush();
+        Futures.await(plain.send(recordFor(topic, 0, event(2 * partition + 1))));
+        CLUSTER.nodes().resume("n1");
+        int sent = 2 * partition;
+        eventually().until(() -> rows(accounts).size() == sent);
+      }
+      disconnect(accounts, topic);
+      open.abortTransaction();
+
+      broker.process().kill();
+      for (int partition = 1; partition < partitions; partition++) {
+        emptyLog(topic, partition);
+      }
+      broker.restart();
+      try (KafkaProducer<byte[], byte[]> producer = broker.producer(Map.of())) {
+        for (int partition = 1; partition < partitions; partition++) {
+          Futures.await(producer.send(recordFor(topic, partition, event(100 + partition))));
+        }
+      }
+      accounts.define(topic.stream("caught_up", ""));
+
+      eventually().untilAsserted(() -> assertThat(rows(accounts)).hasSize(3 * (partitions - 1)));
+      accounts.assertGapOnceCaughtUp();
     }
   }
 
@@ -506,6 +547,17 @@ class KafkaGapsTest {
     load.stage(lines(events));
     load.publish();
     return load;
+  }
+
+  private static ProducerRecord<byte[], byte[]> recordFor(
+      TestTopic topic, int partition, Event event) {
+    return new ProducerRecord<>(topic.name, partition, null, topic.record(event).value());
+  }
+
+  private static void emptyLog(TestTopic topic, int partition) throws IOException {
+    Path log =
+        CLUSTER.dir().resolve("broker/data/%s-%d/%020d.log".formatted(topic.name, partition, 0));
+    Files.write(log, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
   }
 
   private static void deleteBefore(TestTopic topic, long offset) {

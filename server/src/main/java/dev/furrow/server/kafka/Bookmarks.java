@@ -133,11 +133,12 @@ final class Bookmarks implements AutoCloseable {
         .nextOffsets()
         .forEach(
             (at, next) -> {
+              // An empty fetch names no epoch, and without ours a truncation would go unseen.
               if (next.offset() != offsets[at.partition()]) {
                 crossHole(at.partition(), offsets[at.partition()], next.offset(), Times.NEVER, now);
+                offsets[at.partition()] = next.offset();
+                epochs[at.partition()] = Position.of(next).epoch();
               }
-              offsets[at.partition()] = next.offset();
-              epochs[at.partition()] = Position.of(next).epoch();
             });
   }
 
