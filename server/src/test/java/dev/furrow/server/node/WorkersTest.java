@@ -1,7 +1,6 @@
 package dev.furrow.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.Ticket;
@@ -17,8 +16,8 @@ class WorkersTest {
   @Test
   @KnownBug(failsWith = "more threads than cores")
   void oneTeamsReadsDoNotComputeOnMoreThreadsThanThereAreCores() throws InterruptedException {
-    int cores = Runtime.getRuntime().availableProcessors();
-    assumeTrue(cores <= 64, "the pools grow no further");
+    // The pools grow no further.
+    int cores = Math.min(64, Runtime.getRuntime().availableProcessors());
     Ticket ticket = Ticket.forChange(new Accounts(new SimpleMeterRegistry()).ofTeam("busy"));
     CountDownLatch begun = new CountDownLatch(cores + 1);
     AtomicBoolean over = new AtomicBoolean();
