@@ -6,9 +6,12 @@
 
 **Cause.** Text is binned by the deciles of its hashes, and any two large sets of hashes are spread alike.
 
-**Fix.** The check also compares the share of texts that are new to the holdout with the share that the holdout has only once, which is what another draw from the same source gives.
-The higher PSI counts. A bin for each text was rejected untried: its noise would fail any feature with many values.
+**Fix.** `NewTexts` takes the share of live texts that the holdout lacks. Chance alone gives about the holdout's share of texts that only one entity has. If the live share is larger,
+their PSI counts too. A bin for each text was rejected untried: its noise would fail any feature with many values.
 
-**Test.** `MeasuresTest.manyTextsThatAreAllReplacedAreDrift` failed before. The tester's case now gives 13.
+**Failed attempt.** The first rule counted texts that the holdout has in one *row*, and compared both ways. Two testers and a reviewer (models) broke it within minutes. A holdout with each borrower at four dates
+has no such text, so 900 unchanged postcodes got a PSI of 2. And live traffic from the holdout's own borrowers has no new text, which also passed for drift.
 
-**Cost.** A text that is nearly unique to a borrower can now fail, if the holdout has each borrower several times and live traffic has other borrowers.
+**Test.** Two cases in `MeasuresTest`. The first tester's script has 45 sound cases, which now get at most 0.13, as before either rule. Its five cases of replaced texts get 2.3 to 18.
+
+**Cost.** A sample's row has one more number. A shift among hundreds of known texts can still go unseen, as one within a decile does.

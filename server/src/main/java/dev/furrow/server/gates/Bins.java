@@ -36,8 +36,10 @@ final class Bins {
 
   /** The population stability index. */
   double psi(double[] reference, double[] actual) {
-    double[] expected = shares(reference);
-    double[] found = shares(actual);
+    return psiOfShares(shares(reference), shares(actual));
+  }
+
+  static double psiOfShares(double[] expected, double[] found) {
     double sum = 0;
     for (int bin = 0; bin < expected.length; bin++) {
       double before = Math.max(expected[bin], LEAST_SHARE);

@@ -1,8 +1,5 @@
 package dev.furrow.server.gates;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import dev.furrow.catalog.gates.Chart;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
@@ -40,12 +37,14 @@ final class DriftChecks {
     List<String> names = names(contest);
     double[] psi = new double[names.size()];
     Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec().refs());
-    Arrays.setAll(
-        psi,
-        i ->
-            plan.type(i).equals(FieldType.STRING)
-                ? textPsi(trained.feature(i), live.feature(i))
-                : psi(trained.feature(i), live.feature(i)));
+    for (int i = 0; i < psi.length; i++) {
+      double[] before = trained.feature(i);
+      double[] after = live.feature(i);
+      psi[i] = new Bins(before).psi(before, after);
+      if (plan.type(i).equals(FieldType.STRING)) {
+        psi[i] = Math.max(psi[i], NewTexts.psi(before, trained.entities(), after));
+      }
+    }
     List<Integer> worst = worstFirst(psi);
     worst.forEach(
         i -> report.atMost("the PSI of " + names.get(i), psi[i], "max_psi", check.maxPsi()));
@@ -102,27 +101,6 @@ final class DriftChecks {
       series.put("holdout", before);
     }
     report.chart(byFeature("Nulls by feature", "share of rows", names, worst, series));
-  }
-
-  private static double psi(double[] reference, double[] actual) {
-    return new Bins(reference).psi(reference, actual);
-  }
-
-  /**
-   * The codes of any two large sets of texts are spread alike, so the share of new texts counts
-   * too. One that the reference has only once is as new to the rest of it.
-   */
-  static double textPsi(double[] reference, double[] actual) {
-    Map<Double, Long> counts =
-        Arrays.stream(reference).boxed().collect(groupingBy(code -> code, counting()));
-    return Math.max(
-        psi(reference, actual), psi(areNew(reference, counts, 1), areNew(actual, counts, 0)));
-  }
-
-  private static double[] areNew(double[] codes, Map<Double, Long> counts, int ownCount) {
-    return Arrays.stream(codes)
-        .map(code -> !Double.isNaN(code) && counts.getOrDefault(code, 0L) == ownCount ? 1 : 0)
-        .toArray();
   }
 
   private static double[] nullRates(Observations seen, int features) {

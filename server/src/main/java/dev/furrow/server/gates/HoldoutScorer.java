@@ -63,7 +63,8 @@ public final class HoldoutScorer {
         stale += rows.isStale(row) ? 1 : 0;
         degraded += rows.isDegraded(row) ? 1 : 0;
         unknown.set(from + row, rows.isUnknown(row));
-        double[] numbers = numbers(model.plan(), rows, row);
+        double[] numbers = Arrays.copyOf(numbers(model.plan(), rows, row), model.plan().size() + 1);
+        numbers[numbers.length - 1] = (double) labels.entityHash(row);
         ofAll.offer(numbers);
         if (!rows.isUnknown(row)) {
           ofKnown.offer(numbers);

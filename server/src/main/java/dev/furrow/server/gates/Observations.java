@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a model version made of some rows.
  *
  * @param scores one for each row; null for an external model
- * @param sample the features of some of the rows, each a row of numbers with NaN for a null
+ * @param sample the features of some of the rows, each a row of numbers with NaN for a null. A
+ *     holdout's rows end with one more, which stands for their entity.
  * @param origin the rows, in words
  */
 record Observations(double @Nullable [] scores, List<double[]> sample, String origin) {
@@ -26,6 +27,10 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
 
   double[] feature(int column) {
     return sample.stream().mapToDouble(row -> row[column]).toArray();
+  }
+
+  double[] entities() {
+    return sample.stream().mapToDouble(row -> row[row.length - 1]).toArray();
   }
 
   double[] anyScores() {

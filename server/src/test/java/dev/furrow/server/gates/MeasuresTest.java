@@ -80,17 +80,30 @@ class MeasuresTest {
 
   @Test
   void manyTextsThatAreAllReplacedAreDrift() {
-    assertThat(DriftChecks.textPsi(texts(1, 5_000, 0, 500), texts(2, 1_000, 500, 1_000)))
-        .isGreaterThan(1);
+    assertThat(newTexts(texts(1, 1_000, 0, 500), 4, texts(2, 1_000, 500, 1_000))).isGreaterThan(1);
   }
 
   @Test
-  void anotherDrawOfTheSameTextsIsNoDriftHoweverManyThereAre() {
-    for (int kinds : new int[] {1, 5, 500, 5_000, 1_000_000}) {
-      assertThat(DriftChecks.textPsi(texts(1, 5_000, 0, kinds), texts(2, 1_000, 0, kinds)))
-          .as("%d kinds", kinds)
-          .isLessThan(0.05);
+  void theSameKindsOfTextAreNoDriftHoweverManyTheyAreAndWhoeverAsks() {
+    for (int kinds : new int[] {1, 5, 30, 500, 5_000, 1_000_000}) {
+      for (int dates : new int[] {1, 4}) {
+        double[] holdout = texts(1, 1_000, 0, kinds);
+
+        assertThat(newTexts(holdout, dates, texts(2, 1_000, 0, kinds)))
+            .as("%d kinds at %d dates", kinds, dates)
+            .isLessThan(0.05);
+        assertThat(newTexts(holdout, dates, holdout)).isZero();
+      }
     }
+  }
+
+  /** The holdout has each entity at so many dates, with the same text. */
+  private static double newTexts(double[] byEntity, int dates, double[] live) {
+    int[] entities = IntStream.range(0, byEntity.length * dates).map(row -> row / dates).toArray();
+    return NewTexts.psi(
+        Observations.pick(byEntity, entities),
+        Arrays.stream(entities).asDoubleStream().toArray(),
+        live);
   }
 
   private static double[] texts(long seed, int rows, int firstKind, int endOfKinds) {
