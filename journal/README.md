@@ -221,7 +221,7 @@ and the rest were found by testers, which were models.
 | [321](bug-321-ready-with-a-vacant-seat.md) | An emptied member was ready while its seat was vacant |
 | [330](bug-330-sparks-files.md) | Three kinds of Spark's files gave other rows than Spark reads |
 | [332](bug-332-deleted-labels.md) | A label that was marked as deleted lost its inputs |
-| [333](bug-333-python-unlike-the-command-line.md) | Python took two inputs otherwise than the command line |
+| [333](bug-333-python-unlike-the-command-line.md) | Python took some inputs otherwise than the command line |
 | [334](bug-334-spark-retry-among-repeats.md) | A retried Spark task published its dead attempt's rows |
 | [340](bug-340-wide-lookups.md) | A write of sparse rows to a wide table timed out |
 | [341](bug-341-console-withheld-value.md) | The console said that nothing was corrected, of a value that is gone |
@@ -234,4 +234,15 @@ and the rest were found by testers, which were models.
 | [362](bug-362-write-gave-up-on-a-busy-cluster.md) | The Java client gave up a write when the nodes were too busy to tell the time |
 | [370](bug-370-old-mark-stops-restore.md) | A restore onto the lost cluster's machines never started |
 | [380](bug-380-files-erased-under-ratis.md) | A retired member erased its files while Ratis still used them |
-| [381](bug-381-flood-holds-up-heartbeats.md) | One team's flood of reads stops the registry where cores are short (open) |
+| [381](bug-381-flood-holds-up-heartbeats.md) | One team's flood of reads stops the registry where cores are short (partly fixed) |
+| [400](bug-400-training-at-a-lost-snapshot.md) | A training set was built again at a snapshot that had been lost |
+| [401](bug-401-recovery-never-recorded.md) | A recovery that waited for the clocks was never recorded |
+| [410](bug-410-newcomer-never-passed-over.md) | A seat stayed vacant for a newcomer with a full disk |
+| [411](bug-411-lost-copy-waits-for-a-full-disk.md) | A new copy waited for a node that had no room for it |
+| [430](bug-430-instants-of-an-early-build.md) | Instants of commit 70d9035c can read differently after an upgrade |
+| [440](bug-440-databricks-uncommitted-files.md) | A folder from Databricks gave the rows of failed and replaced jobs |
+| [441](bug-441-key-with-a-decimal-comma.md) | In a CSV file with decimal commas, the key `7,0` was another borrower |
+| [460](bug-460-sample-of-one-date.md) | `drift` and `null_rate` saw one date of a panel holdout |
+| [461](bug-461-exported-twice-no-twin.md) | A model that Python registered twice was not its own twin |
+| [462](bug-462-drift-of-many-texts.md) | `drift` passed a text feature whose values were all replaced |
+| [463](bug-463-empty-fetch-forgets-the-epoch.md) | An empty fetch made a reader forget its partition's epoch |

@@ -289,10 +289,9 @@ class KafkaGapsTest {
       for (int partition = 1; partition < partitions; partition++) {
         // The first record ends one fetch. The open transaction puts its partition into the next.
         CLUSTER.nodes().pause("n1");
-        Futures.await(plain.send(recordFor(topic, partition, event(2 * partition))));
-        open.send(recordFor(topic, partition, event(0)));
-        open.flush();
-        Futures.await(plain.send(recordFor(topic, 0, event(2 * partition + 1))));
+        Futures.await(plain.send(recordFor(topic, partition, event(partition))));
+        Futures.await(open.send(recordFor(topic, partition, event(0))));
+        Futures.await(plain.send(recordFor(topic, 0, event(50 + partition))));
         CLUSTER.nodes().resume("n1");
         int sent = 2 * partition;
         eventually().until(() -> rows(accounts).size() == sent);
