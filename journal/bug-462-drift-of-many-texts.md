@@ -15,3 +15,4 @@ has no such text, so 900 unchanged postcodes got a PSI of 2. And live traffic fr
 **Test.** Two cases in `MeasuresTest`. The first tester's script has 45 sound cases, which now get at most 0.13, as before either rule. Its five cases of replaced texts get 2.3 to 18.
 
 **Cost.** A sample's row has one more number. A shift among hundreds of known texts can still go unseen, as one within a decile does.
+The rule takes entities to be drawn one by one: a holdout of whole households, each with a text of its own, fails although nothing changed.
