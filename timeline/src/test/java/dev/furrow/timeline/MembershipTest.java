@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Messages;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +47,40 @@ class MembershipTest {
       assertThat(leaving.haltReason).succeedsWithin(PATIENCE).asString().contains("removed");
       assertThat(newcomer.notes()).containsExactly("joined");
     }
+  }
+
+  @Test
+  void aNodeKeepsItsZoneUntilItNamesAnother() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.place("n4", "a");
+      cluster.start("n4").awaitCurrent();
+      awaitJoins(cluster, 1);
+      cluster.stop("n4");
+
+      // A new address makes the leader record the node again.
+      cluster.place("n4", "");
+      Files.move(cluster.folder("n4"), cluster.folder("moved"));
+      cluster.start("moved", "n4");
+      assertThat(awaitJoins(cluster, 2).zone()).isEqualTo("a");
+      cluster.stop("moved");
+
+      cluster.place("n4", "b");
+      cluster.start("moved", "n4");
+      assertThat(awaitJoins(cluster, 3).zone()).isEqualTo("b");
+    }
+  }
+
+  /** The record of n4, once the registry has written it that often. */
+  private static NodeRecord awaitJoins(TestCluster cluster, int count) {
+    TestNode observer = cluster.node("n1");
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () ->
+                observer.audit("join_node").stream().filter(e -> e.subject().equals("n4")).count()
+                    >= count);
+    return observer.timeline.catalog().node("n4");
   }
 
   @Test

@@ -153,15 +153,17 @@ final class Leader {
   private void admit(String from, Heartbeat heartbeat) {
     NodeRecord known = state.catalog().findNode(from);
     NodeAddress address = heartbeat.address();
+    // A node that was restarted without --zone is still where it was.
+    String zone = known != null && heartbeat.zone().isEmpty() ? known.zone() : heartbeat.zone();
     boolean news =
         known == null
             ? state.catalog().created() && heartbeat.seen().equals(Bookmark.NONE)
             : known.port() != address.port()
                 || !known.host().equals(address.host())
-                || !known.zone().equals(heartbeat.zone());
+                || !known.zone().equals(zone);
     if (news && joining.add(from)) {
       proposer
-          .propose(new Command.JoinNode(from, address.host(), address.port(), heartbeat.zone()))
+          .propose(new Command.JoinNode(from, address.host(), address.port(), zone))
           .whenComplete((_, _) -> joining.remove(from));
     }
   }
