@@ -30,10 +30,11 @@ public final class NumberFile {
                 "read_json("
                     + duck.source(path)
                     + ", sample_size = -1, map_inference_threshold = -1)";
+            // DuckDB would otherwise guess that rows which start with # are comments.
             case CSV ->
                 "read_csv("
                     + duck.source(path)
-                    + ", header = true, sample_size = -1, nullstr = ['', 'NA'])";
+                    + ", header = true, sample_size = -1, comment = '', nullstr = ['', 'NA'])";
           };
       ArrayNode rows = Json.MAPPER.createArrayNode();
       duck.forEachRow(
