@@ -92,7 +92,8 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
     if (primary == null) {
       return "it is not placed yet";
     } else if (lead != null && lead.state() == State.STRANDED) {
-      return "no copy within reach has all its writes; start the nodes that are down";
+      return "no copy within reach has all its writes; start any node that is down, or if all"
+          + " are up, see their logs";
     } else if (placement.members().stream().filter(live::contains).count() < placement.majority()) {
       return placement.learners().stream().anyMatch(live::contains)
           ? "most of its copies are down; a new one is being built"
