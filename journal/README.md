@@ -246,3 +246,6 @@ and the rest were found by testers, which were models.
 | [461](bug-461-exported-twice-no-twin.md) | A model that Python registered twice was not its own twin |
 | [462](bug-462-drift-of-many-texts.md) | `drift` passed a text feature whose values were all replaced |
 | [463](bug-463-empty-fetch-forgets-the-epoch.md) | An empty fetch made a reader forget its partition's epoch |
+| [470](bug-470-forgotten-zone.md) | A node that was restarted without `--zone` lost its zone |
+| [471](bug-471-verify-skips-rows.md) | `--verify` skipped CSV rows that start with `#` |
+| [472](bug-472-stranded-advice.md) | `status` advised starting nodes that were all up |

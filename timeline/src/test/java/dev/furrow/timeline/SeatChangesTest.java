@@ -236,7 +236,10 @@ class SeatChangesTest {
       await().atMost(PATIENCE).until(() -> member.timeline.members().contains("n6"));
       cluster.start("n7");
 
-      await("the other spare is seated").atMost(PATIENCE).until(() -> seats(member, "n7"));
+      // A try takes 15 s, and a new leader starts over.
+      await("the other spare is seated")
+          .atMost(PATIENCE.multipliedBy(2))
+          .until(() -> seats(member, "n7"));
     }
   }
 
