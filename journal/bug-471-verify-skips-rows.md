@@ -6,8 +6,8 @@
 
 **Cause.** DuckDB guesses whether a file has comments, and for some files guessed `#`.
 
-**Fix.** `NumberFile` tells it that there are none, as in every other CSV that Furrow reads.
+**Fix.** `NumberFile` told it that there are none, as in every other CSV that Furrow reads.
 
 **Test.** `NumberFileTest` failed before.
 
-**Cost.** A file with a real comment among its rows is now refused. A title above the header still works, unless it has as many values as the header.
+**Cost.** A file with a real comment among its rows is now refused. So was one whose title had as many values as the header, or more, until [bug 510](bug-510-verify-refuses-a-title.md).

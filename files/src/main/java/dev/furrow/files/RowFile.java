@@ -112,7 +112,7 @@ public abstract sealed class RowFile implements AutoCloseable
     }
   }
 
-  private static String unreadable(Exception failure) {
+  static String unreadable(Exception failure) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     return "the file is damaged or cut short (" + cause.getMessage() + ")";
   }
