@@ -19,6 +19,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.files.Folders;
 import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.Ports;
@@ -313,6 +314,37 @@ class KafkaGapsTest {
 
       eventually().untilAsserted(() -> assertThat(rows(accounts)).hasSize(3 * (partitions - 1)));
       accounts.assertGapOnceCaughtUp();
+    }
+  }
+
+  @Test
+  void retentionDoesNotHideALaterTruncation() throws IOException {
+    try (TestTopic topic = new TestTopic(broker, "drained", 1);
+        Accounts accounts = reading(topic, "")) {
+      topic.send(events(0, 1));
+      accounts.awaitTotals(1, events(0, 1));
+      disconnect(accounts, topic);
+      topic.send(events(1, 3));
+      deleteBefore(topic, 3);
+      accounts.define(topic.stream("caught_up", ""));
+      accounts.assertGapOnceCaughtUp();
+      disconnect(accounts, topic);
+
+      // The log starts again at 0, as on a leader that had none of it.
+      broker.process().kill();
+      Path data = CLUSTER.dir().resolve("broker/data");
+      Folders.delete(data.resolve("drained-0"));
+      Files.deleteIfExists(data.resolve("log-start-offset-checkpoint"));
+      broker.restart();
+      try (KafkaProducer<byte[], byte[]> producer = broker.producer(Map.of())) {
+        events(3, 8).forEach(event -> Futures.await(producer.send(topic.record(event))));
+      }
+      accounts.define(topic.stream("caught_up", ""));
+
+      accounts.awaitCaughtUp();
+      assertThat(rows(accounts)).as("the first record and the new log's five").hasSize(6);
+      assertThat(accounts.client.get("/v1/gaps?target=drained").findValuesAsString("cause"))
+          .contains("truncation");
     }
   }
 

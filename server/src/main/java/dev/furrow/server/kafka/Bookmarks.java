@@ -246,10 +246,12 @@ final class Bookmarks implements AutoCloseable {
         long time = sampler.appendedFrom(partition, Math.max(oldest, fork.offset()));
         rewind(partition, Position.of(fork), time, epochs[partition]);
       } else if (offsets[partition] < oldest) {
+        // No record may follow to bring an epoch, and a truncation would then go unseen.
+        Position start = context.watch().oldest(partition);
         context.watch().requireSameTopic();
-        long time = sampler.appendedFrom(partition, oldest);
-        context.destination().lose(removal(Gap.Cause.RETENTION, partition, oldest, time));
-        moveTo(partition, new Position(oldest, Position.NO_EPOCH));
+        long time = sampler.appendedFrom(partition, start.offset());
+        context.destination().lose(removal(Gap.Cause.RETENTION, partition, start.offset(), time));
+        moveTo(partition, start);
       } else {
         // Nobody can say where the logs part, so the gap runs up to now.
         long end = Math.min(offsets[partition], sampler.endOffset(partition));

@@ -309,6 +309,12 @@ final class TopicWatch implements AutoCloseable {
     return answer;
   }
 
+  /** Where a partition starts, with the epoch that a consumer's own lookup leaves out; waits. */
+  Position oldest(int partition) {
+    ListOffsetsResult found = listOffsets(List.of(partition), OffsetSpec.earliest());
+    return Position.of(Futures.await(found.partitionResult(assignment.topicPartition(partition))));
+  }
+
   /** Each of the node's partitions so many records before its end, or at its oldest; waits. */
   long[] nearEnds(long records) {
     long[] offsets = new long[topic.partitionCount()];
