@@ -12,7 +12,9 @@ their PSI counts too. A bin for each text was rejected untried: its noise would 
 **Failed attempt.** The first rule counted texts that the holdout has in one *row*, and compared both ways. Two testers and a reviewer (models) broke it within minutes. A holdout with each borrower at four dates
 has no such text, so 900 unchanged postcodes got a PSI of 2. And live traffic from the holdout's own borrowers has no new text, which also passed for drift.
 
-**Test.** Two cases in `MeasuresTest`. The first tester's script has 45 sound cases, which now get at most 0.13, as before either rule. Its five cases of replaced texts get 2.3 to 18.
+**Test.** Two cases in `MeasuresTest`, and `TextDriftTest`, which runs a gate and fails if that does not ask `NewTexts`. The first tester's script has 45 sound cases, which now get at most 0.13, as before either rule. Its five cases of replaced texts get 2.3 to 18.
 
 **Cost.** A sample's row has one more number. A shift among hundreds of known texts can still go unseen, as one within a decile does.
-The rule takes entities to be drawn one by one: a holdout of whole households, each with a text of its own, fails although nothing changed.
+
+**Still open.** The rule takes entities to be drawn one by one: a holdout of whole households, each with a text of its own, fails although nothing changed.
+A gate is not told the households, and without them the samples are those of a feature whose texts were all replaced. No fix was tried. `TextDriftTest.aTextForEachHouseholdPasses` is expected to fail.

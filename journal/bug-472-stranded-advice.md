@@ -6,6 +6,6 @@
 
 **Fix.** The advice also points to the logs, and [operations](../docs/operations.md) names this cause.
 
-**Test.** None, since only words changed. They were read off such a cluster.
+**Test.** `ShardProblemTest.aStrandedShardPointsToTheLogsWhenNoNodeIsLeftToStart`. The words were also read off such a cluster.
 
 **Cost.** None.
