@@ -12,7 +12,11 @@
 
 **Test.** `HttpIngestTest.aFloatIsRefusedOnlyWhereItHasProbablyBeenRounded`.
 
-**Cost and limits.** The list holds 4,096 characters, about 200 columns; beyond that, those with the smallest floats go unchecked (`BodyTest.everyFloatOfAWideRowIsListed` is expected to fail). An older node ignores it.
+**Cost and limits.** An older node ignores the list.
+
+**Wide rows.** The list holds 4,096 characters, about 200 columns, and at first the rest went unchecked. Any header has a limit, so a wider body now carries the marks itself: a tab follows each float.
+It is still plain JSON with the same values, which a list at its start would not be. The node parses such a body twice; not measured. `BodyTest.everyFloatOfAWideRowIsChecked` has 3,000 columns, and
+`HttpIngestTest.soIsOneAmongMoreFloatsThanAHeaderCanList` failed before.
 
 **A flaw in the fix.** A second tester (a model) found that a score's or a read's input of `123456789f` still counted as 123456790. So did Python's `np.float32`, though training refuses such a label column.
 Both clients now name those inputs in the request's `float32`, and the node checks them by their types. A replay is exempt, so that it still answers.

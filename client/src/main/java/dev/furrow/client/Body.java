@@ -68,22 +68,24 @@ public record Body(String contentType, byte[] bytes) {
   public static Body json(Object value) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Floats floats = new Floats();
-    try (JsonGenerator json = noting(floats, ROWS.createGenerator(bytes))) {
+    try (JsonGenerator json = noting(floats, bytes)) {
       ROWS.writeValue(json, value);
     }
-    return new Body("application/json" + floats.parameter(), bytes.toByteArray());
+    Floats.Marked marked = floats.mark(bytes.toByteArray());
+    return new Body("application/json" + marked.parameter(), marked.json());
   }
 
-  private static JsonGenerator noting(Floats floats, JsonGenerator json) {
-    return new JsonGeneratorDelegate(json) {
+  private static JsonGenerator noting(Floats floats, ByteArrayOutputStream bytes) {
+    return new JsonGeneratorDelegate(ROWS.createGenerator(bytes)) {
       @Override
       public JsonGenerator writeNumber(float value) {
+        super.writeNumber(value);
         TokenStreamContext place = streamWriteContext();
         int depthOfRow = place.inObject() && place.getParent().inArray() ? 2 : 1;
         if (place.inObject() && place.getNestingDepth() == depthOfRow) {
-          floats.note(place.currentName(), value);
+          floats.note(place.currentName(), value, bytes.size() + streamWriteOutputBuffered());
         }
-        return super.writeNumber(value);
+        return this;
       }
     };
   }

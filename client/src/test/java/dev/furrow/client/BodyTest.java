@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
-import dev.furrow.testing.KnownBug;
+import dev.furrow.core.rows.Floats;
+import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.TableSchema;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.time.DayOfWeek;
@@ -27,16 +31,28 @@ class BodyTest {
     assertThat(json(new Payment(7, null))).isEqualTo("[{\"borrower_id\":7,\"amount\":null}]");
   }
 
-  /** The node checks only the floats that the media type lists. */
   @Test
-  @KnownBug(failsWith = "a rounded key among many larger floats")
-  void everyFloatOfAWideRowIsListed() {
-    Map<String, Float> row = new HashMap<>(Map.of("borrower_id", 1.2345679E8f));
-    IntStream.range(0, 300).forEach(i -> row.put("column_" + i, 1e9f));
+  void everyFloatOfAWideRowIsChecked() {
+    Map<String, Object> sound = new HashMap<>(Map.of("borrower_id", 7f, "amount", 1234567.5));
+    IntStream.range(0, 3_000).forEach(i -> sound.put("größe_" + i, 1e9f));
+    Map<String, Object> rounded = new HashMap<>(sound);
+    rounded.put("amount", -1234567.5f);
 
-    assertThat(Body.json(row).contentType())
-        .as("a rounded key among many larger floats")
-        .contains("borrower_id");
+    Body body = Body.json(List.of(sound, sound));
+    assertThat(body.contentType()).isEqualTo("application/json; float32=tabbed");
+    assertThat(Json.MAPPER.readTree(body.bytes()))
+        .isEqualTo(Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(List.of(sound, sound))));
+    checkTabbedFloats(body);
+    for (Object rows : List.of(rounded, List.of(sound, rounded))) {
+      assertThatThrownBy(() -> checkTabbedFloats(Body.json(rows)))
+          .hasMessageContainingAll("field 'amount'", "32-bit float");
+    }
+  }
+
+  private static void checkTabbedFloats(Body body) {
+    List<Field> fields = List.of(new Field("amount", FieldType.decimal(2)));
+    RowReader reader = new RowReader(TableSchema.source(100, "payments", "borrower_id", fields));
+    Floats.requireIntact(List.of("tabbed"), body.bytes(), reader);
   }
 
   @Test

@@ -21,8 +21,10 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -84,6 +86,36 @@ class HttpIngestTest {
       assertThatThrownBy(() -> client.begin(LoadRequest.patch("floats@v1")).stage(amount))
           .hasMessageContainingAll("field 'debt'", "32-bit float");
       assertThat(client.write("floats@v1", Body.json(List.of(sound))).rows()).isOne();
+    }
+  }
+
+  @Test
+  void soIsOneAmongMoreFloatsThanAHeaderCanList() {
+    Map<String, Object> row = new HashMap<>(Map.of("at", Times.format(hourAgo)));
+    StringJoiner features = new StringJoiner(", ");
+    for (int i = 0; i < 600; i++) {
+      row.put("column_" + i, 1e9f);
+      features.add("column_%d: double".formatted(i));
+    }
+    try (FurrowClient client =
+        FurrowClient.connect(CLUSTER.nodes().urls().getFirst(), CLUSTER.nodes().token())) {
+      client.apply(
+          Map.of(
+              "wide.yaml",
+              "views: [{name: many_floats, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, features: {debt: decimal(2), %s}}]"
+                  .formatted(features)));
+      row.putAll(Map.of("borrower", 1.2345679E8f, "debt", 1f));
+      Body key = Body.json(List.of(row));
+      row.putAll(Map.of("borrower", 7f, "debt", 1234567.5f));
+      Body amount = Body.json(row);
+      row.put("debt", 1234567.5);
+      Body sound = Body.json(List.of(row));
+
+      assertThatThrownBy(() -> client.write("many_floats@v1", key))
+          .hasMessageContainingAll("field 'borrower'", "32-bit float");
+      assertThatThrownBy(() -> client.begin(LoadRequest.patch("many_floats@v1")).stage(amount))
+          .hasMessageContainingAll("field 'debt'", "32-bit float");
+      assertThat(client.write("many_floats@v1", sound).rows()).isOne();
     }
   }
 

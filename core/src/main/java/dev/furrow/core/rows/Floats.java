@@ -3,47 +3,67 @@ package dev.furrow.core.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.util.Comparator;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
- * The largest 32-bit float of each column of some JSON rows. JSON hides that a number was one, and
- * only the table's types say whether it is too coarse, so the media type lists them.
+ * The 32-bit floats of some JSON rows. JSON hides that a number was one, and only the table's types
+ * say whether it is too coarse, so the media type lists each column's largest. Where a header can't
+ * hold that list, a tab follows each float, which leaves the JSON's meaning alone.
  */
 public final class Floats {
   public static final String PARAMETER = "float32";
 
-  /** Leaves room for a request's other headers. The smallest floats are left out first. */
+  /** Stands in for the list. */
+  private static final String TABBED = "tabbed";
+
+  /** Leaves room for a request's other headers. */
   private static final int MAX_CHARS = 4096;
 
-  private final Map<String, Float> largest = new HashMap<>();
+  /**
+   * @param parameter what to append to the media type
+   */
+  public record Marked(String parameter, byte[] json) {}
 
-  public void note(String column, float value) {
+  private final Map<String, Float> largest = new HashMap<>();
+  private final BitSet ends = new BitSet();
+
+  /**
+   * @param end the place in the JSON just after the number
+   */
+  public void note(String column, float value, int end) {
     if (Float.isFinite(value)) {
       largest.merge(column, Math.abs(value), Math::max);
+      ends.set(end);
     }
   }
 
-  /** What to append to the media type. */
-  public String parameter() {
+  /** Takes the JSON whose floats were noted. */
+  public Marked mark(byte[] json) {
     StringJoiner list = new StringJoiner(",", "; " + PARAMETER + "=\"", "\"").setEmptyValue("");
-    List<String> entries =
-        largest.entrySet().stream()
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .map(entry -> URLEncoder.encode(entry.getKey(), UTF_8) + ":" + entry.getValue())
-            .toList();
-    for (String entry : entries) {
-      if (list.length() + entry.length() <= MAX_CHARS) {
-        list.add(entry);
-      }
+    largest.forEach((column, value) -> list.add(URLEncoder.encode(column, UTF_8) + ":" + value));
+    if (list.length() <= MAX_CHARS) {
+      return new Marked(list.toString(), json);
     }
-    return list.toString();
+    ByteBuffer tabbed = ByteBuffer.allocate(json.length + ends.cardinality());
+    for (int at = 0; at < json.length; at++) {
+      if (ends.get(at)) {
+        tabbed.put((byte) '\t');
+      }
+      tabbed.put(json[at]);
+    }
+    return new Marked("; " + PARAMETER + "=" + TABBED, tabbed.array());
   }
 
   /** What a request's field {@code float32} lists, or null if no input is a float. */
@@ -55,8 +75,33 @@ public final class Floats {
     return names.isEmpty() ? null : names;
   }
 
-  /** Refuses an entry of such a list as a file's float would be refused. */
-  public static void requireIntact(String entry, RowReader reader) {
+  /** Refuses what the parameter's entries name, as a file's float would be refused. */
+  public static void requireIntact(List<String> entries, byte[] json, RowReader reader) {
+    if (entries.equals(List.of(TABBED))) {
+      requireTabbedIntact(json, reader);
+    } else {
+      entries.forEach(entry -> requireIntact(entry, reader));
+    }
+  }
+
+  private static void requireTabbedIntact(byte[] json, RowReader reader) {
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        String column = token == JsonToken.VALUE_NUMBER_FLOAT ? parser.currentName() : null;
+        Cell cell = column == null ? null : reader.cell(column);
+        if (cell != null) {
+          long end = parser.currentTokenLocation().getByteOffset() + parser.getStringLength();
+          if (end < json.length && json[(int) end] == '\t') {
+            cell.requireIntact(parser.getFloatValue());
+          }
+        }
+      }
+    } catch (JacksonException e) {
+      throw JsonRows.malformed(e);
+    }
+  }
+
+  private static void requireIntact(String entry, RowReader reader) {
     int colon = entry.indexOf(':');
     try {
       Cell cell = reader.cell(URLDecoder.decode(entry.substring(0, colon), UTF_8));

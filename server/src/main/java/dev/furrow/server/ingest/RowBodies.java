@@ -95,7 +95,7 @@ public final class RowBodies {
           standIns(batch, schema, listed(request, Lack.REPLACED)),
           List.of());
     }
-    entriesOf(request, Floats.PARAMETER).forEach(entry -> Floats.requireIntact(entry, reader));
+    Floats.requireIntact(entriesOf(request, Floats.PARAMETER).toList(), request.body(), reader);
     return Rows.of(reader, json -> json.readAll(request.body()));
   }
 
