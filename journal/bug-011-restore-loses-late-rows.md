@@ -54,8 +54,8 @@ So no rule is right in B and keeps the promise in A. That covers the rules that 
 | An option that marks everything | It is right only if the operator knows to give it, who could as well repeat the patch. |
 
 The same holds with "its first HTTP row" for a Kafka table in place of the patch. It holds for a row that is dated past the restore too, where A's promise is that a load of the gap's range
-makes values whole at once: no load may reach into the future, so the operator's load is the same in both. Only a new kind of load, which adds rows past the range that it owns, would escape that.
-The store's summaries, comparisons and counts of hidden rows all assume that there is none, so it was not built.
+makes values whole at once: no load may reach into the future, so the operator's load is the same in both. A new kind of load, which adds rows past the range that it owns, would not escape that.
+An operator who follows the released manual would still load only the range, and one who knows of the row can send it over HTTP today.
 
 Two narrower marks were then built, and taken out again. Each fails in A, as the argument says that it must:
 

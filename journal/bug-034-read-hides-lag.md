@@ -26,3 +26,6 @@ A lookup may now ask for the feature `is_degraded`, which that client passes on.
 and so did Feast's quickstart. One bad record or sparse field, whose gap starts accepted, stopped every lookup too. So it was undone.
 
 **Still open.** A repository that does not ask for `is_degraded` can't see the mark. `FreshOrMarkedTest.aFeastLookupAcrossAnAcceptedGapDoesNotPassForAPlainOne` is expected to fail.
+
+That client's `online_read` keeps only the features that it asked for, and one timestamp for the whole answer. So a value can reach its caller as itself, as a null, or as an error. A null is a wrong value with no mark.
+An error is the failed attempt. Refusing only gaps that a team has accepted would leave that team no way to end the outage but to close the gap, which takes the mark from every other reader.
