@@ -148,8 +148,12 @@ A job that refreshed 10,000 entities by a deletion and an insertion each held th
 
 **Cost:** a read of such an entity still grows with its deletions.
 
-**Still open.** Without `keyed_by_entity`, a rejected return with an earlier time only corrects history when it is replayed, since a replay has no key for it: `DeletionsTest.aReplayedReturn...`, a known bug. To call it `conflicting`
-would hold up every replayed correction of a deleted entity, and `--overwrite` could still not bring it back.
+**A rejected return.** Without `keyed_by_entity`, a rejected return with an earlier time only corrected history when it was replayed, since a replay had no key for it. A reject now keeps its key's hash, and a replay
+compares that with the stamps of the entity's deletions. Such a row is `conflicting`, as in a keyed view, and `--overwrite` brings the entity back. Corrections under other keys are stored as before.
+A replayed deletion keeps its key too, and is stored before a return that is on the same page.
+
+`DeletionsTest.aReplayedReturn...` and the two after it failed before. Three nodes that were upgraded from `7a663c9` replayed old and new rejects together, after a flush and a crash.
+The cost: one more column for each reject, and a replay in a view lists each entity's history once a page; not measured. Rejects of earlier releases have no key, and replay as they did.
 
 **Eighth attempt: tied stamps.** Two records of one instant whose stamps tied had no order. So a row under another key that came just before the return counted in a backlog, and not live.
 A tester (a model) found it in 3 of 897 random histories with several keys. To break every tie would move the stamps of a busy entity far ahead. But a tie only matters where the second row is dated before the first,

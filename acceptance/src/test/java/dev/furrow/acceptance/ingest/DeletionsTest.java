@@ -10,7 +10,6 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -268,7 +267,6 @@ class DeletionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the row that came back")
   void aReplayedReturnWithAnEarlierTimeCountsWithoutKeyedByEntityToo() {
     try (TestTopic topic = KAFKA.topic("keyless", 1);
         Limits limits = reading(topic, "")) {
@@ -282,6 +280,60 @@ class DeletionsTest {
       limits.awaitCaughtUp();
       assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
     }
+  }
+
+  @Test
+  void onlyARejectThatMayFollowADeletionOfItsOwnKeyIsSuchAReturn() {
+    try (TestTopic topic = KAFKA.topic("rekeyed", 1);
+        Limits limits = reading(topic, "")) {
+      long later = hourAgo + Times.MINUTE;
+      long written = hourAgo + 10 * Times.MINUTE;
+      long next = written + Times.SECOND;
+      // Entity 0 returns, 1 gets a correction of another row, and 2 is deleted after its reject.
+      topic.sendKeyed("id=0", written, Limits.row(0, later, "'__deleted':'true'"));
+      topic.sendKeyed("id=0", next, zoneless(0, hourAgo, "'amount':6"));
+      topic.sendKeyed("id=1", written, Limits.row(1, later, "'__deleted':'true'"));
+      topic.sendKeyed("id=9", next, zoneless(1, hourAgo, "'amount':7"));
+      topic.sendKeyed("id=2", written, zoneless(2, hourAgo, "'amount':8"));
+      topic.sendKeyed("id=2", next, Limits.row(2, later, "'__deleted':'true'"));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+      assertOnlyTheFirstOfThreeIsBack(limits);
+    }
+  }
+
+  @Test
+  void soItIsWhereTheDeletionIsReplayedWithIt() {
+    try (TestTopic topic = KAFKA.topic("zoneless", 1);
+        Limits limits = reading(topic, "")) {
+      long later = hourAgo + Times.MINUTE;
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed("id=0", written, zoneless(0, later, "'__deleted':'true'"));
+      topic.sendKeyed("id=0", written, zoneless(0, hourAgo, "'amount':6"));
+      topic.sendKeyed("id=1", written, zoneless(1, later, "'__deleted':'true'"));
+      topic.sendKeyed("id=9", written, zoneless(1, hourAgo, "'amount':7"));
+      topic.sendKeyed("id=2", written, zoneless(2, hourAgo, "'amount':8"));
+      topic.sendKeyed("id=2", written, zoneless(2, later, "'__deleted':'true'"));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+      assertOnlyTheFirstOfThreeIsBack(limits);
+    }
+  }
+
+  private static String zoneless(int borrower, long time, String fields) {
+    return Limits.row(borrower, time, fields).replace("Z", "");
+  }
+
+  private static void assertOnlyTheFirstOfThreeIsBack(Limits limits) {
+    JsonNode first = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+    assertThat(first.path("conflicting").asInt()).isEqualTo(1);
+    assertThat(first.path("remaining").asInt()).isEqualTo(1);
+    limits.client.post("/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+    eventually().untilAsserted(() -> assertThat(limits.amount().value().asLong(-1)).isEqualTo(6));
+    assertThat(limits.amount(1).status()).isEqualTo(Reading.Status.MISSING);
+    assertThat(limits.amount(2).status()).isEqualTo(Reading.Status.MISSING);
   }
 
   @Test

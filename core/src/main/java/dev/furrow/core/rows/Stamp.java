@@ -76,7 +76,8 @@ public final class Stamp {
     return keyOf(stamp) != NO_KEY && keyOf(stamp) == keyOf(other);
   }
 
-  private static int keyOf(long stamp) {
+  /** {@link #NO_KEY} without a stamp. */
+  public static int keyOf(long stamp) {
     return isStamp(stamp) ? (int) (stamp >>> KIND_BITS) & KEY_MASK : NO_KEY;
   }
 

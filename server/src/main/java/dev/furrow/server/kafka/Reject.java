@@ -8,6 +8,7 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.RowVersion;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * record alone, so reading it again adds nothing.
  *
  * @param time the record's timestamp
+ * @param key as a {@link Stamp} has it; earlier releases kept none
  * @param size the length of the record's value, of which {@code value} may be only the start
  * @param firstFiledAt when the quarantine first accepted it, or {@link Times#NEVER} until then
  * @param filedAt when it last did, since a shard that catches up has it read again
@@ -31,6 +33,7 @@ record Reject(
     String topic,
     int partition,
     long offset,
+    int key,
     String reason,
     int size,
     byte[] value,
@@ -60,7 +63,8 @@ record Reject(
               new Field("offset", FieldType.LONG),
               new Field("reason", FieldType.STRING),
               new Field("value_base64", FieldType.STRING),
-              new Field("size", FieldType.LONG)));
+              new Field("size", FieldType.LONG),
+              new Field("key", FieldType.LONG)));
 
   private static final int LONGEST_REASON = 2_000;
   private static final long LATEST_MILLIS = Times.parse("9000-01-01T00:00:00Z") / Times.MILLISECOND;
@@ -80,6 +84,7 @@ record Reject(
         record.topic(),
         record.partition(),
         record.offset(),
+        Stamper.keyOf(record),
         named.substring(0, Math.min(named.length(), LONGEST_REASON)),
         size,
         value,
@@ -107,6 +112,7 @@ record Reject(
         String.valueOf(row.value(0)),
         Integer.parseInt(String.valueOf(row.value(1))),
         Long.parseLong(String.valueOf(row.value(2))),
+        row.value(6) instanceof Long key ? key.intValue() : Stamp.NO_KEY,
         String.valueOf(row.value(3)),
         Integer.parseInt(String.valueOf(row.value(5))),
         StoredValue.decode(String.valueOf(row.value(4))),
@@ -126,6 +132,14 @@ record Reject(
     return reason.startsWith(VANISHED);
   }
 
+  /** Whether it came later in the same partition, under the same key. */
+  boolean followsUnderKeyOf(Reject other) {
+    return key != Stamp.NO_KEY
+        && key == other.key
+        && partition == other.partition
+        && offset > other.offset;
+  }
+
   /** Orders the records of one instant as the topic does. */
   String id() {
     return "%s/%06d/%015d".formatted(Integer.toHexString(topic.hashCode()), partition, offset);
@@ -138,6 +152,7 @@ record Reject(
         topic,
         partition,
         offset,
+        key,
         reason,
         size,
         value,
@@ -152,6 +167,7 @@ record Reject(
         topic,
         partition,
         offset,
+        key,
         reason,
         size,
         Arrays.copyOf(value, Math.min(bytes, value.length)),
@@ -169,6 +185,7 @@ record Reject(
         .set(2, offset)
         .setString(3, reason)
         .setString(4, StoredValue.encode(value))
-        .set(5, size);
+        .set(5, size)
+        .set(6, key);
   }
 }

@@ -55,8 +55,14 @@ final class ReplayLookup {
    */
   record Overtaken(List<Integer> rows, byte[] covered) {}
 
-  /** When a view's reject was written to its topic, and when it was first quarantined. */
-  record Origin(long writtenAt, long filedAt) {
+  /**
+   * When a view's reject was written to its topic, under which key, and when it was quarantined.
+   */
+  record Origin(long writtenAt, int key, long filedAt) {
+    boolean hasKeyOf(RowVersion nulls) {
+      return key != Stamp.NO_KEY && key == Stamp.keyOf(nulls.stamp());
+    }
+
     /**
      * Whether the row of nulls may be a deletion that came after it. A tombstone's has its record's
      * time, and Debezium's has an older row's.
@@ -201,12 +207,13 @@ final class ReplayLookup {
       long time = rows.eventTime(row);
       Origin origin = query.origins().get(row);
       List<RowVersion> nulls =
-          isView && (isKeyed || versions.isEmpty())
+          isView && (isKeyed || origin.key() != Stamp.NO_KEY || versions.isEmpty())
               ? nullRows.computeIfAbsent(
                   rows.entity(row), entity -> nullRows(store, sight, query.tableId(), entity))
               : List.of();
-      long stamp =
-          isKeyed && hasValues(rows, row) ? stampOfReturn(time, origin, nulls) : Times.NEVER;
+      boolean mayReturn =
+          hasValues(rows, row) && (isKeyed || isDatedBeforeItsKeysDeletion(time, origin, nulls));
+      long stamp = mayReturn ? stampOfReturn(time, origin, nulls) : Times.NEVER;
       Match match;
       if (stamp != Times.NEVER) {
         match = Match.OTHER;
@@ -223,6 +230,13 @@ final class ReplayLookup {
     return new Standings(all);
   }
 
+  /** A row that is dated no earlier than the deleted one brings its entity back with no stamp. */
+  private static boolean isDatedBeforeItsKeysDeletion(
+      long time, Origin origin, List<RowVersion> nulls) {
+    return nulls.stream().anyMatch(one -> Stamp.isDeletion(one.stamp()) && origin.hasKeyOf(one))
+        && nulls.stream().anyMatch(one -> !Stamp.isDeletion(one.stamp()) && one.eventTime() > time);
+  }
+
   /** For a row that is dated before its entity's last deletion, but may have been written after. */
   private static long stampOfReturn(long time, Origin origin, List<RowVersion> nulls) {
     return nulls.stream()
@@ -230,7 +244,7 @@ final class ReplayLookup {
         .max(Comparator.comparingLong(RowVersion::eventTime))
         .filter(last -> last.eventTime() > time && origin.mayFollow(last))
         .map(last -> Math.max(origin.writtenAt(), last.eventTime() + Times.MILLISECOND))
-        .map(writtenAt -> Stamp.of(Stamp.Kind.RECORD, writtenAt, Stamp.NO_KEY))
+        .map(writtenAt -> Stamp.of(Stamp.Kind.RECORD, writtenAt, origin.key()))
         .orElse(Times.NEVER);
   }
 

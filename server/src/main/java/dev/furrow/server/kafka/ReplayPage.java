@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
@@ -15,6 +17,7 @@ import dev.furrow.replication.Receipt;
 import dev.furrow.server.node.NodeContext;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,12 +90,37 @@ final class ReplayPage {
       }
       candidate.rejects.add(reject);
     }
-    if (candidates.isEmpty()) {
+    Map<EntityKey, Candidate> lastDeletions = new HashMap<>();
+    for (Candidate one : candidates.values()) {
+      if (deletions.get(one.row)) {
+        lastDeletions.merge(
+            all.entity(one.row),
+            one,
+            (first, next) ->
+                ReplayNote.of(first.latest, 0).isBefore(next.latest, oneLog) ? next : first);
+      }
+    }
+    // A return with an earlier time gets its stamp only if it finds its deletion stored.
+    Map<Boolean, List<Candidate>> byReturning =
+        candidates.values().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    one ->
+                        lastDeletions.get(all.entity(one.row)) instanceof Candidate deletion
+                            && one.latest.followsUnderKeyOf(deletion.latest)
+                            && all.eventTime(one.row) < all.eventTime(deletion.row)));
+    List<Reject> done = new ArrayList<>(store(all, requireNonNull(byReturning.get(false))));
+    done.addAll(store(all, requireNonNull(byReturning.get(true))));
+    return done;
+  }
+
+  private List<Reject> store(RowBatch all, List<Candidate> some) {
+    if (some.isEmpty()) {
       return List.of();
     }
     long time = Futures.await(node.timeline().barrier());
     List<CompletableFuture<List<Candidate>>> shards = new ArrayList<>();
-    candidates.values().stream()
+    some.stream()
         .collect(
             Collectors.groupingBy(
                 one -> EntityKey.shardOf(all.entityHash(one.row), node.shardCount())))
@@ -109,7 +137,7 @@ final class ReplayPage {
 
   /**
    * The deletions among those that were stored whose entity still has a value, from a patch or a
-   * later row. A reject has no key to say whether that was meant too.
+   * later row. A reject does not say whether that was meant too.
    */
   List<Reject> outlived() {
     return List.copyOf(outlived);
@@ -118,7 +146,10 @@ final class ReplayPage {
   private List<Candidate> store(int shard, RowBatch all, List<Candidate> own, long time) {
     List<ReplayLookup.Origin> origins =
         own.stream()
-            .map(one -> new ReplayLookup.Origin(one.latest.time(), one.latest.firstFiledAt()))
+            .map(
+                one ->
+                    new ReplayLookup.Origin(
+                        one.latest.time(), one.latest.key(), one.latest.firstFiledAt()))
             .toList();
     List<ReplayLookup.Standing> standings =
         lookup.standings(shard, table.id(), rowsOf(all, own), origins, time);
@@ -175,7 +206,7 @@ final class ReplayPage {
       long writtenAt = Math.min(one.latest.time(), one.latest.firstFiledAt());
       if (writtenAt > all.eventTime(one.row)) {
         Row nulls = new Row(all.fieldCount()).entity(all.entity(one.row));
-        long stamp = Stamp.of(Stamp.Kind.ROW_DELETED, writtenAt, Stamp.NO_KEY);
+        long stamp = Stamp.of(Stamp.Kind.ROW_DELETED, writtenAt, one.latest.key());
         batch.add(nulls.time(writtenAt + 1).stamp(stamp));
       }
     }

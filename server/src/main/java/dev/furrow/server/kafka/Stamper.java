@@ -72,7 +72,7 @@ final class Stamper {
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // With the buffer's own offset.
-  private static int keyOf(ConsumerRecord<ByteBuffer, ?> record) {
+  static int keyOf(ConsumerRecord<ByteBuffer, ?> record) {
     ByteBuffer key = record.key();
     if (key == null) {
       return Stamp.NO_KEY;
