@@ -162,10 +162,15 @@ and has another key, so `Stamper` gives only such a row the next millisecond. St
 The tests are the case `preceded` of `DeletionsTest.aBacklogKeepsTheOrder...`, which failed before, and `StamperTest`. The cost: a small object for each row of a view's topic; not measured.
 An entity's stamps move a millisecond ahead for each such row, as they do for each deletion.
 
-**Still open: timestamps that go back between instants.** The other key's row is accepted first, but has a later timestamp than the return. Read live, it counts; if it is that key's deletion, the entity stays null.
-A backlog follows the rule. With `watermark: event_time` and timestamps at random, the two differ in 8 of 1,199 histories, against 5 before the eighth attempt, when the backlog was more often wrong too.
+**Ninth attempt: timestamps that go back between instants.** The other key's row is accepted first, but has a later timestamp than the return. Read live, it counted; if it was that key's deletion, the entity stayed null.
+A backlog follows the rule. With `watermark: event_time` and timestamps at random, the two differed in 8 of 1,199 histories, against 5 before the eighth attempt, when the backlog was more often wrong too.
 With the real time or the row's as the timestamp, none of 2,398 does. With `caught_up`, whose watermark keeps stamps rising but for the last moments, none of 3,597 does.
 
-Those are the same bytes as a row in another partition that did come after a return which was read late. To read them otherwise would change committed instants. The reader could keep the stamps rising only by remembering
-every entity, also across a handover, or by asking the shard about each row. To raise a stamp to its partition's highest would let one wrong timestamp date all later records, so that a late stream undid patches.
-`DeletedRowsTest.anotherKeysRowBeforeAReturn...` shows it, as a known bug.
+Those are the same bytes as a row in another partition that did come after a return which was read late. To read them otherwise would change committed instants. To raise a stamp to its partition's highest would let one
+wrong timestamp date all later records, so that a late stream undid patches. But the order matters only after a row's deletion, so `Stamper` now keeps the stamps of such entities rising between instants too.
+
+On a real node, with 3,000 random histories of three keys and random timestamps, live and backlog differed in 61 before and in none after. `DeletionsTest.anotherKeysRowThatIsReadBeforeAReturn...` failed before,
+and `StamperTest` has the rule. The cost: each feed of a view remembers up to 4,096 entities; not measured.
+
+**Still open.** A feed that starts over, as after a restart or a handover, has forgotten those entities, and so has one that has met 4,096 others since. `DeletedRowsTest.anotherKeysRowBeforeAReturn...` shows what is then stored,
+as a known bug. What is left to try is to ask the shard for the entity's last stamp whenever a timestamp may have gone back. That takes a call for most rounds of a topic whose timestamps are event times.

@@ -10,6 +10,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -319,6 +320,40 @@ class DeletionsTest {
       limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
 
       assertOnlyTheFirstOfThreeIsBack(limits);
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that came back")
+  void aReplayedDeletionSparesAReturnThatTheStreamHasStored() {
+    try (TestTopic topic = KAFKA.topic("belated", 1);
+        Limits limits = reading(topic, "")) {
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed("id=0", written, zoneless(0, hourAgo + Times.MINUTE, "'__deleted':'true'"));
+      topic.sendKeyed("id=0", written + Times.SECOND, Limits.row(0, hourAgo, "'amount':6"));
+      limits.awaitCaughtUp();
+      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+      limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      limits.awaitCaughtUp();
+      assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+    }
+  }
+
+  @Test
+  void anotherKeysRowThatIsReadBeforeAReturnOnlyCorrectsHistoryThoughItsTimestampIsLater() {
+    try (TestTopic topic = KAFKA.topic("backwards", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("event_time", ""))) {
+      long written = hourAgo + 10 * Times.MINUTE;
+      long other = hourAgo + Times.SECOND;
+      topic.sendKeyed("id=0", written, Limits.row(0, other + Times.SECOND, "'__deleted':'true'"));
+      topic.sendKeyed("id=9", written + 2 * Times.SECOND, Limits.row(0, other, "'amount':7"));
+      eventually().until(() -> limits.amountAt(other).value().asLong(-1) == 7);
+
+      topic.sendKeyed("id=0", written + Times.SECOND, Limits.row(0, hourAgo, "'amount':6"));
+      eventually().until(() -> limits.amountAt(hourAgo).value().asLong(-1) == 6);
+      assertIsPlain(limits.amount(), 6);
     }
   }
 

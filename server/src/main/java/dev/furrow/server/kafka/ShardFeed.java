@@ -292,7 +292,7 @@ final class ShardFeed {
         for (int row = 0; row < first.rows(); row++) {
           unconfirmed.removeFirst();
         }
-        stamper.keepLast(unconfirmed.size());
+        stamper.keepLast(unconfirmed.size(), lanes.confirmedAt);
       }
     }
     broken |= isFull() && !sent.isEmpty() && nanos - sent.getFirst().since() > STALL_NANOS;

@@ -16,6 +16,9 @@ final class Stamper {
   /** A timestamp may be any number, and must leave room for the records after it. */
   private static final long LATEST = Times.parse("2100-01-01T00:00:00Z");
 
+  /** Bounds the memory that a purge takes. */
+  private static final int MOST_DELETED = 4_096;
+
   /**
    * The records that were given one millisecond.
    *
@@ -34,6 +37,11 @@ final class Stamper {
       return eventTime >= newest || rowKey == key;
     }
 
+    /** A read takes no record for written after it was accepted. */
+    Tie acceptedBy(long time) {
+      return new Tie(Math.min(writtenAt, time), newest, key);
+    }
+
     Tie plus(long givenAt, long eventTime, int rowKey) {
       return givenAt > writtenAt
           ? new Tie(givenAt, eventTime, rowKey)
@@ -43,6 +51,12 @@ final class Stamper {
 
   /** The last, by entity and partition. */
   private final Long2ObjectLinkedOpenHashMap<Tie> recent = new Long2ObjectLinkedOpenHashMap<>();
+
+  /**
+   * The last that was confirmed, for the entities that most lately had a row deleted. Their stamps
+   * also decide between instants, which rows count along with the one that brings them back.
+   */
+  private final Long2ObjectLinkedOpenHashMap<Tie> deleted = new Long2ObjectLinkedOpenHashMap<>();
 
   /**
    * @param eventTime {@link Times#BEGINNING} for a deletion, since any row follows one of its own
@@ -56,7 +70,13 @@ final class Stamper {
       long writtenAt) {
     long line = entityHash + record.partition();
     int key = keyOf(record);
-    Tie last = recent.getOrDefault(line, Tie.NONE);
+    Tie last = recent.getOrDefault(line, deleted.getOrDefault(line, Tie.NONE));
+    if (kind == Stamp.Kind.ROW_DELETED) {
+      deleted.putAndMoveToLast(line, last);
+      if (deleted.size() > MOST_DELETED) {
+        deleted.removeFirst();
+      }
+    }
     long step = kind == Stamp.Kind.RECORD && last.admits(eventTime, key) ? 0 : Times.MILLISECOND;
     long earliest = last.writtenAt() + step;
     long stamp = Stamp.of(kind, Math.max(Math.min(writtenAt, LATEST), earliest), key);
@@ -65,9 +85,10 @@ final class Stamper {
   }
 
   /** Forgets the records that no later one can share an instant with. */
-  void keepLast(int unconfirmedRows) {
+  void keepLast(int unconfirmedRows, long confirmedAt) {
     while (recent.size() > unconfirmedRows) {
-      recent.removeFirst();
+      long line = recent.firstLongKey();
+      deleted.replace(line, recent.removeFirst().acceptedBy(confirmedAt));
     }
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Stamp;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +30,23 @@ class StamperTest {
   void onlyADeletionOrARowBelowAnotherKeysTakesTheNextMillisecond(String records, String millis) {
     assertThat(Stream.of(records.split(" ", -1)).map(this::millisAhead))
         .containsExactly(millis.split(" ", -1));
+  }
+
+  /** Each is confirmed before the next is read, and all have one timestamp. */
+  @ParameterizedTest
+  @CsvSource({
+    "+a4 +c3 +a1, 1000, 0 0 0",
+    "+a4 -a4 +c3 +a1, 1000, 0 0 0 1",
+    "+a4 -a4 +c3 +a1, -1000, 0 0 0 0"
+  })
+  void afterADeletionSoDoesOneOfALaterInstant(String records, long acceptedAfter, String millis) {
+    List<String> found = new ArrayList<>();
+    for (String change : records.split(" ", -1)) {
+      found.add(millisAhead(change));
+      stamper.keepLast(0, WRITTEN + acceptedAfter * Times.MILLISECOND);
+    }
+
+    assertThat(found).containsExactly(millis.split(" ", -1));
   }
 
   private String millisAhead(String change) {
