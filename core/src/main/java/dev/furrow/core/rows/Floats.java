@@ -31,17 +31,13 @@ public final class Floats {
   /** Leaves room for a request's other headers. */
   private static final int MAX_CHARS = 4096;
 
-  /**
-   * @param parameter what to append to the media type
-   */
+  /** The JSON to send, and what to append to its media type. */
   public record Marked(String parameter, byte[] json) {}
 
   private final Map<String, Float> largest = new HashMap<>();
   private final BitSet ends = new BitSet();
 
-  /**
-   * @param end the place in the JSON just after the number
-   */
+  /** Takes a float whose digits end just before byte {@code end} of the JSON. */
   public void note(String column, float value, int end) {
     if (Float.isFinite(value)) {
       largest.merge(column, Math.abs(value), Math::max);
