@@ -10,6 +10,7 @@ final class Numerals {
       "say which with --decimal-mark point or --decimal-mark comma";
 
   private static final Pattern WHOLE_WITH_COMMA = Pattern.compile("-?(0|[1-9]\\d*),0+");
+  private static final Pattern THOUSANDS_WITH_POINT = Pattern.compile("-?[1-9]\\d{0,2}\\.000");
 
   private final @Nullable DecimalMark mark;
   private final char separator;
@@ -51,6 +52,18 @@ final class Numerals {
 
   /** Under a decimal comma, the key 7,0 is 7.0, and so 7. Under a point it is a code. */
   String normalizeKey(String text) {
+    // Any key loses the zeros after its point, so this one can't stay a code as 12.345 does.
+    if (mark != DecimalMark.POINT
+        && text.endsWith(".000")
+        && THOUSANDS_WITH_POINT.matcher(text).matches()) {
+      throw FurrowException.badInput(
+          "'%s' could be %s or %s; save keys and ids without separators of thousands%s"
+              .formatted(
+                  text,
+                  text.replace(".000", ""),
+                  text.replace(".", ""),
+                  mark == null ? ", or say --decimal-mark point if this is none" : ""));
+    }
     if (text.indexOf(',') < 0 || !WHOLE_WITH_COMMA.matcher(text).matches()) {
       return text;
     }

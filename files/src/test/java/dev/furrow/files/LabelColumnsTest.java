@@ -171,6 +171,18 @@ class LabelColumnsTest {
   }
 
   @Test
+  void aKeyLosesThreeZerosOnlyAfterADecimalPoint() throws IOException {
+    write("a.csv", "borrower_id\tevent_time\tweight\n", "%s\t" + AT + "\t0,5\n", "12.000");
+    assertThatThrownBy(() -> column("borrower_id")).hasMessageContaining("12 or 12000");
+
+    options = new CsvOptions(null, DecimalMark.COMMA, Set.of());
+    assertThatThrownBy(() -> column("borrower_id")).hasMessageContaining("12 or 12000");
+
+    options = new CsvOptions(null, DecimalMark.POINT, Set.of());
+    assertThat(column("borrower_id")).isEqualTo("12");
+  }
+
+  @Test
   void csvNeverChangesAKey() throws IOException {
     write("a.csv", "borrower_id,event_time\n", "%s," + AT + "\n", "+420777000111");
     assertThatThrownBy(() -> new TrainingFile(labels(), dir.resolve("out.csv"), List.of()))

@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -163,6 +164,28 @@ class TextFilesTest {
     Path unclear = write("unclear.csv", rows.replace(".50", "").replace(".10", ""));
     assertThatThrownBy(() -> Samples.read(unclear))
         .hasMessageContainingAll("'7,0'", "--decimal-mark");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1;12.000;", "12.000;7;"})
+  void aKeyOrIdWithAPointBeforeThousandsIsNotCutShort(String start) throws IOException {
+    String points = SEMICOLONS.replace("1;7;", start);
+    assertThat(Samples.read(write("points.csv", points)))
+        .isEqualTo(Samples.read(write("plain.csv", points.replace("12.000", "12"))));
+
+    String commas = SEMICOLONS.replace('.', ',').replace("1;7;", start);
+    String unclear = points.replace(".50", "").replace(".10", "");
+    for (String rows :
+        List.of(commas, unclear, unclear.replace(';', '\t'), unclear.replace(';', ','))) {
+      assertThatThrownBy(() -> Samples.read(write("rows.csv", rows)))
+          .hasMessageContainingAll("line 2", "'12.000' could be 12 or 12000");
+    }
+  }
+
+  @Test
+  void aKeyWithACommaBeforeThousandsIsNotCutShort() throws IOException {
+    String points = SEMICOLONS.replace("1;7;", "1;12,000;");
+    assertThat(Samples.read(write("points.csv", points)).getFirst()).startsWith("12,000 ");
   }
 
   private Path write(String name, String text) throws IOException {
