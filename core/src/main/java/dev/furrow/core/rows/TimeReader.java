@@ -51,6 +51,8 @@ final class TimeReader {
   /** The width of a format such as yyMMdd, whose times arrive as numbers too; otherwise 0. */
   private final int formatDigits;
 
+  private final boolean startsWithWholeYear;
+
   TimeReader(TimeRules rules) {
     this.rules = rules;
     String format = rules.format();
@@ -59,6 +61,7 @@ final class TimeReader {
         format != null && format.matches("[yuMdDHmsS]+") && !format.contains("MMM")
             ? format.length()
             : 0;
+    startsWithWholeYear = format != null && (format.startsWith("yyy") || format.startsWith("uuu"));
     microsExponent = rules.unit() == null ? 0 : TimeRules.microsExponent(rules.unit());
     if (rules.zone() != null) {
       zone = TimeRules.zoneId(rules.zone());
@@ -84,7 +87,11 @@ final class TimeReader {
     if (text.length() > MAX_CHARS) {
       throw Cell.bad(text, "is not a time");
     }
-    if (NUMBER.matcher(text).matches() && (formatter == null || formatDigits > 0)) {
+    // As a number, 000105 would lose its zeros.
+    boolean fillsFormat =
+        text.length() == formatDigits && text.indexOf('.') < 0 && text.startsWith("0");
+    if (NUMBER.matcher(text).matches()
+        && (formatter == null || (formatDigits > 0 && !fillsFormat))) {
       return read(Decimals.parse(text));
     }
     try {
@@ -96,9 +103,10 @@ final class TimeReader {
 
   long read(BigDecimal number) {
     if (formatter != null && formatDigits > 0) {
-      // A spreadsheet drops the zero of 050101.
+      // A spreadsheet drops the zero of 050101. A whole year has none to drop.
       String digits = Decimals.wholeText(number);
-      return formatted(formatter, "0".repeat(digits.length() == formatDigits - 1 ? 1 : 0) + digits);
+      boolean lostZero = digits.length() == formatDigits - 1 && !startsWithWholeYear;
+      return formatted(formatter, lostZero ? "0" + digits : digits);
     }
     if (rules.unit() == null) {
       throw Cell.bad(number, "is a bare number" + adviceFor(number.doubleValue()));

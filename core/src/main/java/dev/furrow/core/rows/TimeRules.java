@@ -34,7 +34,10 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
   /** As in POSIX, two-digit years run from 1969 to 2068. */
   private static final int FIRST_TWO_DIGIT_YEAR = 1969;
 
-  private static final Pattern QUOTED_OR_YEAR = Pattern.compile("'[^']*+'|y++|u++");
+  private static final Pattern QUOTED_OR_YEAR = Pattern.compile("'[^']*+'|y++|u++|Y++");
+
+  /** These take any number of digits, so they would read 1/2/26 as in the year 26. */
+  private static final Pattern LOOSE_YEAR = Pattern.compile("([yuY])(\\1\\1)?");
 
   private static final ZonedDateTime SAMPLE = ZonedDateTime.parse("2027-11-23T19:30:45Z[UTC]");
 
@@ -85,20 +88,31 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
     }
   }
 
+  private static String withWholeYears(String format) {
+    return QUOTED_OR_YEAR
+        .matcher(format)
+        .replaceAll(
+            part ->
+                LOOSE_YEAR.matcher(part.group()).matches()
+                    ? part.group().substring(0, 1).repeat(4)
+                    : "$0");
+  }
+
   static DateTimeFormatter formatter(String format) {
     try {
       DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+      String pattern = withWholeYears(format);
       int copied = 0;
-      for (Matcher part = QUOTED_OR_YEAR.matcher(format); part.find(); ) {
+      for (Matcher part = QUOTED_OR_YEAR.matcher(pattern); part.find(); ) {
         if (part.group().equals("yy") || part.group().equals("uu")) {
-          builder.appendPattern(format.substring(copied, part.start()));
+          builder.appendPattern(pattern.substring(copied, part.start()));
           builder.appendValueReduced(ChronoField.YEAR, 2, 2, FIRST_TWO_DIGIT_YEAR);
           copied = part.end();
         }
       }
       // Strict, so that 31 February is refused and not moved; strict yyyy needs an era.
       return builder
-          .appendPattern(format.substring(copied))
+          .appendPattern(pattern.substring(copied))
           .parseDefaulting(ChronoField.ERA, 1)
           .toFormatter(Locale.ENGLISH)
           .withResolverStyle(ResolverStyle.STRICT);

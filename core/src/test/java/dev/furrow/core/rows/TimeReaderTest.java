@@ -31,6 +31,11 @@ class TimeReaderTest {
           Europe/Prague |    | dd.MM.yyyy HH:mm | 02.01.2027 10:00              | 2027-01-02T09:00:00Z
                         |    | yyMMdd           | 960728                        | 1996-07-28T00:00:00Z
                         |    | yyMMdd           | 50101.0                       | 2005-01-01T00:00:00Z
+                        |    | yyMMdd           | 000105                        | 2000-01-05T00:00:00Z
+                        |    | M/d/y            | 1/2/2026                      | 2026-01-02T00:00:00Z
+                        |    | M/d/y            | 1/1/0001                      | 0001-01-01T00:00:00Z
+                        |    | yMMdd            | 20260102                      | 2026-01-02T00:00:00Z
+                        |    | d.M.uuu 'y'      | 2.1.2026 y                    | 2026-01-02T00:00:00Z
                         |    | yyMMdd           | 680101                        | 2068-01-01T00:00:00Z
                         |    | yyMMdd           | 2027-01-31T09:30:00Z          | 2027-01-31T09:30:00Z
                         |    | d MMM yy h:mm a  | 3 feb 69 1:05 pm              | 1969-02-03T13:05:00Z
@@ -64,6 +69,12 @@ class TimeReaderTest {
                         |   |            | 2027-01-31T09:30:00  | no time zone
                         |   |            | 2027-02-29T00:00:00Z | not a valid
                         |   | dd/MM/yyyy | 31/02/2027           | time_format
+                        |   | M/d/y      | 1/2/26               | time_format
+                        |   | dd-MMM-u   | 05-Jan-27            | time_format
+                        |   | M/d/yyy    | 1/2/026              | time_format
+                        |   | Y-ww-e     | 26-01-2              | time_format
+                        |   | yyyyMMdd   | 1270105              | time_format
+                        |   | yyyyMMdd   | 270105               | time_format
                         |   | yyyy-dd-MM | 2027-01-31           | time_format
                         |   | d.M.yy H z | 1.7.27 9 CST         | zone's name
           Europe/London |   | d.M.yy H z | 1.1.27 9 BST         | zone's name
