@@ -118,7 +118,9 @@ class DecisionLogTest {
     client.write(
         "limits@v1", Body.json(Map.of("borrower", 441, "at", seen.get("at"), "_deleted", true)));
 
-    assertThat(laterAmounts(decided)).containsExactly(864);
+    assertThat(laterAmounts(decided))
+        .as("the uncovered row, and the retraction")
+        .containsExactly(864, null);
   }
 
   @Test
@@ -171,8 +173,7 @@ class DecisionLogTest {
     JsonNode rows = CLUSTER.cli().json("explain", decided.decisionId()).get("rows");
     return rows.findValues("later").stream()
         .flatMap(later -> later.findValues("amount").stream())
-        .filter(JsonNode::isNumber)
-        .map(JsonNode::asInt)
+        .map(amount -> amount.isNull() ? null : amount.asInt())
         .toList();
   }
 
