@@ -15,5 +15,5 @@ The rule of bug 321 is as it was.
 **Test.** `SeatChangesTest.aLiveNewcomerThatNeverCatchesUpIsPassedOver`, which was expected to fail, and the two vacancies in `SeatingTest`. The tester's script failed before and passes now.
 With a limit of 100 kB on the first spare's files, the second was seated in 14 s with no election. A lone spare was waited for, and seated once it had room.
 
-**Cost.** A sound newcomer that needs more than 10 s is passed over too, if there is another spare. The time doubles with each, up to 3 minutes. A new leader knows of no failures, and may try the same node once.
+**Cost.** A sound newcomer that needs more than 10 s is passed over too, if there is another spare. The time doubles with each, up to 3 minutes. A new leader knew of no failures until [bug 500](bug-500-failed-newcomer-called-again.md).
 If the full node is the only spare, the seat stays vacant until it has room.

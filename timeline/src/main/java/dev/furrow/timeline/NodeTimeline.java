@@ -18,6 +18,7 @@ import dev.furrow.timeline.feed.Feed;
 import dev.furrow.timeline.feed.FoundedMark;
 import dev.furrow.timeline.feed.LeaderLocator;
 import dev.furrow.timeline.feed.Memory;
+import dev.furrow.timeline.feed.Newcomers;
 import dev.furrow.timeline.feed.Pulse;
 import dev.furrow.timeline.feed.Sighting;
 import dev.furrow.timeline.feed.Submitter;
@@ -68,6 +69,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final Loop feedLoop = new Loop("timeline-feed");
   private final Loop memoryLoop = new Loop("timeline-memory");
   private final Absences absences = new Absences();
+  private final Newcomers newcomers = new Newcomers();
   private final Peers peers;
   private final Whereabouts whereabouts;
   private final Memory memory;
@@ -104,7 +106,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     member =
         new Member(
             new Surroundings(
-                local, feed.processId(), settings, peers, whereabouts, memory, absences),
+                local, feed.processId(), settings, peers, whereabouts, memory, absences, newcomers),
             new MemberHost());
     // A founder listens for a registry while the rest of the node starts.
     listen(Messages.LEADER_HINT, (_, body) -> onHint(Messages.decode(body, Peers.Peer.class)));
@@ -169,6 +171,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     if (result == Feed.Result.APPLIED || result == Feed.Result.CHANGED) {
       locator.fedBy(from, System.nanoTime());
       absences.told(update.roll(), System.nanoTime());
+      newcomers.told(update.roll(), System.nanoTime());
       if (update.roll() != null && isSpareBeside(feed.voters())) {
         wasSpare = true;
       }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -236,10 +237,37 @@ class SeatChangesTest {
       await().atMost(PATIENCE).until(() -> member.timeline.members().contains("n6"));
       cluster.start("n7");
 
-      // A try takes 15 s, and a new leader starts over.
-      await("the other spare is seated")
-          .atMost(PATIENCE.multipliedBy(2))
-          .until(() -> seats(member, "n7"));
+      await("the other spare is seated").atMost(PATIENCE).until(() -> seats(member, "n7"));
+    }
+  }
+
+  @Test
+  void aNewLeaderCallsAnotherSpareThanTheLastOneWaitedFor() throws Exception {
+    try (var cluster = new TestCluster(root, 7).startAll()) {
+      cluster.awaitVoters("n1", "n2", "n3", "n4", "n5");
+      cluster.awaitOpenGates();
+      TestCluster.Filter full = (_, to, type) -> !to.equals("n6") || !type.equals(Messages.RAFT);
+      cluster.filter(
+          (from, to, type) ->
+              full.passes(from, to, type) && !(to.equals("n7") && type.equals(Messages.ENLIST)));
+      cluster.stop("n7");
+      cluster.node("n1").drain("n5");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cluster.nodes().stream().allMatch(n -> n.timeline.members().contains("n6")));
+      cluster.start("n7").awaitCurrent();
+
+      String old = cluster.leader().name;
+      List<String> called = new CopyOnWriteArrayList<>();
+      cluster.filter(
+          (from, to, type) -> {
+            if (type.equals(Messages.ENLIST) && !from.equals(old)) {
+              called.add(to);
+            }
+            return !from.equals(old) && full.passes(from, to, type);
+          });
+      await().atMost(PATIENCE).until(() -> !called.isEmpty());
+      assertThat(called).startsWith("n7");
     }
   }
 

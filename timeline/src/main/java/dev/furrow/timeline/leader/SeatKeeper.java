@@ -56,6 +56,7 @@ final class SeatKeeper {
     audit = new SeatAudit(proposer);
     this.loop = loop;
     seating = new Seating(node.settings().replaceAfter());
+    node.newcomers().unseated().forEach(seating::failedToEnlist);
   }
 
   void step(Catalog catalog, Roster roster, long term) {
@@ -145,6 +146,9 @@ final class SeatKeeper {
   private void endChange() {
     if (newcomer != null && group.voters().contains(newcomer)) {
       catchUpNanos = NEWCOMER_PATIENCE_NANOS;
+    } else if (newcomer != null) {
+      // Ratis may give up on it before it is late, and it would be called anew each time.
+      seating.failedToEnlist(newcomer.node());
     }
     busy = false;
     newcomer = null;

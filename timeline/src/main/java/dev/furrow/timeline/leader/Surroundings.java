@@ -4,6 +4,7 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.timeline.TimelineSettings;
 import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.Memory;
+import dev.furrow.timeline.feed.Newcomers;
 import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Whereabouts;
 
@@ -15,4 +16,5 @@ public record Surroundings(
     Peers peers,
     Whereabouts whereabouts,
     Memory memory,
-    Absences absences) {}
+    Absences absences,
+    Newcomers newcomers) {}

@@ -113,10 +113,19 @@ public final class Roster {
   }
 
   public boolean isSettled(String node) {
-    return isLive(node) && now.minus(entry(node).upSince).compareTo(SETTLED_AFTER) >= 0;
+    return isUpFor(node, SETTLED_AFTER);
   }
 
-  /** Whether none of its copies is healthy, as when its disk is full. */
+  /** Whether nodes that came up at about the same time have had time to settle too. */
+  boolean isLongSettled(String node) {
+    return isUpFor(node, SETTLED_AFTER.multipliedBy(2));
+  }
+
+  private boolean isUpFor(String node, Duration span) {
+    return isLive(node) && now.minus(entry(node).upSince).compareTo(span) >= 0;
+  }
+
+  /** Whether it has copies, and none of them is healthy. */
   public boolean isAiling(String node) {
     Collection<ShardReport> reports = entry(node).reports.values();
     return !reports.isEmpty() && reports.stream().noneMatch(ShardReport::healthy);

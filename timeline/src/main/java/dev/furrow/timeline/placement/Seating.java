@@ -180,9 +180,18 @@ public final class Seating {
     List<String> seated = nodesOf(voters);
     List<String> staying = nodesOf(without(leaving, voters));
     boolean vacant = hasVacancy(voters, catalog);
-    return catalog.nodes().stream()
-        .filter(node -> isFit(node, roster) && !seated.contains(node.name()))
-        .map(NodeRecord::name)
+    List<String> unseated =
+        catalog.nodes().stream()
+            .filter(node -> !node.draining() && !seated.contains(node.name()))
+            .map(NodeRecord::name)
+            .toList();
+    // To a new leader all nodes settle within moments, and the one that failed may be the first.
+    boolean untriedIsComing =
+        unseated.stream()
+            .anyMatch(n -> !failed.contains(n) && !roster.isDead(n) && !roster.isSettled(n));
+    return unseated.stream()
+        .filter(roster::isSettled)
+        .filter(node -> !untriedIsComing || !failed.contains(node) || roster.isLongSettled(node))
         .min(
             comparingInt((String node) -> vacant ? failed.indexOf(node) : 0)
                 .thenComparingInt(node -> Zones.sharing(catalog, node, staying))

@@ -1,10 +1,12 @@
 package dev.furrow.timeline.placement;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.timeline.gate.Voter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,25 @@ class SeatingTest {
 
     assertThat(seating.next(voters, cluster.catalog(), cluster.roster(), not(oldDisk::equals)))
         .contains(new Seating.Change("n4", null));
+  }
+
+  @Test
+  void aSpareThatFailedIsNotCalledForHavingSettledAMomentSooner() {
+    var cluster = new PlacedCluster(7, 0, 14);
+    List<Voter> voters = voters("n0", "n1", "n2", "n3");
+    Seating seating = new Seating(PlacedCluster.REPLACE_AFTER);
+    List.of("n4", "n6").forEach(cluster::kill);
+    seating.failedToEnlist("n5");
+    cluster.elect(_ -> Duration.ZERO);
+    cluster.run(ofSeconds(1));
+    cluster.start("n6");
+
+    cluster.run(ofMillis(4_500));
+    assertThat(seating.next(voters, cluster.catalog(), cluster.roster(), _ -> true)).isEmpty();
+
+    cluster.run(ofSeconds(1));
+    assertThat(seating.next(voters, cluster.catalog(), cluster.roster(), _ -> true))
+        .contains(new Seating.Change("n6", null));
   }
 
   private static List<Voter> voters(String... nodes) {
