@@ -15,7 +15,7 @@ One unhealthy copy is no sign, since every copy that is being built is one. A se
 
 **Test.** `ZonesTest.whenANodeThatCouldReformThemHasAFullDisk`, the test after it, and `SeatingTest`.
 
-**Cost.** A node that is building all its copies looks the same, so a shard that is being re-formed may make more copies than it needs. If the full node is the only one of a zone that is needed, the shard still waits for it, even with two whole copies in another zone: a majority there would acknowledge writes that no other zone has.
+**Cost.** A node that was building all its copies looked the same, which was [bug 501](bug-501-every-empty-spare-called.md). If the full node is the only one of a zone that is needed, the shard still waits for it, even with two whole copies in another zone: a majority there would acknowledge writes that no other zone has.
 A shard with one member dead and one on a full disk has most of them live, so it takes no writes until the dead one is replaced, after two minutes.
 
 Two more paths had the flaw: [a node that had accepted its seat](bug-410-newcomer-never-passed-over.md), and [the rebuilding of a lost copy](bug-411-lost-copy-waits-for-a-full-disk.md).

@@ -122,7 +122,7 @@ final class Copies {
             .filter(roster::isSettled)
             .min(
                 comparingInt((String node) -> sharing(node, live))
-                    .thenComparing(roster::isAiling)
+                    .thenComparing(node -> isAiling(node))
                     .thenComparingInt(incoming::of)
                     .thenComparingInt(load::of))
             .orElse(null);
@@ -138,7 +138,20 @@ final class Copies {
 
   /** A node may have room for the copies that it has, and none for this one. */
   boolean isAiling(String node, ShardPlacement placement) {
-    return roster.isAiling(node) || roster.isFailing(node, placement.shard());
+    return isAiling(node) || roster.isFailing(node, placement.shard());
+  }
+
+  /**
+   * Whether it has no healthy copy, by its own fault. A learner is unhealthy while it copies, and a
+   * primary if the others fail.
+   */
+  private boolean isAiling(String node) {
+    return roster.hasNoHealthyCopy(node)
+        && catalog.placements().stream()
+            .anyMatch(
+                p ->
+                    roster.isFailing(node, p.shard())
+                        || (p.members().contains(node) && !node.equals(p.primary())));
   }
 
   /** The nodes that could take a copy of the shard, however busy or lately heard of. */

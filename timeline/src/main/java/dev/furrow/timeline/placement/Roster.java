@@ -126,7 +126,7 @@ public final class Roster {
   }
 
   /** Whether it has copies, and none of them is healthy. */
-  public boolean isAiling(String node) {
+  public boolean hasNoHealthyCopy(String node) {
     Collection<ShardReport> reports = entry(node).reports.values();
     return !reports.isEmpty() && reports.stream().noneMatch(ShardReport::healthy);
   }

@@ -37,6 +37,9 @@ final class PlacedCluster {
   /** Nodes whose copies are healthy, but that have no room for another. */
   final Set<String> cramped = new HashSet<>();
 
+  /** Nodes whose new copies are still copying a peer's store. */
+  final Set<String> restoring = new HashSet<>();
+
   /** Nodes whose copies hold only this much. */
   final Map<String, Long> holdsOnly = new HashMap<>();
 
@@ -141,8 +144,9 @@ final class PlacedCluster {
             p -> {
               boolean noRoom = cramped.contains(node) && p.learners().contains(node);
               boolean failing = noRoom || unhealthy.contains(node);
+              boolean unbuilt = noRoom || (restoring.contains(node) && p.learners().contains(node));
               long held =
-                  hasSource(p) && !noRoom ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
+                  hasSource(p) && !unbuilt ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
               boolean cutOff = node.equals(p.primary()) && !takesWrites(p);
               return new ShardReport(
                   p.shard(),
@@ -151,7 +155,7 @@ final class PlacedCluster {
                   held,
                   held,
                   lags.getOrDefault(node, 0L),
-                  !failing && !cutOff,
+                  !failing && !unbuilt && !cutOff,
                   failing);
             })
         .toList();

@@ -186,6 +186,42 @@ class ZonesTest {
     assertThat(cluster.placements().stream().mapToInt(p -> p.learners().size()).max()).hasValue(1);
   }
 
+  @Test
+  void aShardWaitsForAFullDiskOnlyUntilThatNodeIsDrained() {
+    var cluster = new PlacedCluster(9, 3, 24);
+    cluster.write();
+    cluster.holdsOnly.put("n5", 0L);
+    cluster.unhealthy.add("n5");
+    List<Integer> others = shardsWithout("n5", cluster);
+    List.of("n1", "n2", "n4", "n7", "n8").forEach(cluster::kill);
+    cluster.run(ofSeconds(15));
+    assertThat(cluster.placements()).noneMatch(cluster::takesWrites);
+
+    cluster.apply(new Command.DrainNode("n5", true));
+    cluster.run(ofSeconds(5));
+
+    assertThat(cluster.placements())
+        .filteredOn(p -> others.contains(p.shard()))
+        .allMatch(cluster::takesWrites);
+  }
+
+  /** They would share the one disk that has the shard, while it takes no writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void anEmptySpareThatIsStillCopyingIsNoReasonToCallAnother(int zones) {
+    var cluster = new PlacedCluster(9, zones, 1);
+    cluster.write();
+    cluster.restoring.addAll(cluster.running());
+    cluster.placements().getFirst().members().stream().skip(1).forEach(cluster::kill);
+
+    cluster.run(ofSeconds(25));
+    assertThat(cluster.placements().getFirst().learners()).hasSize(1);
+
+    cluster.restoring.clear();
+    cluster.run(ofSeconds(2));
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+  }
+
   /** To that leader, no node has been up for long. */
   @Test
   void whenANewLeaderFindsADrainedMemberAndItsSuccessorLeft() {
