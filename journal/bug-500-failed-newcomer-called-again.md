@@ -2,7 +2,7 @@
 
 **Found by** `SeatChangesTest.aLiveNewcomerThatNeverCatchesUpIsPassedOver`, which at times needed more than its 30 s. Its limit had been doubled, and is restored.
 
-**How it showed.** Undisturbed, the sound spare is seated in 11 s. With the test's process frozen for 1.6 s every 6 to 12 s, the full node was called up to five times in a row, and some runs did not end in 60 s.
+**How it showed.** Undisturbed, the sound spare is seated in 11 s. With the test's process frozen for 1.6 s every 6 to 12 s, the full node was called up to five times in a row, and 4 runs of 9 failed even with 60 s.
 
 **Causes.** [The fix of bug 410](bug-410-newcomer-never-passed-over.md) counted a failure only after 10 s of one change under one leader.
 
