@@ -29,6 +29,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -323,11 +324,16 @@ public final class Catalog {
 
   /** The entity type that the given features describe, which is also the name of its column. */
   public String entityOf(List<FeatureRef> refs) {
+    return Objects.requireNonNullElse(findEntityOf(refs), "entity");
+  }
+
+  /** The same, or null if they read only a request's inputs. */
+  public @Nullable String findEntityOf(List<FeatureRef> refs) {
     return pinned(refs).stream()
         .map(feature -> feature.view().entity())
         .filter(entity -> !entity.isEmpty())
         .findFirst()
-        .orElse("entity");
+        .orElse(null);
   }
 
   /** The tables that the given features are computed from. */

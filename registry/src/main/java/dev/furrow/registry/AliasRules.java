@@ -35,7 +35,13 @@ final class AliasRules {
     unfit.addAll(unloadedArtifact(version, command.artifact()));
     objections.addAll(unfit);
     Rehearsal rehearsal = holder == version.version() ? null : command.rehearsal();
-    List<String> refusals = rehearsal == null ? List.of() : rehearsal.refusals();
+    List<String> refusals =
+        new ArrayList<>(
+            EntityTypeChange.refusals(
+                decision.catalog, model, command.alias(), version.version(), decision.edition()));
+    if (rehearsal != null) {
+      refusals.addAll(rehearsal.refusals());
+    }
     // A rehearsal meets those troubles too, and must not offer a way past them.
     if (unfit.isEmpty()) {
       objections.addAll(unaccepted(refusals, command));
@@ -141,6 +147,7 @@ final class AliasRules {
             decision.edition(),
             RollbackReadiness.Force.of(command, decision.actor));
     List<String> risks = new ArrayList<>(readiness.missingFeeds());
+    risks.addAll(readiness.refusals());
     // A preview has no check yet: it is how the server learns which artifact to have loaded.
     if (command.artifact() != null) {
       risks.addAll(unloadedArtifact(model.version(target), command.artifact()));

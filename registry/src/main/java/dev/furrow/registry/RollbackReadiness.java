@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether the rollback would go through without force
  * @param resumes the stopped views that it would resume
  * @param missingFeeds why it would turn answers into refusals
- * @param refusals what else would, as a {@link Rehearsal} found
+ * @param refusals what else would: another entity type, and what a {@link Rehearsal} found
  * @param warnings whatever else is worth knowing, such as accepted gaps, and needs no force
  * @param holderRefusals why the present holder refuses requests
  */
@@ -65,6 +65,7 @@ public record RollbackReadiness(
       @Nullable Integer target,
       List<ViewId> resumes,
       List<String> missingFeeds,
+      List<String> refusals,
       List<String> warnings) {
     this(
         model.name(),
@@ -72,10 +73,10 @@ public record RollbackReadiness(
         model.alias(alias).version(),
         target,
         AliasRules.fitTargets(model.alias(alias)),
-        target != null && missingFeeds.isEmpty(),
+        target != null && missingFeeds.isEmpty() && refusals.isEmpty(),
         resumes,
         missingFeeds,
-        List.of(),
+        refusals,
         warnings,
         List.of());
   }
@@ -90,7 +91,7 @@ public record RollbackReadiness(
         ready && rehearsal.refusals().isEmpty(),
         resumes,
         missingFeeds,
-        rehearsal.refusals(),
+        Stream.concat(refusals.stream(), rehearsal.refusals().stream()).toList(),
         Stream.concat(warnings.stream(), rehearsal.warnings().stream()).toList(),
         rehearsal.holderRefusals());
   }
@@ -108,7 +109,7 @@ public record RollbackReadiness(
   public static RollbackReadiness of(Catalog catalog, Model model, String alias, long time) {
     List<Integer> targets = model.alias(alias).rollbackTargets();
     if (targets.isEmpty()) {
-      return new RollbackReadiness(model, alias, null, List.of(), List.of(), List.of());
+      return new RollbackReadiness(model, alias, null, List.of(), List.of(), List.of(), List.of());
     }
     return of(catalog, model, alias, targets.getFirst(), time);
   }
@@ -135,8 +136,9 @@ public record RollbackReadiness(
     List<String> warnings =
         new ArrayList<>(health.degradations(model.version(target).spec().refs()));
     List<ViewId> resumes = new ArrayList<>();
-    // With a feed missing, the rollback will be forced or not happen.
-    boolean forced = force != Force.NONE || !missing.isEmpty();
+    List<String> refusals = EntityTypeChange.refusals(catalog, model, alias, target, edition);
+    // With either obstacle, the rollback will be forced or not happen.
+    boolean forced = force != Force.NONE || !missing.isEmpty() || !refusals.isEmpty();
     for (View view : stoppedViews(pinned)) {
       // Once resumed it is fresh for everyone, so that takes the word of one who knows it is fed.
       boolean ownView = view.definition().team().equals(model.team());
@@ -161,7 +163,13 @@ public record RollbackReadiness(
           "version %d refuses keys that no table knows, which the holder scores".formatted(target));
     }
     return new RollbackReadiness(
-        model, alias, target, List.copyOf(resumes), List.copyOf(missing), List.copyOf(warnings));
+        model,
+        alias,
+        target,
+        List.copyOf(resumes),
+        List.copyOf(missing),
+        refusals,
+        List.copyOf(warnings));
   }
 
   private static Collection<View> stoppedViews(List<Feature> pinned) {

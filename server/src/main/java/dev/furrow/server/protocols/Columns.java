@@ -1,6 +1,10 @@
 package dev.furrow.server.protocols;
 
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Model;
+import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
@@ -11,6 +15,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -39,6 +44,27 @@ final class Columns {
           "ask for at most %d entities at a time with these features"
               .formatted(MAX_VALUES / features));
     }
+  }
+
+  /**
+   * The name under which a call has its keys. A version that reads only inputs has no entity type,
+   * so a move to or from one leaves callers the name that they had.
+   */
+  static String keyColumn(
+      Catalog catalog, Model model, String alias, ModelVersion version, Set<String> given) {
+    List<FeatureRef> refs = version.spec().refs();
+    String own = catalog.entityOf(refs);
+    if (given.contains(own)) {
+      return own;
+    }
+    boolean takesAny = catalog.findEntityOf(refs) == null;
+    return model.alias(alias).moves().reversed().stream()
+        .map(move -> model.version(move.version()).spec().refs())
+        .filter(held -> takesAny || catalog.findEntityOf(held) == null)
+        .map(catalog::entityOf)
+        .filter(given::contains)
+        .findFirst()
+        .orElse(own);
   }
 
   static int length(Map<String, List<JsonNode>> columns) {

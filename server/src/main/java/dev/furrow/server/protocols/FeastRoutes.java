@@ -31,6 +31,7 @@ import dev.furrow.server.serving.Scoring;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -80,7 +81,7 @@ public final class FeastRoutes {
     List<ObjectNode> rows = Columns.toRows(given, Columns.MAX_LOOKUPS);
     return lookup.featureService() == null
         ? read(features, lookup.fullFeatureNames(), rows)
-        : score(lookup.featureService(), request.actor().name(), rows);
+        : score(lookup.featureService(), request.actor().name(), given.keySet(), rows);
   }
 
   /** It refuses the lag that a model would by default. */
@@ -116,16 +117,16 @@ public final class FeastRoutes {
   }
 
   /** A feature service is a model's champion, with its bound on staleness and its decision log. */
-  private Response score(String model, String caller, List<ObjectNode> rows) {
+  private Response score(String model, String caller, Set<String> columns, List<ObjectNode> rows) {
     Catalog catalog = node.catalog();
     Model named = catalog.model(model);
-    ModelVersion champion = named.resolve(Alias.CHAMPION, Times.NEVER);
-    List<FeatureRef> refs = Objects.requireNonNullElse(champion, named.latest()).spec().refs();
-    String entity = catalog.entityOf(refs);
+    ModelVersion version =
+        Objects.requireNonNullElse(named.resolve(Alias.CHAMPION, Times.NEVER), named.latest());
+    String entity = Columns.keyColumn(catalog, named, Alias.CHAMPION, version, columns);
     return Columns.lookUp(
         node,
         rows,
-        refs.size(),
+        version.spec().refs().size(),
         row ->
             scoring.score(
                 model,

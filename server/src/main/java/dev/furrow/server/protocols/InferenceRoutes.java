@@ -146,7 +146,9 @@ public final class InferenceRoutes {
     ModelVersion version = model.version(model.alias(alias).versionAt(asked.asOf()));
     Map<String, List<JsonNode>> columns = columnsOf(inference, version);
     String entity =
-        columns.containsKey(ENTITY) ? ENTITY : node.catalog().entityOf(version.spec().refs());
+        columns.containsKey(ENTITY)
+            ? ENTITY
+            : Columns.keyColumn(node.catalog(), model, alias, version, columns.keySet());
     if (columns.getOrDefault(entity, List.of()).isEmpty()) {
       throw FurrowException.badInput("the input " + ENTITY + " must hold at least one key");
     }

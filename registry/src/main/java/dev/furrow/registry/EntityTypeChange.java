@@ -1,0 +1,32 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Model;
+import java.util.List;
+import java.util.Objects;
+
+/** A key does not say whose it is, so no rehearsal shows that a version would misread it. */
+final class EntityTypeChange {
+  private EntityTypeChange() {}
+
+  /** Why the target does not suit the keys that the alias's callers send, if it does not. */
+  static List<String> refusals(
+      Catalog catalog, Model model, String alias, int target, Edition edition) {
+    String taken = catalog.findEntityOf(model.version(target).spec().refs());
+    if (taken == null || edition.compareTo(Edition.FOURTH) < 0) {
+      return List.of();
+    }
+    // A holder that reads only inputs takes any key, so its callers go on as before.
+    return model.alias(alias).moves().reversed().stream()
+        .map(move -> catalog.findEntityOf(model.version(move.version()).spec().refs()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .filter(sent -> !sent.equals(taken))
+        .map(
+            sent ->
+                "version %d would take callers' keys of %s for keys of %s, and score other entities"
+                    .formatted(target, sent, taken))
+        .stream()
+        .toList();
+  }
+}
