@@ -16,7 +16,7 @@ A node that has failed must be up for 10 s, not 5, while an untried one is still
 
 **Test.** `SeatChangesTest.aNewLeaderCallsAnotherSpareThanTheLastOneWaitedFor` failed before. `NewcomersTest` and `SeatingTest` cover its parts. The second cause has no small test, since it takes a pause at the right moment.
 With its 30 s, the first test passed 12 runs of 12 under those freezes, and 30 of 30 on two cores that it shared with three other runs and, for most, six busy loops.
-The old code passed 12 of 12 on such cores too: it takes an election or a pause.
+The old code passed 12 of 12 on such cores too: it takes an election or a pause. On seven real nodes, with a limit of 100 kB on the first spare's files and the leader frozen for 3 s, the next leader called the second spare.
 
 **Cost.** A sound newcomer whose seating an election cuts short goes after the other spares. If its zone was due the seat, the seat moves there later.
 A leader that has restarted since knows of no failures. No seat is filled while every leader lasts under 5 s.
