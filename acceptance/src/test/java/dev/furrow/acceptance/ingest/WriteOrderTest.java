@@ -102,6 +102,36 @@ class WriteOrderTest {
   }
 
   @Test
+  void aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp() throws IOException {
+    try (RawConnection connection = connect()) {
+      CLUSTER.nodes().pause("n1");
+      try {
+        // These hold the write back until the node is in touch with the registry again.
+        for (String name : List.of("first", "second")) {
+          Object token = Map.of("name", name, "team", "cards", "roles", List.of("reader"));
+          connection.send(post("/v1/tokens", Json.MAPPER.writeValueAsString(token)));
+        }
+        connection.send(write(500, WRONG));
+        Body correction = Accounts.lines(event(500, CORRECTED).json());
+        long corrected = accounts.client.write("events", correction).acceptedAt();
+        Accounts.eventually().until(() -> accounts.now() > corrected + 5 * Times.SECOND);
+      } finally {
+        CLUSTER.nodes().resume("n1");
+      }
+      connection.answer();
+      connection.answer();
+      int status = connection.answer().status();
+      Request ready = Request.get("/ready").onlyTo(URI.create(CLUSTER.nodes().urls().getFirst()));
+      Accounts.eventually().until(() -> accounts.client.send(ready).succeeded());
+
+      assertCorrected(500);
+      assertThat(status).isEqualTo(503);
+      connection.send(write(501, WRONG));
+      assertThat(connection.answer().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void theJavaClientsWritesOfOneRowTakeEffectInTheOrderOfTheCalls() {
     for (int borrower = 200; borrower < 200 + ROUNDS; borrower++) {
       Futures.awaitAll(

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.http.Access;
+import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.Currency;
 import dev.furrow.server.node.NodeContext;
@@ -21,12 +22,20 @@ public final class HealthRoutes {
     this.node = node;
     this.warm = warm;
     routes.get("/health", Access.PUBLIC, _ -> Map.of("status", "ok")).vital();
-    routes.get("/ready", Access.PUBLIC, _ -> whenReady(Map.of("status", "ready"))).vital();
+    routes
+        .get("/ready", Access.PUBLIC, request -> whenReady(request, Map.of("status", "ready")))
+        .vital();
     routes.get("/v2/health/live", Access.PUBLIC, _ -> Map.of("live", true)).vital();
-    routes.get("/v2/health/ready", Access.PUBLIC, _ -> whenReady(Map.of("ready", true))).vital();
+    routes
+        .get(
+            "/v2/health/ready", Access.PUBLIC, request -> whenReady(request, Map.of("ready", true)))
+        .vital();
   }
 
-  private Object whenReady(Object answer) {
+  private Object whenReady(Request request, Object answer) {
+    if (request.mayPredateAThaw().getAsBoolean()) {
+      throw FurrowException.unavailable("the node was frozen a moment ago");
+    }
     if (obstacle() instanceof String obstacle) {
       throw FurrowException.unavailable(obstacle);
     }

@@ -42,6 +42,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Authenticator authenticator;
   private final Admission admission;
   private final Accounts accounts;
+  private final Freezes freezes;
   private final Berth berth;
   private final HttpServer.Observer observer;
   private final RequestDecoder decoder;
@@ -63,6 +64,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       Authenticator authenticator,
       Admission admission,
       Accounts accounts,
+      Freezes freezes,
       Berth berth,
       HttpServer.Observer observer) {
     this.decoder = decoder;
@@ -70,6 +72,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.authenticator = authenticator;
     this.admission = admission;
     this.accounts = accounts;
+    this.freezes = freezes;
     this.berth = berth;
     this.observer = observer;
   }
@@ -216,7 +219,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return Futures.refusal(ended);
     }
     // Its token may have been revoked while its body came, or while it waited.
-    return exchange.route().handler.handle(exchange.requestOf(authenticate(exchange)));
+    return exchange.route().handler.handle(exchange.requestOf(authenticate(exchange), freezes));
   }
 
   /** Netty hears of a failure only in its own calls, and not in a future's or a timer's. */

@@ -91,7 +91,7 @@ final class Exchange {
     length = needed;
   }
 
-  Request requestOf(Actor actor) {
+  Request requestOf(Actor actor, Freezes freezes) {
     return new Request(
         actor,
         head.uri(),
@@ -99,7 +99,8 @@ final class Exchange {
         head.headers(),
         length == body.length ? body : Arrays.copyOf(body, length),
         pass().seat().parsed,
-        pass().ticket());
+        pass().ticket(),
+        () -> freezes.mayHaveHeld(startedAt));
   }
 
   void cancelAlarm() {

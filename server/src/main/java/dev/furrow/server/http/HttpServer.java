@@ -48,6 +48,7 @@ public final class HttpServer implements AutoCloseable {
   private final Crew crew = new Crew(Runtime.getRuntime().availableProcessors());
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoops loops;
+  private final Freezes freezes = new Freezes();
   private final Admission admission = new Admission(Runtime.getRuntime().maxMemory());
 
   /** A handshake costs as much as dozens of scores, so a crowd of them is kept off the loops. */
@@ -98,6 +99,7 @@ public final class HttpServer implements AutoCloseable {
                               catalog, isUpToDate, team -> limit.belongsTo(channel, team)),
                           admission,
                           accounts,
+                          freezes,
                           new Berth(crew, channel, connections.getAndIncrement()),
                           observer));
               limit.opened(channel);
@@ -121,6 +123,7 @@ public final class HttpServer implements AutoCloseable {
       LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
     }
     loops.close();
+    freezes.close();
     handshakes.shutdown();
   }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the path's segments that stand where the route has braces
  * @param memory the room for whatever the body is parsed into
+ * @param mayPredateAThaw whether it may have waited in this node while that was frozen
  */
 public record Request(
     Actor actor,
@@ -22,7 +24,8 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     JsonMemory.Share memory,
-    Ticket ticket) {
+    Ticket ticket,
+    BooleanSupplier mayPredateAThaw) {
   private static final int MAX_KEY_LENGTH = 200;
 
   public String parameter(String name) {

@@ -18,11 +18,17 @@ public record Deadline(long time, boolean chosen) {
 
   private static final String HEADER = "Furrow-Deadline";
 
-  /** The caller's own, or else {@code usual} from now. */
+  /** The caller's own, or else {@code usual} from now, unless the request may be much older. */
   public static Deadline of(Request request, Timeline timeline, Duration usual) {
     String given = request.header(HEADER);
     if (given == null) {
-      return new Deadline(timeline.now() + Times.of(usual), false);
+      Deadline deadline = new Deadline(timeline.now() + Times.of(usual), false);
+      // Asked second, so that no freeze can come between the answer and the deadline.
+      if (request.mayPredateAThaw().getAsBoolean()) {
+        throw FurrowException.unavailable(
+            "this node was frozen while the write may have waited, and nothing was stored; send it again");
+      }
+      return deadline;
     }
     Deadline deadline = new Deadline(parse(given), true);
     if (timeline.time() >= deadline.time) {
