@@ -285,8 +285,7 @@ class DeletionsTest {
 
   @Test
   void onlyARejectThatMayFollowADeletionOfItsOwnKeyIsSuchAReturn() {
-    try (TestTopic topic = KAFKA.topic("rekeyed", 1);
-        Limits limits = reading(topic, "")) {
+    try (TestTopic topic = KAFKA.topic("rekeyed", 1)) {
       long later = hourAgo + Times.MINUTE;
       long written = hourAgo + 10 * Times.MINUTE;
       long next = written + Times.SECOND;
@@ -297,17 +296,18 @@ class DeletionsTest {
       topic.sendKeyed("id=9", next, zoneless(1, hourAgo, "'amount':7"));
       topic.sendKeyed("id=2", written, zoneless(2, hourAgo, "'amount':8"));
       topic.sendKeyed("id=2", next, Limits.row(2, later, "'__deleted':'true'"));
-      limits.awaitCaughtUp();
-      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
 
-      assertOnlyTheFirstOfThreeIsBack(limits);
+        assertOnlyTheFirstOfThreeIsBack(limits);
+      }
     }
   }
 
   @Test
   void soItIsWhereTheDeletionIsReplayedWithIt() {
-    try (TestTopic topic = KAFKA.topic("zoneless", 1);
-        Limits limits = reading(topic, "")) {
+    try (TestTopic topic = KAFKA.topic("zoneless", 1)) {
       long later = hourAgo + Times.MINUTE;
       long written = hourAgo + 10 * Times.MINUTE;
       topic.sendKeyed("id=0", written, zoneless(0, later, "'__deleted':'true'"));
@@ -316,27 +316,49 @@ class DeletionsTest {
       topic.sendKeyed("id=9", written, zoneless(1, hourAgo, "'amount':7"));
       topic.sendKeyed("id=2", written, zoneless(2, hourAgo, "'amount':8"));
       topic.sendKeyed("id=2", written, zoneless(2, later, "'__deleted':'true'"));
-      limits.awaitCaughtUp();
-      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
 
-      assertOnlyTheFirstOfThreeIsBack(limits);
+        assertOnlyTheFirstOfThreeIsBack(limits);
+      }
     }
   }
 
   @Test
   @KnownBug(failsWith = "the row that came back")
   void aReplayedDeletionSparesAReturnThatTheStreamHasStored() {
-    try (TestTopic topic = KAFKA.topic("belated", 1);
-        Limits limits = reading(topic, "")) {
+    try (TestTopic topic = KAFKA.topic("belated", 1)) {
       long written = hourAgo + 10 * Times.MINUTE;
       topic.sendKeyed("id=0", written, zoneless(0, hourAgo + Times.MINUTE, "'__deleted':'true'"));
       topic.sendKeyed("id=0", written + Times.SECOND, Limits.row(0, hourAgo, "'amount':6"));
-      limits.awaitCaughtUp();
-      limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
 
-      limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
-      limits.awaitCaughtUp();
-      assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+        limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that came back")
+  void aReplayedReturnCountsThoughItsTimestampIsBeforeItsDeletions() {
+    try (TestTopic topic = KAFKA.topic("predated", 1)) {
+      long later = hourAgo + Times.MINUTE;
+      topic.sendKeyed("id=0", later + Times.SECOND, Limits.row(0, later, "'__deleted':'true'"));
+      topic.sendKeyed("id=0", hourAgo, zoneless(0, hourAgo, "'amount':6"));
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+        limits.client.post(
+            "/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+      }
     }
   }
 
