@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
-/** A gate's drift of a feature with too many texts for the bins of their hashes to tell. */
+/** A gate's drift of a text feature, where the bins of its hashes can't tell. */
 class TextDriftTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
 
@@ -55,6 +55,15 @@ class TextDriftTest {
   @Test
   void textsThatAreAllReplacedFail() {
     assertThat(drift("replaced", id -> id % 300 + id / HALF * 300)).contains("over the max_psi");
+  }
+
+  @Test
+  void aRareTextThatTakesAnothersPlaceFails() {
+    // Texts 1 and 2 swap their shares of 8% and 0.5%, and both hash to one side of text 0.
+    IntUnaryOperator streetOf =
+        id -> id % HALF < 80 ? 1 + id / HALF : id % HALF < 85 ? 2 - id / HALF : 0;
+
+    assertThat(drift("swapped", streetOf)).contains("over the max_psi");
   }
 
   @Test

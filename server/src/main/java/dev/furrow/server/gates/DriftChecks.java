@@ -5,6 +5,7 @@ import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.Plan;
+import dev.furrow.server.gates.TextDrift.Texts;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -40,10 +41,12 @@ final class DriftChecks {
     for (int i = 0; i < psi.length; i++) {
       double[] before = trained.feature(i);
       double[] after = live.feature(i);
-      psi[i] = new Bins(before).psi(before, after);
-      if (plan.type(i).equals(FieldType.STRING)) {
-        psi[i] = Math.max(psi[i], NewTexts.psi(before, trained.entities(), after));
-      }
+      psi[i] =
+          plan.type(i).equals(FieldType.STRING)
+              ? new TextDrift(
+                      new Texts(before, trained.entities()), new Texts(after, live.entities()))
+                  .psi()
+              : new Bins(before).psi(before, after);
     }
     List<Integer> worst = worstFirst(psi);
     worst.forEach(

@@ -8,11 +8,12 @@ import dev.furrow.core.Durations;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.gates.ShadowReplay.Trial;
 import dev.furrow.server.scheduling.Ticket;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -178,12 +179,19 @@ final class Evidence {
   /** The new version on live traffic, without the requests that it could not answer. */
   Observations live() {
     List<Trial> all = trials(contest.candidate(), LEAST_LIVE_REQUESTS);
-    List<Trial> answered =
-        all.stream()
-            .filter(trial -> trial.error() == null && (trial.known() || !knownOnly))
-            .toList();
-    List<double[]> sample =
-        answered.stream().map(Trial::features).filter(Objects::nonNull).toList();
+    List<Trial> answered = new ArrayList<>();
+    List<double[]> sample = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      Trial trial = all.get(i);
+      if (trial.error() == null && (trial.known() || !knownOnly)) {
+        answered.add(trial);
+        if (trial.features() instanceof double[] features) {
+          double[] row = Arrays.copyOf(features, features.length + 1);
+          row[features.length] = (double) run.requests().get(i).entity().hash();
+          sample.add(row);
+        }
+      }
+    }
     if (sample.size() < LEAST_LIVE_REQUESTS) {
       throw new Unmeasurable(
           "it could answer only %d of %d recent requests%s: %s"

@@ -1,5 +1,6 @@
 package dev.furrow.server.gates;
 
+import dev.furrow.core.EntityKey;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,17 +9,21 @@ import org.jspecify.annotations.Nullable;
  * What a model version made of some rows.
  *
  * @param scores one for each row; null for an external model
- * @param sample the features of some of the rows, each a row of numbers with NaN for a null. A
- *     holdout's rows end with one more, which stands for their entity.
+ * @param sample the features of some of the rows, each a row of numbers with NaN for a null. A row
+ *     ends with one more, which stands for its entity.
  * @param origin the rows, in words
  */
 record Observations(double @Nullable [] scores, List<double[]> sample, String origin) {
   /** The most rows whose features are kept. */
   static final int SAMPLE_ROWS = 5_000;
 
-  /** Stands for a string in a sample. Binned like any number, it shows a change of categories. */
+  /**
+   * Stands for a string in a sample. The whole part keeps codes such as 10115 and 10117 together,
+   * so that bins see a region's shift. The fraction tells apart those that share it, as AP and B1
+   * do.
+   */
   static double code(byte[] utf8) {
-    return Arrays.hashCode(utf8);
+    return Arrays.hashCode(utf8) + (EntityKey.hash(utf8, 0, utf8.length) >>> 44) * 0x1p-20;
   }
 
   static double[] pick(double[] values, int[] rows) {

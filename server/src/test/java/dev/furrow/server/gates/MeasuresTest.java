@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.core.Json;
+import dev.furrow.server.gates.TextDrift.Texts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,13 +98,62 @@ class MeasuresTest {
     }
   }
 
+  @Test
+  void theDriftOfFewTextsDoesNotDependOnTheirSpelling() {
+    for (String spelling :
+        List.of("RENT OWN OTHER", "web branch broker", "A B C", "C B A", "AP B1 C")) {
+      String[] names = spelling.split(" ");
+
+      assertThat(new TextDrift(counted(names, 1820, 170, 10), counted(names, 455, 0, 45)).psi())
+          .as(spelling)
+          .isCloseTo(0.8184, within(1e-4));
+      // Too few rows for any one text to stand out.
+      assertThat(new TextDrift(counted(names, 91, 6, 3), counted(names, 80, 6, 14)).psi())
+          .as(spelling)
+          .isCloseTo(0.11 * Math.log(0.91 / 0.8) + 0.11 * Math.log(0.20 / 0.09), within(1e-12));
+    }
+  }
+
+  @Test
+  void aTextThatTakesAnothersPlaceAmongManyIsDrift() {
+    String[] names = IntStream.range(100, 130).mapToObj(Integer::toString).toArray(String[]::new);
+    int[] before = IntStream.range(0, 30).map(i -> i == 0 ? 120 : i == 1 ? 5 : 60).toArray();
+    int[] after = IntStream.range(0, 30).map(i -> i == 0 ? 5 : i == 1 ? 120 : 60).toArray();
+
+    assertThat(new TextDrift(counted(names, before), counted(names, after)).psi())
+        .isCloseTo(2 * 115.0 / 1805 * Math.log(120.0 / 5), within(1e-12));
+  }
+
+  @Test
+  void entitiesThatComeAgainAndAgainMakeNoTextStandOut() {
+    for (int kinds : new int[] {1, 5, 30, 500, 5_000}) {
+      Texts holdout = repeated(texts(1, 1_000, 0, kinds), 4);
+      Texts live = repeated(texts(2, 250, 0, kinds), 20);
+
+      assertThat(new TextDrift(holdout, live).psi()).as("%d kinds", kinds).isLessThan(0.1);
+    }
+  }
+
+  /** So many entities have each name. */
+  private static Texts counted(String[] names, int... counts) {
+    return repeated(
+        IntStream.range(0, names.length)
+            .flatMap(name -> IntStream.range(0, counts[name]).map(_ -> name))
+            .mapToDouble(name -> Observations.code(names[name].getBytes(UTF_8)))
+            .toArray(),
+        1);
+  }
+
+  private static Texts repeated(double[] byEntity, int times) {
+    int[] entities = IntStream.range(0, byEntity.length * times).map(row -> row / times).toArray();
+    return new Texts(
+        Observations.pick(byEntity, entities), Arrays.stream(entities).asDoubleStream().toArray());
+  }
+
   /** The holdout has each entity at so many dates, with the same text. */
   private static double newTexts(double[] byEntity, int dates, double[] live) {
-    int[] entities = IntStream.range(0, byEntity.length * dates).map(row -> row / dates).toArray();
-    return NewTexts.psi(
-        Observations.pick(byEntity, entities),
-        Arrays.stream(entities).asDoubleStream().toArray(),
-        live);
+    Texts holdout = repeated(byEntity, dates);
+    return NewTexts.psi(holdout.codes(), holdout.entities(), live);
   }
 
   private static double[] texts(long seed, int rows, int firstKind, int endOfKinds) {
