@@ -33,7 +33,8 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    * @param position greater than any applied before
    * @param acceptedAt after {@link #readableAt()}, and not before the previous entry's
    * @return false if nothing was stored: the entry's load is unknown or was sealed before {@code
-   *     acceptedAt}, or a mark does not start at its lane's next offset
+   *     acceptedAt}, a mark does not start at its lane's next offset, or a {@linkplain
+   *     ShardWrite.Replay replay} was overtaken
    */
   boolean apply(long position, long acceptedAt, ShardWrite write);
 

@@ -149,7 +149,8 @@ class BrokenLinkTest {
   private static void awaitFailedTrial(String reader, TestTopic topic) throws IOException {
     double read = rowsRead(reader);
     long rests = rests(reader);
-    byte[] expired = new ShardWrite(0, 0, RowBatch.EMPTY, List.of(), Times.BEGINNING, 1).encode();
+    byte[] expired =
+        new ShardWrite(0, 0, RowBatch.EMPTY, List.of(), Times.BEGINNING, 1, null).encode();
     String header = new String(expired, 0, 2 + Long.BYTES, ISO_8859_1);
     for (Cable cable : cluster.peerCables()) {
       cable.release();

@@ -5,6 +5,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of one entry in a shard's log, stored whole or not at all.
@@ -13,10 +14,29 @@ import java.util.List;
  * @param deadline if its cut is later than this, it is not stored
  * @param fieldsKnown how many fields the table had when the rows were read, or 0 for any number. It
  *     is not stored once a further one counts as whole, since its values may have been dropped.
+ * @param replay null unless a replay of rejects wrote it
  */
 public record ShardWrite(
-    int tableId, long loadId, RowBatch rows, List<Mark> marks, long deadline, int fieldsKnown) {
-  private static final int VERSION = 4;
+    int tableId,
+    long loadId,
+    RowBatch rows,
+    List<Mark> marks,
+    long deadline,
+    int fieldsKnown,
+    @Nullable Replay replay) {
+  /**
+   * A replay chooses its rows by what it has read, so the write is not stored if one of its rows or
+   * notes has got a streamed version since.
+   *
+   * @param readAt the acceptance time that it read at
+   * @param notes rows of the table {@link TableSchema#REPLAYED_ID}
+   */
+  public record Replay(long readAt, RowBatch notes) {}
+
+  private static final int VERSION = 5;
+
+  /** Has no {@link #replay}. */
+  private static final int FOURTH_VERSION = 4;
 
   /** Has no {@link #fieldsKnown}. */
   private static final int THIRD_VERSION = 3;
@@ -31,7 +51,7 @@ public record ShardWrite(
   }
 
   public ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks) {
-    this(tableId, loadId, rows, marks, Times.NEVER, 0);
+    this(tableId, loadId, rows, marks, Times.NEVER, 0, null);
   }
 
   public static ShardWrite streamed(int tableId, RowBatch rows, List<Mark> marks) {
@@ -43,12 +63,16 @@ public record ShardWrite(
   }
 
   public ShardWrite withDeadline(long time) {
-    return new ShardWrite(tableId, loadId, rows, marks, time, fieldsKnown);
+    return new ShardWrite(tableId, loadId, rows, marks, time, fieldsKnown, replay);
   }
 
   /** For rows that were read by this definition. */
   public ShardWrite readBy(TableSchema schema) {
-    return new ShardWrite(tableId, loadId, rows, marks, deadline, schema.fields().size());
+    return new ShardWrite(tableId, loadId, rows, marks, deadline, schema.fields().size(), replay);
+  }
+
+  public ShardWrite by(Replay writer) {
+    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, writer);
   }
 
   /** What takes the place of a write that came too late. */
@@ -58,8 +82,10 @@ public record ShardWrite(
 
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer(36 * marks.size() + RowCodec.likelySize(rows));
-    if (fieldsKnown > 0) {
-      out.int8(VERSION).varint(fieldsKnown);
+    if (replay != null) {
+      out.int8(VERSION).varint(fieldsKnown).int64(replay.readAt()).sized(replay.notes().encode());
+    } else if (fieldsKnown > 0) {
+      out.int8(FOURTH_VERSION).varint(fieldsKnown);
     } else {
       out.int8(marks.stream().anyMatch(Mark::startsAnywhere) ? SECOND_VERSION : THIRD_VERSION);
     }
@@ -77,7 +103,8 @@ public record ShardWrite(
     int version =
         bytes.length > 0 && bytes[0] >= FIRST_VERSION ? Math.min(bytes[0], VERSION) : VERSION;
     Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(version, "a shard write");
-    int fieldsKnown = version == VERSION ? in.count() : 0;
+    int fieldsKnown = version >= FOURTH_VERSION ? in.count() : 0;
+    Replay replay = version == VERSION ? new Replay(in.int64(), RowBatch.decode(in.sized())) : null;
     long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
     int tableId = in.count();
     long loadId = in.varint();
@@ -93,6 +120,7 @@ public record ShardWrite(
               version == FIRST_VERSION ? Mark.NO_LINEAGE : in.varint(),
               version <= SECOND_VERSION));
     }
-    return new ShardWrite(tableId, loadId, RowCodec.readWhole(in), marks, deadline, fieldsKnown);
+    return new ShardWrite(
+        tableId, loadId, RowCodec.readWhole(in), marks, deadline, fieldsKnown, replay);
   }
 }

@@ -8,7 +8,6 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.Stamp;
 import dev.furrow.core.rows.TableSchema;
@@ -40,20 +39,11 @@ final class ReplayLookup {
 
   /**
    * @param acceptedAt of that version
+   * @param isReplayed whether a replay wrote that version
    * @param stamp by which the row, if stored, follows its entity's deletion; or {@link Times#NEVER}
    */
-  record Standing(Match match, long acceptedAt, @Nullable ReplayNote note, long stamp) {
-    /** Whether a replay wrote that version. */
-    boolean isReplayed() {
-      return note != null && note.storedAt() == acceptedAt;
-    }
-  }
-
-  /**
-   * @param rows the places of those that the stream wrote too
-   * @param covered the stream's versions, where the replay's came last
-   */
-  record Overtaken(List<Integer> rows, byte[] covered) {}
+  record Standing(
+      Match match, long acceptedAt, boolean isReplayed, @Nullable ReplayNote note, long stamp) {}
 
   /**
    * When a view's reject was written to its topic, under which key, and when it was quarantined.
@@ -88,11 +78,8 @@ final class ReplayLookup {
 
   private record Standings(List<Standing> all) {}
 
-  private record After(int tableId, byte[] rows, long checkedAt, long storedAt) {}
-
   private final NodeContext node;
   private final ShardCall<Before, Standings> standings;
-  private final ShardCall<After, Overtaken> overtaken;
   private final ShardCall<Deleted, Places> outlived;
   private final ShardCall<Deleted, Places> outlivedByBatches;
 
@@ -106,14 +93,6 @@ final class ReplayLookup {
                 pace,
                 Before.class,
                 Standings.class,
-                (_, store, query) -> find(store, query));
-    overtaken =
-        node.calls()
-            .json(
-                "replay-overtaken",
-                pace,
-                After.class,
-                Overtaken.class,
                 (_, store, query) -> find(store, query));
     outlived =
         node.calls()
@@ -136,12 +115,6 @@ final class ReplayLookup {
   List<Standing> standings(int shard, int tableId, RowBatch rows, List<Origin> origins, long at) {
     return Futures.await(standings.on(shard, at, new Before(tableId, rows.encode(), origins, at)))
         .all();
-  }
-
-  /** The rows that got other values between a replay's look and its write. */
-  Overtaken overtaken(int shard, int tableId, RowBatch rows, long checkedAt, long storedAt) {
-    return Futures.await(
-        overtaken.on(shard, storedAt, new After(tableId, rows.encode(), checkedAt, storedAt)));
   }
 
   /** The places of those of a view's deletions whose entity still has a value. */
@@ -225,7 +198,12 @@ final class ReplayLookup {
         match = differs(versions.getLast(), rows, row) ? Match.OTHER : Match.SAME;
       }
       long acceptedAt = versions.isEmpty() ? Times.NEVER : versions.getLast().acceptedAt();
-      all.add(new Standing(match, acceptedAt, note, stamp));
+      // The stream's version may follow the replay's in the same cut.
+      boolean isReplayed =
+          note != null
+              && note.storedAt() == acceptedAt
+              && versions.stream().filter(one -> one.acceptedAt() == acceptedAt).count() == 1;
+      all.add(new Standing(match, acceptedAt, isReplayed, note, stamp));
     }
     return new Standings(all);
   }
@@ -246,29 +224,6 @@ final class ReplayLookup {
         .map(last -> Math.max(origin.writtenAt(), last.eventTime() + Times.MILLISECOND))
         .map(writtenAt -> Stamp.of(Stamp.Kind.RECORD, writtenAt, origin.key()))
         .orElse(Times.NEVER);
-  }
-
-  private Overtaken find(ShardStore store, After query) {
-    RowBatch rows = RowBatch.decode(query.rows());
-    Sight sight = Sight.at(query.storedAt(), node.catalog()::loadStates);
-    List<Integer> places = new ArrayList<>();
-    RowBatch.Builder covered = new RowBatch.Builder(rows.types());
-    for (int row = 0; row < rows.size(); row++) {
-      List<RowVersion> versions =
-          versions(store, sight, query.tableId(), rows, row, rows.idText(row));
-      for (int i = versions.size() - 1;
-          i >= 0 && versions.get(i).acceptedAt() > query.checkedAt();
-          i--) {
-        if (differs(versions.get(i), rows, row)) {
-          places.add(row);
-          if (i < versions.size() - 1) {
-            covered.add(asRow(versions.get(i), rows.fieldCount()));
-          }
-          break;
-        }
-      }
-    }
-    return new Overtaken(places, covered.build().encode());
   }
 
   /** The streamed ones with the row's entity and time, in the order of the log. */
@@ -323,21 +278,5 @@ final class ReplayLookup {
   private static @Nullable Object asStored(RowBatch rows, int field, int row) {
     boolean isBits = !rows.isNull(field, row) && !rows.types().get(field).equals(FieldType.STRING);
     return isBits ? (Object) rows.value(field, row) : rows.boxed(field, row);
-  }
-
-  private static Row asRow(RowVersion version, int fieldCount) {
-    Row row =
-        new Row(fieldCount)
-            .entity(version.entity())
-            .time(version.eventTime())
-            .id(version.id().toString());
-    for (int field = 0; field < fieldCount; field++) {
-      switch (version.value(field)) {
-        case Long bits -> row.set(field, bits);
-        case String text -> row.setString(field, text);
-        case null, default -> {}
-      }
-    }
-    return version.retraction() ? row.retract() : row;
   }
 }

@@ -17,9 +17,12 @@ import java.util.stream.Stream;
  *
  * @param writtenAt the record's timestamp
  * @param storedAt the acceptance time of the row's version that a replay wrote, or 0 if the stream
- *     had the same values already
+ *     had the same values already. It is stored as {@link #WITH_ROW} beside that version itself.
  */
 record ReplayNote(long partition, long offset, long writtenAt, long storedAt) {
+  /** One log entry has the note and the version, so they get the same acceptance time. */
+  static final long WITH_ROW = -1;
+
   static final TableSchema SCHEMA =
       TableSchema.source(
           TableSchema.REPLAYED_ID,
@@ -35,7 +38,8 @@ record ReplayNote(long partition, long offset, long writtenAt, long storedAt) {
 
   static ReplayNote of(RowVersion row) {
     long[] values = row.values().stream().mapToLong(Long.class::cast).toArray();
-    return new ReplayNote(values[0], values[1], values[2], values[3]);
+    long storedAt = values[3] == WITH_ROW ? row.acceptedAt() : values[3];
+    return new ReplayNote(values[0], values[1], values[2], storedAt);
   }
 
   /** The note has the row's entity and time, and this id. The row's own may be too long to join. */

@@ -12,8 +12,6 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.Stamp;
-import dev.furrow.core.rows.TableSchema;
-import dev.furrow.replication.Receipt;
 import dev.furrow.server.node.NodeContext;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Stores some rejects that are valid now, so that each row ends up as the topic last had it. */
 final class ReplayPage {
@@ -143,7 +142,27 @@ final class ReplayPage {
     return List.copyOf(outlived);
   }
 
-  private List<Candidate> store(int shard, RowBatch all, List<Candidate> own, long time) {
+  private List<Candidate> store(int shard, RowBatch all, List<Candidate> own, long began) {
+    List<Candidate> done = tryToStore(shard, all, own, began, began);
+    // This ends, since whatever overtakes a try settles one of its candidates.
+    while (done == null) {
+      Table present = node.currentCatalog().table(table.id());
+      if (present.schema().fields().size() > table.schema().fields().size()) {
+        throw FurrowException.unavailable("the table gained a field meanwhile; replay again");
+      }
+      done = tryToStore(shard, all, own, began, Futures.await(node.timeline().barrier()));
+    }
+    findOutlived(shard, all, done);
+    return done;
+  }
+
+  /**
+   * Writes the rows and their notes as one entry, by what the shard had at {@code time}. Gives null
+   * if the shard stored nothing, as when the stream or another replay has written one of them
+   * since.
+   */
+  private @Nullable List<Candidate> tryToStore(
+      int shard, RowBatch all, List<Candidate> own, long began, long time) {
     List<ReplayLookup.Origin> origins =
         own.stream()
             .map(
@@ -166,25 +185,28 @@ final class ReplayPage {
         notes.add(note(all, candidate, standing.isReplayed() ? standing.acceptedAt() : 0));
       } else if (standing.match() == ReplayLookup.Match.ABSENT
           || standing.isReplayed()
-          || onConflict == RejectReplay.OnConflict.OVERWRITE) {
+          || mayOverwrite(standing, began)) {
         candidate.stamp = standing.stamp();
         due.add(candidate);
+        done.add(candidate);
+        notes.add(note(all, candidate, ReplayNote.WITH_ROW));
       }
     }
-    if (!due.isEmpty()) {
-      RowBatch stored = rowsOf(all, due);
-      long storedAt = writeReplayed(shard, withSecondNulls(shard, all, due, time));
-      // What the stream brought meanwhile is the newer, so it is put back on top.
-      ReplayLookup.Overtaken overtaken =
-          lookup.overtaken(shard, table.id(), stored, time, storedAt);
-      write(shard, table.id(), RowBatch.decode(overtaken.covered()));
-      overtaken.rows().reversed().forEach(place -> due.remove((int) place));
-      due.forEach(candidate -> notes.add(note(all, candidate, storedAt)));
-      done.addAll(due);
+    ShardWrite.Replay replay = new ShardWrite.Replay(time, notes.build());
+    if (replay.notes().size() == 0) {
+      return done;
     }
-    write(shard, TableSchema.REPLAYED_ID, notes.build());
-    findOutlived(shard, all, done);
-    return done;
+    ShardWrite write =
+        ShardWrite.streamed(table.id(), withSecondNulls(shard, all, due, time), List.of())
+            .readBy(table.schema())
+            .by(replay);
+    return Futures.await(node.shards().write(shard, write)).applied() ? done : null;
+  }
+
+  /** What the stream has brought meanwhile is the newer, whatever the caller said. */
+  private boolean mayOverwrite(ReplayLookup.Standing standing, long began) {
+    return onConflict == RejectReplay.OnConflict.OVERWRITE
+        && (standing.acceptedAt() <= began || standing.acceptedAt() == Times.NEVER);
   }
 
   /**
@@ -231,21 +253,5 @@ final class ReplayPage {
     RowBatch.Builder picked = RowBatch.builder(table.schema());
     some.forEach(candidate -> picked.add(all, candidate.row));
     return picked.build();
-  }
-
-  /** Returns their acceptance time. */
-  private long writeReplayed(int shard, RowBatch batch) {
-    ShardWrite write = ShardWrite.streamed(table.id(), batch, List.of()).readBy(table.schema());
-    Receipt receipt = Futures.await(node.shards().write(shard, write));
-    if (!receipt.applied()) {
-      throw FurrowException.unavailable("the table gained a field meanwhile; replay again");
-    }
-    return receipt.acceptedAt();
-  }
-
-  private void write(int shard, int tableId, RowBatch batch) {
-    if (batch.size() > 0) {
-      Futures.await(node.shards().write(shard, ShardWrite.streamed(tableId, batch, List.of())));
-    }
   }
 }

@@ -3,6 +3,7 @@ package dev.furrow.store.read;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.Sight;
@@ -21,18 +22,24 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one table that may take long, and so hold its segments open. */
 public final class Scans {
+  private record Place(EntityKey entity, long time) {}
+
   private final Table table;
   private final Health health;
 
@@ -135,6 +142,43 @@ public final class Scans {
         }
       }
     }
+  }
+
+  /** Whether one of the rows' identities has a streamed version that was accepted after a time. */
+  public boolean hasStreamedAny(RowBatch rows, long since, Sight sight) {
+    Map<Place, Set<RowId>> ids = new HashMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      ids.computeIfAbsent(new Place(rows.entity(row), rows.eventTime(row)), _ -> new TreeSet<>())
+          .add(RowId.of(rows, row));
+    }
+    try (Table.Pinned pinned =
+        table.pin(health, part -> part.isStreamed() && part.maxAccepted() > since)) {
+      BlockSet blocks = new BlockSet();
+      for (Map.Entry<Place, Set<RowId>> each : ids.entrySet()) {
+        Place place = each.getKey();
+        TimeRange instant = new TimeRange(place.time(), place.time() + 1);
+        blocks.reset(table.dictionaries(), instant.from(), instant.to());
+        pinned.parts().stream()
+            .filter(part -> part.overlaps(instant.from(), instant.to()))
+            .forEach(part -> part.find(place.entity(), blocks));
+        if (blocks.size() > 0
+            && hasAny(versions(blocks, pinned, sight, instant), each.getValue(), since)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private static boolean hasAny(Versions versions, Set<RowId> ids, long since) {
+    for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
+      if (ids.contains(RowId.of(versions.rows(), versions.from()))
+          && IntStream.range(versions.from(), versions.to())
+              .anyMatch(row -> versions.acceptedAt(row) > since)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void scan(TimeRange range, Sight sight, Predicate<RowVersion> visitor) {

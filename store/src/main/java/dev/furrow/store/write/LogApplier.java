@@ -1,13 +1,17 @@
 package dev.furrow.store.write;
 
 import dev.furrow.core.LoadState;
+import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
+import dev.furrow.store.Sight;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.manifest.Manifest;
 import dev.furrow.store.manifest.StreamState;
 import dev.furrow.store.memory.MemoryBudget;
+import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
@@ -29,6 +33,7 @@ public final class LogApplier {
   private final Loads loads;
   private final Flusher flusher;
   private final MemoryBudget budget;
+  private final Health health;
   private final Appender appender;
   private final HiddenCounts hidden;
   private final Map<Integer, Lanes> streams = new ConcurrentHashMap<>();
@@ -53,6 +58,7 @@ public final class LogApplier {
     this.loads = loads;
     this.flusher = flusher;
     this.budget = budget;
+    this.health = health;
     appender = new Appender(budget, tables);
     hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
     lastFrozen = state.progress();
@@ -93,6 +99,12 @@ public final class LogApplier {
     if (write.loadId() != LoadState.STREAMED && (load == null || load.sealedAt() < acceptedAt)) {
       return false;
     }
+    ShardWrite.Replay replay = write.replay();
+    if (replay != null
+        && (hasNews(table.id(), write.rows(), replay.readAt(), acceptedAt)
+            || hasNews(TableSchema.REPLAYED_ID, replay.notes(), replay.readAt(), acceptedAt))) {
+      return false;
+    }
     if (!write.marks().isEmpty()) {
       Lanes lanes =
           streams.computeIfAbsent(table.id(), id -> new Lanes(StreamState.empty(id), tables));
@@ -107,7 +119,16 @@ public final class LogApplier {
     if (load == null && write.rows().size() > 0) {
       hidden.count(table, write.rows(), acceptedAt);
     }
+    if (replay != null && replay.notes().size() > 0) {
+      Table notes = tables.getOrCreate(TableSchema.REPLAYED_ID);
+      appender.append(notes, LoadState.STREAMED, replay.notes(), acceptedAt);
+    }
     return true;
+  }
+
+  /** Every copy has the same versions at a position, however it has flushed and merged them. */
+  private boolean hasNews(int tableId, RowBatch rows, long since, long now) {
+    return new Scans(tables.get(tableId), health).hasStreamedAny(rows, since, Sight.at(now, loads));
   }
 
   public synchronized void advance(long time) {
