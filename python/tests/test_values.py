@@ -106,6 +106,9 @@ def test_an_input_is_taken_as_a_label_would_be(client: furrow.Client) -> None:
     assert read(Decimal("90071992547409.93")) == Decimal("90071992547409.93")
     with pytest.raises(furrow.FurrowError, match="32-bit float"):
         read(np.float32(1234567.53))
+    assert read(np.float16(2.5)) == 2.5
+    with pytest.raises(furrow.FurrowError, match="16-bit float"):
+        read(np.float16(2049.37))
 
 
 def test_a_folder_of_definitions_is_applied_without_its_hidden_ones(

@@ -38,9 +38,13 @@ def intact_key(entity: int | str) -> int | str:
     return entity
 
 
-def short_floats(inputs: Mapping[str, object] | None) -> list[str] | None:
+def short_floats(inputs: Mapping[str, object] | None) -> dict[str, str] | None:
     """The node checks these inputs, since only it knows their types."""
-    return [name for name, value in (inputs or {}).items() if isinstance(value, np.float32)] or None
+    return {
+        name: f"FP{8 * value.itemsize}"
+        for name, value in (inputs or {}).items()
+        if isinstance(value, np.float16 | np.float32)
+    } or None
 
 
 def _require_apart(name: str, values: np.ndarray, step: float) -> None:

@@ -169,7 +169,7 @@ class Client:
             "event_time": event_time,
             "as_of": as_of,
             "inputs": inputs and without_nan(inputs),
-            "float32": short_floats(inputs),
+            "float_types": short_floats(inputs),
         }
         answer = self.post(path("read"), body)
         of_all = {key: answer[key] for key in ("lag_ms", "degraded") if key in answer}
@@ -343,7 +343,7 @@ class Client:
         body = {
             "entity": intact_key(entity),
             "inputs": inputs and without_nan(inputs),
-            "float32": short_floats(inputs),
+            "float_types": short_floats(inputs),
             "alias": alias,
             "reference": reference,
             "include_features": include_features,

@@ -136,6 +136,10 @@ components:
       type: [number, string, boolean, 'null']
       description: Longs and decimals are written exactly; a double may not hold them.
     Cells: {type: object, additionalProperties: {$ref: '#/components/schemas/Cell'}}
+    FloatTypes:
+      type: object
+      additionalProperties: {type: string, enum: [FP32, FP16, BF16]}
+      description: The inputs that the caller held as short floats, which may have rounded them.
     ViewId: {type: string, examples: [spend@v1]}
     FeatureRef: {type: string, examples: ['spend@v1:total_30d']}
     Target: {type: string, description: 'A source, or a stored view such as bureau@v1.'}

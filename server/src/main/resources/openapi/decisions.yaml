@@ -69,6 +69,7 @@ components:
         caller: {type: string}
         reference: {type: string}
         inputs: {$ref: '#/components/schemas/Cells'}
+        float_types: {$ref: '#/components/schemas/FloatTypes'}
         refusal: {type: string}
         unknown_entity: {type: boolean, description: No table had a row of the entity.}
     Explanation:

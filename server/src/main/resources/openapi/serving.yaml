@@ -20,6 +20,8 @@ paths:
                 entity: {$ref: '#/components/schemas/Entity'}
                 alias: {type: string, description: 'Default: champion.'}
                 inputs: {$ref: '#/components/schemas/Cells'}
+                float_types: {$ref: '#/components/schemas/FloatTypes'}
+                float32: {type: array, items: {type: string}, description: Short for float_types of FP32.}
                 reference: {type: string, description: The caller's name for the decision.}
                 include_features: {type: boolean}
                 as_of: {$ref: '#/components/schemas/Time', description: Replays that instant.}
@@ -70,6 +72,8 @@ paths:
                 event_time: {$ref: '#/components/schemas/Time', description: 'Default: as_of.'}
                 as_of: {$ref: '#/components/schemas/Time', description: 'Default: the newest instant.'}
                 inputs: {$ref: '#/components/schemas/Cells'}
+                float_types: {$ref: '#/components/schemas/FloatTypes'}
+                float32: {type: array, items: {type: string}, description: Short for float_types of FP32.}
       responses:
         '200':
           description: The values, in the order asked.

@@ -4,6 +4,7 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.FloatType;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
@@ -11,6 +12,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.TimeRules;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,12 +43,15 @@ public record Inputs(RowBatch rows, int row) {
   }
 
   /**
-   * The same, from a caller that says which it held as 32-bit floats, since JSON hides that.
+   * The same, from a caller that says which it held as short floats, since JSON hides that.
    *
-   * @param float32 those inputs' names
+   * @param floatTypes see {@link FloatType#ofInputs}
    */
   public static Inputs parse(
-      Plan plan, @Nullable JsonNode json, @Nullable List<String> float32, boolean isReplay) {
+      Plan plan,
+      @Nullable JsonNode json,
+      @Nullable Map<String, FloatType> floatTypes,
+      boolean isReplay) {
     if (json != null && !json.isObject() && !json.isNull() && !json.isMissingNode()) {
       throw FurrowException.badInput("inputs must be an object");
     }
@@ -55,7 +60,7 @@ public record Inputs(RowBatch rows, int row) {
     }
     RowReader reader = plan.inputReaders.take();
     try {
-      return parse(plan, reader, json, float32, isReplay);
+      return parse(plan, reader, json, floatTypes, isReplay);
     } finally {
       plan.inputReaders.giveBack(reader);
     }
@@ -65,7 +70,7 @@ public record Inputs(RowBatch rows, int row) {
       Plan plan,
       RowReader reader,
       @Nullable JsonNode json,
-      @Nullable List<String> float32,
+      @Nullable Map<String, FloatType> floatTypes,
       boolean isReplay) {
     reader.begin();
     cell(reader, ENTITY).number(0);
@@ -77,8 +82,10 @@ public record Inputs(RowBatch rows, int row) {
             "inputs lacks '" + input.name() + "', a " + input.type() + "; null is allowed");
       }
       Cell cell = cell(reader, input.name());
-      if (!isReplay && float32 != null && float32.contains(input.name()) && value.isNumber()) {
-        cell.requireIntact(value.decimalValue().floatValue());
+      if (!isReplay
+          && floatTypes != null
+          && floatTypes.get(input.name()) instanceof FloatType type) {
+        cell.requireIntact(value.decimalValue().floatValue(), type);
       }
       if (!isReplay && value.isBigDecimal()) {
         // An event's rule goes by the spelling. The value is then given as a replay gives it.

@@ -131,25 +131,26 @@ public final class Cell {
     number(Double.parseDouble(Float.toString(value)));
   }
 
-  /** A value that was held in 16 bits, which has 13 fewer for its digits. */
+  /** A value that was held in 16 bits. */
   public void float16(float value) {
-    requireIntact(value, Short.SIZE, Math.scalb(Math.ulp(value), 13));
+    requireIntact(value, FloatType.FP16);
     number(value);
   }
 
   /** Only the check of {@link #float32}. */
   public void requireIntact(float value) {
-    requireIntact(value, Float.SIZE, Math.ulp(value));
+    requireIntact(value, FloatType.FP32);
   }
 
-  private void requireIntact(float value, int bits, float spacing) {
+  /** Refuses a value whose neighbours in that type are further apart than in the field's. */
+  public void requireIntact(float value, FloatType type) {
     give(
         to -> {
-          if (Float.isFinite(value) && spacing > to.step()) {
+          if (Float.isFinite(value) && type.spacingAt(value) > to.step()) {
             throw bad(
                 new BigDecimal(value),
                 "is a %d-bit float, which has probably rounded it; take the column from its source as integers, decimals or text"
-                    .formatted(bits));
+                    .formatted(type.size));
           }
         });
   }

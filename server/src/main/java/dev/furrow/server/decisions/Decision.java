@@ -7,12 +7,15 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
+import dev.furrow.core.rows.FloatType;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.RowVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,6 +25,7 @@ import tools.jackson.databind.JsonNode;
  * @param asOf for a refusal, when it was refused
  * @param version null, like the digest, for a refusal
  * @param caller the name of the token that asked
+ * @param floatTypes of the inputs that the caller held as short floats, which a version may refuse
  * @param refusal the error's code and message
  * @param unknownEntity whether it was answered although no table had a row of the entity
  * @param live false for a replay or a row of a batch, whether answered or refused
@@ -40,6 +44,7 @@ public record Decision(
     String caller,
     @Nullable String reference,
     @Nullable JsonNode inputs,
+    @Nullable Map<String, FloatType> floatTypes,
     @Nullable String refusal,
     boolean live,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unknownEntity) {
@@ -72,7 +77,10 @@ public record Decision(
               new Field("inputs", FieldType.STRING),
               new Field("refusal", FieldType.STRING),
               new Field("batch_or_replay", FieldType.BOOLEAN),
-              new Field("unknown_entity", FieldType.BOOLEAN)));
+              new Field("unknown_entity", FieldType.BOOLEAN),
+              new Field("float_types", FieldType.STRING)));
+
+  private static final TypeReference<Map<String, FloatType>> FLOAT_TYPES = new TypeReference<>() {};
 
   /** Whether the request itself was at fault. */
   public boolean wasMalformed() {
@@ -83,6 +91,7 @@ public record Decision(
   long weight() {
     return 512L
         + (inputs == null ? 0 : inputs.toString().length())
+        + (floatTypes == null ? 0 : floatTypes.toString().length())
         + (refusal == null ? 0 : refusal.length());
   }
 
@@ -102,6 +111,7 @@ public record Decision(
     if (!live) {
       row.set(11, 1);
     }
+    row.setString(13, floatTypes == null ? null : Json.MAPPER.writeValueAsString(floatTypes));
     row.set(6, lagMs).setString(7, caller).setString(8, reference);
     return row.setString(9, inputs == null ? null : inputs.toString()).setString(10, refusal);
   }
@@ -123,6 +133,7 @@ public record Decision(
         text(row, 7),
         (String) row.value(8),
         row.value(9) instanceof String json ? Json.MAPPER.readTree(json) : null,
+        row.value(13) instanceof String json ? Json.MAPPER.readValue(json, FLOAT_TYPES) : null,
         (String) row.value(10),
         row.value(11) == null && outcome != Outcome.REPLAYED,
         row.value(12) != null);

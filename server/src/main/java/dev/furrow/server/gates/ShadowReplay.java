@@ -12,6 +12,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.FloatType;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
@@ -80,7 +81,12 @@ public final class ShadowReplay {
   }
 
   /** A logged request, and its place among all those of the run. */
-  private record Asked(EntityKey entity, long time, @Nullable JsonNode inputs, int index) {}
+  private record Asked(
+      EntityKey entity,
+      long time,
+      @Nullable JsonNode inputs,
+      @Nullable Map<String, FloatType> floatTypes,
+      int index) {}
 
   private record Order(String model, int version, long snapshot, List<Asked> requests) {}
 
@@ -147,6 +153,7 @@ public final class ShadowReplay {
                         requests.get(i).entity(),
                         requests.get(i).asOf(),
                         requests.get(i).inputs(),
+                        requests.get(i).floatTypes(),
                         i))
             .collect(Collectors.groupingBy(asked -> asked.entity().shard(node.shardCount())));
     // One call at a time, so that the replay does not slow itself and then blame the model.
@@ -201,7 +208,7 @@ public final class ShadowReplay {
               asked.entity(),
               asked.time(),
               order.snapshot(),
-              Inputs.parse(plan, asked.inputs(), true));
+              Inputs.parse(plan, asked.inputs(), asked.floatTypes(), /* isReplay= */ false));
       if (values.firstNotAvailable() >= 0) {
         throw FurrowException.refused(
             plan.refs().get(values.firstNotAvailable()) + " is not available");

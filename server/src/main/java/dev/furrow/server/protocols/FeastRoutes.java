@@ -105,7 +105,7 @@ public final class FeastRoutes {
         row ->
             reading.readFresh(
                 new Reading.Query(
-                    keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row, null)),
+                    keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row, null, null)),
         readings ->
             FeastAnswer.ofReadings(
                 entity, rows, names, i -> !refs.contains(asked.get(i)), readings));

@@ -1,6 +1,7 @@
 package dev.furrow.server.protocols;
 
 import static dev.furrow.server.http.Bodies.required;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.furrow.catalog.access.Role;
@@ -14,6 +15,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.FloatType;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
@@ -23,6 +25,8 @@ import dev.furrow.server.node.NodeContext;
 import dev.furrow.server.serving.Rehearsals;
 import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
+import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +35,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Version 2 of the Open Inference Protocol, over REST. Only versions that hold an alias answer. */
 public final class InferenceRoutes {
-  private static final Map<String, Integer> EXACT_BITS =
-      Map.of("BF16", 8, "FP16", 11, "FP32", 24, "FP64", 53);
+  private static final Map<String, FloatType> FLOAT_TYPES =
+      Stream.of(FloatType.values()).collect(toMap(FloatType::name, type -> type));
 
+  private static final String FP64 = "FP64";
   private static final String ENTITY = "entity";
   private static final String AS_OF = "as_of";
   private static final List<Long> ANY_LENGTH = List.of(-1L);
@@ -81,7 +87,7 @@ public final class InferenceRoutes {
 
   private static final List<Tensor> OUTPUTS =
       List.of(
-          new Tensor("score", "FP64", ANY_LENGTH),
+          new Tensor("score", FP64, ANY_LENGTH),
           new Tensor(AS_OF, "BYTES", ANY_LENGTH),
           new Tensor("decision_id", "BYTES", ANY_LENGTH),
           new Tensor("unknown_entity", "BOOL", ANY_LENGTH));
@@ -152,11 +158,19 @@ public final class InferenceRoutes {
     if (columns.getOrDefault(entity, List.of()).isEmpty()) {
       throw FurrowException.badInput("the input " + ENTITY + " must hold at least one key");
     }
-    requireIntact(inference, entity, 0, columns);
-    if (asked.asOf() == Times.NEVER) {
-      Futures.await(models.get(version)).plan().inputs().stream()
-          .filter(input -> !input.type().equals(FieldType.DOUBLE))
-          .forEach(input -> requireIntact(inference, input.name(), input.type().scale(), columns));
+    Map<String, FloatType> floatTypes = new HashMap<>();
+    for (Tensor tensor : required(inference.inputs(), "inputs")) {
+      String name = required(tensor.name(), "inputs.name");
+      String datatype = tensor.datatype();
+      List<JsonNode> values = Objects.requireNonNull(columns.get(name));
+      if (name.equals(entity)) {
+        requireIntact(name, datatype, values);
+      } else if (node.catalog().cluster().isUpgraded(asked.asOf())) {
+        columns.put(name, values.stream().map(value -> respelt(datatype, value)).toList());
+      }
+      if (FLOAT_TYPES.get(String.valueOf(datatype)) instanceof FloatType type) {
+        floatTypes.put(name, type);
+      }
     }
     List<ObjectNode> rows = Columns.toRows(columns, Columns.MAX_LOOKUPS);
     return Columns.lookUp(
@@ -174,31 +188,44 @@ public final class InferenceRoutes {
                   false,
                   asked.asOf(),
                   asked.durable());
-          return scoring.score(model.name(), request.actor().name(), one.among(rows.size()));
+          return scoring.score(
+              model.name(), request.actor().name(), one.heldAs(floatTypes).among(rows.size()));
         },
         answers -> combine(request, inference.id(), answers));
   }
 
-  /** A key or an exact input that its tensor's type has rounded is another borrower, or amount. */
-  private static void requireIntact(
-      Inference inference, String name, int places, Map<String, List<JsonNode>> columns) {
-    List<JsonNode> values = columns.getOrDefault(name, List.of());
-    for (Tensor tensor : required(inference.inputs(), "inputs")) {
-      // As in an event, a double counts by its shortest digits, whatever the field's places.
-      double step = "FP64".equals(tensor.datatype()) ? 1 : Math.pow(10, -places);
-      if (name.equals(tensor.name())
-          && EXACT_BITS.get(String.valueOf(tensor.datatype())) instanceof Integer bits
-          && values.stream().anyMatch(value -> spacingAt(value.asDouble(0), bits) > step)) {
+  /** A key that its tensor's type has rounded is another borrower's. */
+  private static void requireIntact(String name, @Nullable String datatype, List<JsonNode> keys) {
+    FloatType type = FLOAT_TYPES.get(String.valueOf(datatype));
+    for (JsonNode key : keys) {
+      double value = key.asDouble(0);
+      if (type == null
+          ? FP64.equals(datatype) && Math.ulp(value) > 1
+          : type.spacingAt((float) value) > 1) {
         throw FurrowException.badInput(
-            "%s has probably rounded a value; send %s as INT64 or BYTES"
-                .formatted(tensor.datatype(), name));
+            "%s has probably rounded a value; send %s as INT64 or BYTES".formatted(datatype, name));
       }
     }
   }
 
-  /** The distance between neighbours, in a floating-point type with that many bits for digits. */
-  private static double spacingAt(double value, int bits) {
-    return Math.scalb(1.0, Math.getExponent(value) + 1 - bits);
+  /** An input as Furrow's own clients spell it, which is also how it is judged and logged. */
+  private static JsonNode respelt(@Nullable String datatype, JsonNode value) {
+    if (!value.isNumber()) {
+      return value;
+    }
+    double number = value.decimalValue().doubleValue();
+    if (FP64.equals(datatype) && value.isIntegralNumber() && Math.ulp(number) > 1) {
+      // The point shows that it has been a double.
+      return DecimalNode.valueOf(value.decimalValue().setScale(1));
+    }
+    // Digits that no float has are the caller's own, and stay.
+    if (FloatType.FP32.name().equals(datatype)
+        && Double.isFinite(number)
+        && (float) number == number) {
+      BigDecimal shortest = new BigDecimal(Float.toString((float) number));
+      return shortest.compareTo(value.decimalValue()) == 0 ? value : DecimalNode.valueOf(shortest);
+    }
+    return value;
   }
 
   private Map<String, List<JsonNode>> columnsOf(Inference inference, ModelVersion version) {
@@ -271,7 +298,7 @@ public final class InferenceRoutes {
   private static String datatypeOf(FieldType type) {
     return switch (type.kind()) {
       case LONG -> "INT64";
-      case DOUBLE, DECIMAL -> "FP64";
+      case DOUBLE, DECIMAL -> FP64;
       case BOOLEAN -> "BOOL";
       case STRING, TIMESTAMP -> "BYTES";
     };

@@ -71,7 +71,7 @@ record Assessment(
   Answer make(Evaluator evaluator) {
     ScoreRequest request = question.request();
     Inputs inputs =
-        Inputs.parse(model.plan(), request.inputs(), request.float32(), request.isReplay());
+        Inputs.parse(model.plan(), request.inputs(), request.floatTypes(), request.isReplay());
     // A node that is behind needs its time for catching up.
     requireWithinLag();
     Values values =

@@ -66,6 +66,7 @@ record Question(String model, String caller, ScoreRequest request, @Nullable Str
         caller,
         request.reference(),
         request.inputs(),
+        request.floatTypes(),
         refusal,
         request.isLive(),
         unknownEntity);

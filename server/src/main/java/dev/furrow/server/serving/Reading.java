@@ -12,6 +12,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.FloatType;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
@@ -28,6 +29,7 @@ import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.ShardStore;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,8 @@ public final class Reading {
       @Micros long eventTime,
       @Micros long asOf,
       @Nullable JsonNode inputs,
-      @Nullable List<String> float32) {
+      @Nullable List<String> float32,
+      @Nullable Map<String, FloatType> floatTypes) {
     public Query {
       Bodies.required(entity, "entity");
       if (Bodies.required(features, "features").isEmpty()) {
@@ -50,6 +53,8 @@ public final class Reading {
       }
       features.forEach(feature -> Bodies.required(feature, "features"));
       inputs = ScoreRequest.checked(inputs);
+      floatTypes = FloatType.ofInputs(inputs, float32, floatTypes);
+      float32 = null;
       if (eventTime == Times.BEGINNING) {
         throw FurrowException.badInput("event_time must be an instant");
       }
@@ -159,7 +164,7 @@ public final class Reading {
                 Plan.compileWithTimes(
                     node.catalog(), features.stream().map(FeatureRef::parse).toList()));
     Inputs inputs =
-        Inputs.parse(plan, query.inputs(), query.float32(), query.asOf() != Times.NEVER);
+        Inputs.parse(plan, query.inputs(), query.floatTypes(), query.asOf() != Times.NEVER);
     Values values =
         evaluator.read(plan, node.catalog(), store, query.entity(), eventTime, asOf, inputs);
     Long lag =

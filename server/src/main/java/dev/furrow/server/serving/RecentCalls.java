@@ -19,7 +19,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A recent request for each way in which an alias is called on this node's shards: by each token,
- * with each set of inputs. Unlike the newest part of the decision log, it has the rare callers too.
+ * with each set of inputs and float types. Unlike the newest part of the decision log, it has the
+ * rare callers too.
  */
 final class RecentCalls {
   /** A caller that has been silent for longer is taken to be gone. */
@@ -40,6 +41,9 @@ final class RecentCalls {
       ScoreRequest request = question.request();
       JsonNode inputs = request.inputs();
       int names = inputs == null ? 0 : inputs.propertyNames().hashCode();
+      if (request.floatTypes() != null) {
+        names += request.floatTypes().toString().hashCode(); // An enum's hash differs by process.
+      }
       return new Way(question.model(), request.alias(), question.caller(), names, answered);
     }
   }

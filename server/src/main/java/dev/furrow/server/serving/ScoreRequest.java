@@ -7,9 +7,11 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.FloatType;
 import dev.furrow.server.http.Bodies;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.DecimalNode;
@@ -23,7 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
  *     loses the record. Off by default, since the p50 is then 20.2 ms against 1.0. Turn it on where
  *     every decision must be explainable. See journal/decision-log.md.
  * @param batch whether it is part of a job, and so no live traffic
- * @param float32 the inputs that the caller held as 32-bit floats
+ * @param float32 the inputs that the caller held as 32-bit floats, which move to {@code floatTypes}
+ * @param floatTypes the types of the inputs that the caller held as short floats
  */
 public record ScoreRequest(
     EntityKey entity,
@@ -34,7 +37,8 @@ public record ScoreRequest(
     @Micros long asOf,
     boolean durable,
     boolean batch,
-    @Nullable List<String> float32) {
+    @Nullable List<String> float32,
+    @Nullable Map<String, FloatType> floatTypes) {
   private static final int MAX_TEXT_LENGTH = 256;
 
   /**
@@ -51,6 +55,8 @@ public record ScoreRequest(
     Bodies.required(entity, "entity");
     alias = alias == null ? Alias.CHAMPION : alias;
     inputs = checked(inputs);
+    floatTypes = FloatType.ofInputs(inputs, float32, floatTypes);
+    float32 = null;
     if (alias.length() > MAX_TEXT_LENGTH
         || (reference != null && reference.length() > MAX_TEXT_LENGTH)) {
       throw FurrowException.badInput(
@@ -67,13 +73,27 @@ public record ScoreRequest(
       boolean includeFeatures,
       long asOf,
       boolean durable) {
-    this(entity, alias, inputs, reference, includeFeatures, asOf, durable, false, null);
+    this(entity, alias, inputs, reference, includeFeatures, asOf, durable, false, null, null);
   }
 
   /** The same as one of a call's rows, which are a batch if there are several. */
   public ScoreRequest among(int rows) {
     return new ScoreRequest(
-        entity, alias, inputs, reference, includeFeatures, asOf, durable, rows > 1, float32);
+        entity,
+        alias,
+        inputs,
+        reference,
+        includeFeatures,
+        asOf,
+        durable,
+        rows > 1,
+        null,
+        floatTypes);
+  }
+
+  public ScoreRequest heldAs(Map<String, FloatType> types) {
+    return new ScoreRequest(
+        entity, alias, inputs, reference, includeFeatures, asOf, durable, batch, null, types);
   }
 
   /** Reads a body. One that is not plainly right goes to Jackson, which can say what is wrong. */

@@ -123,6 +123,7 @@ class ShardSearchTest {
                     null,
                     null,
                     null,
+                    null,
                     true,
                     false))
         .toList();
