@@ -249,3 +249,18 @@ and the rest were found by testers, which were models.
 | [470](bug-470-forgotten-zone.md) | A node that was restarted without `--zone` lost its zone |
 | [471](bug-471-verify-skips-rows.md) | `--verify` skipped CSV rows that start with `#` |
 | [472](bug-472-stranded-advice.md) | `status` advised starting nodes that were all up |
+| [500](bug-500-failed-newcomer-called-again.md) | A spare that could not take a seat was called again and again |
+| [501](bug-501-every-empty-spare-called.md) | A shard that was being re-formed called every empty spare |
+| [510](bug-510-verify-refuses-a-title.md) | `--verify` refused a CSV file with commas in its title |
+| [511](bug-511-retention-hides-truncation.md) | After retention emptied a partition, its truncation went unseen |
+| [520](bug-520-replayed-deletion-after-return.md) | A replay can misplace a deletion and the return that followed it |
+| [530](bug-530-overlapping-replays-keep-old-value.md) | A replay that overlapped another, or was cut short, kept a superseded value |
+| [535](bug-535-another-entity-type.md) | A version of another entity type took an alias, and scored other entities |
+| [536](bug-536-rehearsal-forgets-fp32.md) | A rehearsal did not see that an input was FP32 |
+| [537](bug-537-shadow-forgets-floats.md) | `shadow` passed a version that refused every request's float |
+| [538](bug-538-widened-fp32.md) | An FP32 tensor's 0.1 counted as 0.10000000149 |
+| [539](bug-539-float16-inputs.md) | Python sent a rounded 16-bit float as an input |
+| [540](bug-540-key-with-grouped-thousands.md) | In a CSV file with decimal commas, the key `12.000` was borrower 12 |
+| [541](bug-541-short-years.md) | `time_format: M/d/y` read `1/2/26` as in the year 26 |
+| [542](bug-542-drift-by-spelling.md) | `drift` passed or failed a text feature by its spelling |
+| [550](bug-550-write-from-before-a-thaw.md) | A write that waited in a frozen node could undo a correction |
