@@ -11,3 +11,4 @@
 **Test.** Three cases of `NumberFileTest` failed before.
 
 **Cost.** Rows that end in a separator which the header lacks used to pass, and are now refused with their line, as in other files. A title in which one value is just `prediction` is taken for the header, and the file is refused.
+A row of nothing but separators is skipped, as spreadsheets save them, so write `NA` in a row that is meant to be all null.

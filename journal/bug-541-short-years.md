@@ -7,7 +7,8 @@
 **Cause.** In Java's patterns `y` takes any number of digits, and `yyy` three or more. Under a format of digits alone, text was made a number, and got back only one zero.
 That zero also made the year 127 of `1270105` under `yyyyMMdd`, which showed during the fix.
 
-**Fix.** `TimeRules` reads `y` and `yyy`, and likewise `u` and `Y`, as `yyyy`. Digits that fill the format are read as written, and no zero is put before a whole year.
+**Fix.** `TimeRules` reads `y` and `yyy`, and likewise `u` and `Y`, as `yyyy`. Digits that start with 0 are read as written, and no zero is put before a whole year.
+The first attempt kept the zero only in a text as long as the pattern. A tester (a model) showed that `ddMMyyHmm` then read `0101201230` as in December 2001.
 
 **Rejected.** Refusing the pattern, since stored definitions have to open and `1/2/2026` is right under it. Refusing years under 100, since `1/1/0001` is how .NET writes no date.
 

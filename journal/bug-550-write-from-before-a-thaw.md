@@ -12,7 +12,10 @@ Furrow's own clients send the header, and were safe.
 **Fix.** `Freezes` notices that the process stood still for 3 s. A write without the header is then refused if it was read before the thaw, or in the second after it. `/ready` fails for as long.
 The kernel's time of a socket's last data would be exact, but it is Linux's alone, and would also refuse a long pipeline on a healthy node.
 
-**Test.** `WriteOrderTest.aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp` holds the write back behind two changes of the registry. It failed before.
+**Second attempt.** A tester (a model) got past that with a long pipeline, which is read only as its changes end, and with a second, shorter freeze that used up the second.
+Now a connection that was paused at the thaw is distrusted until its next such write, which is refused and closes it. The second is counted in the process's own running time.
 
-**Cost.** One thread. After such a freeze, a node is ready up to a second later, and refuses new writes without the header meanwhile.
+**Test.** `WriteOrderTest.aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp` holds the write back behind 150 changes of the registry. It failed before each attempt.
+
+**Cost.** One thread. After such a freeze, a node is ready up to a second later, and refuses new writes without the header meanwhile. A connection that was pipelining loses one more.
 A delay in a proxy, or a shorter freeze, still takes [the header](../docs/api.md#order-and-deadlines).

@@ -103,12 +103,13 @@ class WriteOrderTest {
 
   @Test
   void aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp() throws IOException {
+    int ahead = 150;
     try (RawConnection connection = connect()) {
       CLUSTER.nodes().pause("n1");
       try {
-        // These hold the write back until the node is in touch with the registry again.
-        for (String name : List.of("first", "second")) {
-          Object token = Map.of("name", name, "team", "cards", "roles", List.of("reader"));
+        // These hold the write back until long after the node is in touch with the registry again.
+        for (int i = 0; i < ahead; i++) {
+          Object token = Map.of("name", "ahead" + i, "team", "cards", "roles", List.of("reader"));
           connection.send(post("/v1/tokens", Json.MAPPER.writeValueAsString(token)));
         }
         connection.send(write(500, WRONG));
@@ -118,17 +119,17 @@ class WriteOrderTest {
       } finally {
         CLUSTER.nodes().resume("n1");
       }
-      connection.answer();
-      connection.answer();
+      for (int i = 0; i < ahead; i++) {
+        connection.answer();
+      }
       int status = connection.answer().status();
       Request ready = Request.get("/ready").onlyTo(URI.create(CLUSTER.nodes().urls().getFirst()));
       Accounts.eventually().until(() -> accounts.client.send(ready).succeeded());
 
       assertCorrected(500);
       assertThat(status).isEqualTo(503);
-      connection.send(write(501, WRONG));
-      assertThat(connection.answer().status()).isEqualTo(200);
     }
+    store(501, CORRECTED);
   }
 
   @Test

@@ -55,7 +55,7 @@ final class TimeReader {
 
   TimeReader(TimeRules rules) {
     this.rules = rules;
-    String format = rules.format();
+    String format = rules.format() == null ? null : TimeRules.withWholeYears(rules.format());
     formatter = format == null ? null : TimeRules.formatter(format);
     formatDigits =
         format != null && format.matches("[yuMdDHmsS]+") && !format.contains("MMM")
@@ -88,10 +88,8 @@ final class TimeReader {
       throw Cell.bad(text, "is not a time");
     }
     // As a number, 000105 would lose its zeros.
-    boolean fillsFormat =
-        text.length() == formatDigits && text.indexOf('.') < 0 && text.startsWith("0");
-    if (NUMBER.matcher(text).matches()
-        && (formatter == null || (formatDigits > 0 && !fillsFormat))) {
+    boolean isPadded = text.startsWith("0") && text.indexOf('.') < 0;
+    if (NUMBER.matcher(text).matches() && (formatter == null || (formatDigits > 0 && !isPadded))) {
       return read(Decimals.parse(text));
     }
     try {

@@ -88,7 +88,7 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
     }
   }
 
-  private static String withWholeYears(String format) {
+  static String withWholeYears(String format) {
     return QUOTED_OR_YEAR
         .matcher(format)
         .replaceAll(

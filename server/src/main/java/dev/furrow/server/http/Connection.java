@@ -51,6 +51,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Backoff backoff = new Backoff();
   private @Nullable Exchange reading;
   private boolean closing;
+  private long pausedAt;
+
+  /** Whether it was not being read at a thaw, so that any request may be from before that. */
+  private boolean hasOldBacklog;
 
   @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
   private ChannelHandlerContext context;
@@ -219,7 +223,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return Futures.refusal(ended);
     }
     // Its token may have been revoked while its body came, or while it waited.
-    return exchange.route().handler.handle(exchange.requestOf(authenticate(exchange), freezes));
+    Actor actor = authenticate(exchange);
+    boolean mayBeOld = hasOldBacklog && exchange.route().changes;
+    Request request =
+        exchange.requestOf(
+            actor,
+            () -> {
+              exchange.wasFoundOld = mayBeOld || freezes.mayHaveHeld(exchange.startedAt);
+              return exchange.wasFoundOld;
+            });
+    return exchange.route().handler.handle(request);
   }
 
   /** Netty hears of a failure only in its own calls, and not in a future's or a timer's. */
@@ -246,8 +259,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (problem != null
         && exchange.route().changes
-        && FurrowException.of(problem).code() == ErrorCode.OUTCOME_UNKNOWN) {
-      // It may yet take effect, so nothing that was sent behind it can be sure of coming later.
+        && (exchange.wasFoundOld
+            || FurrowException.of(problem).code() == ErrorCode.OUTCOME_UNKNOWN)) {
+      // What was sent behind it may be as old, or can't be sure of taking effect later than it.
       exchange.keepAlive = false;
       dropUnstarted();
     }
@@ -340,8 +354,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         reading.watch.restart(System.nanoTime());
       }
       if (keepsUp) {
+        hasOldBacklog |= freezes.mayHaveHeld(pausedAt);
         decoder.resume();
       } else {
+        pausedAt = System.nanoTime();
         decoder.pause();
       }
     }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request on a {@link Connection}, from its head to its answer. */
@@ -31,6 +32,7 @@ final class Exchange {
   Routes.@Nullable Match match;
   @Nullable Pass pass;
   boolean isSeated;
+  volatile boolean wasFoundOld;
   @Nullable BodyWatch watch;
   @Nullable Future<?> alarm;
   @Nullable Response response;
@@ -91,7 +93,7 @@ final class Exchange {
     length = needed;
   }
 
-  Request requestOf(Actor actor, Freezes freezes) {
+  Request requestOf(Actor actor, BooleanSupplier mayPredateAThaw) {
     return new Request(
         actor,
         head.uri(),
@@ -100,7 +102,7 @@ final class Exchange {
         length == body.length ? body : Arrays.copyOf(body, length),
         pass().seat().parsed,
         pass().ticket(),
-        () -> freezes.mayHaveHeld(startedAt));
+        mayPredateAThaw);
   }
 
   void cancelAlarm() {

@@ -11,11 +11,14 @@ final class Freezes implements AutoCloseable {
   private static final long SHORTEST_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long LOOK_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** By this long after a thaw, the sockets have been read. */
-  private static final long BACKLOG_NANOS = Duration.ofSeconds(1).toNanos();
+  /**
+   * By then the sockets have been read. Looks are counted, since a new freeze would use up time.
+   */
+  private static final int LOOKS_AFTER_A_THAW = 10;
 
   private volatile long lookedAt = System.nanoTime();
-  private volatile long backlogEndsAt = lookedAt;
+  private volatile int looksLeft;
+  private volatile long caughtUpAt = lookedAt;
   private volatile boolean closed;
 
   Freezes() {
@@ -28,7 +31,10 @@ final class Freezes implements AutoCloseable {
       LockSupport.parkNanos(LOOK_NANOS);
       long now = System.nanoTime();
       if (now - lookedAt >= SHORTEST_NANOS) {
-        backlogEndsAt = now + BACKLOG_NANOS;
+        looksLeft = LOOKS_AFTER_A_THAW;
+      } else if (looksLeft > 0) {
+        caughtUpAt = now;
+        looksLeft = Math.decrementExact(looksLeft);
       }
       lookedAt = now;
     }
@@ -36,7 +42,9 @@ final class Freezes implements AutoCloseable {
 
   /** Whether a request that was read at this {@link System#nanoTime} may be older than a thaw. */
   boolean mayHaveHeld(long readAt) {
-    return System.nanoTime() - lookedAt >= SHORTEST_NANOS || readAt - backlogEndsAt < 0;
+    return System.nanoTime() - lookedAt >= SHORTEST_NANOS
+        || looksLeft > 0
+        || readAt - caughtUpAt < 0;
   }
 
   @Override
