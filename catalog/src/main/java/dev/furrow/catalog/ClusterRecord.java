@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param lost for each restore in its history, the acceptance times from the backup to the restore
  * @param upgradedAt the acceptance time from which answers follow the rules of release 0.3.0.
  *     Earlier instants and snapshots keep those that they were answered by.
+ * @param stampedFrom the acceptance time from which a view's deletions are sure to have stamps. It
+ *     is the later of the two in a cluster that has run an early build of 0.3.0.
  * @param lostNumbers absent until a restore or recovery
  */
 public record ClusterRecord(
@@ -25,6 +27,7 @@ public record ClusterRecord(
     List<TimeRange> lost,
     ClockHistory clock,
     @Micros long upgradedAt,
+    @Micros long stampedFrom,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostNumbers lostNumbers) {
   public ClusterRecord {
     lost = lost == null ? List.of() : List.copyOf(lost);
@@ -32,18 +35,21 @@ public record ClusterRecord(
   }
 
   public ClusterRecord withClock(ClockHistory changed) {
-    return new ClusterRecord(id, shards, copies, createdAt, lost, changed, upgradedAt, lostNumbers);
+    return new ClusterRecord(
+        id, shards, copies, createdAt, lost, changed, upgradedAt, stampedFrom, lostNumbers);
   }
 
   public ClusterRecord without(TimeRange forgotten) {
     List<TimeRange> all = Stream.concat(lost.stream(), Stream.of(forgotten)).toList();
-    return new ClusterRecord(id, shards, copies, createdAt, all, clock, upgradedAt, lostNumbers);
+    return new ClusterRecord(
+        id, shards, copies, createdAt, all, clock, upgradedAt, stampedFrom, lostNumbers);
   }
 
   /** Gives up every number that the lost times may have used. */
   public ClusterRecord withoutLostNumbers(boolean ofNewModels, List<String> gated) {
     LostNumbers numbers = LostNumbers.in(lost, ofNewModels, gated);
-    return new ClusterRecord(id, shards, copies, createdAt, lost, clock, upgradedAt, numbers);
+    return new ClusterRecord(
+        id, shards, copies, createdAt, lost, clock, upgradedAt, stampedFrom, numbers);
   }
 
   /** The id, version or epoch that follows {@code last}. */
@@ -52,7 +58,13 @@ public record ClusterRecord(
   }
 
   public ClusterRecord upgraded(long time) {
-    return new ClusterRecord(id, shards, copies, createdAt, lost, clock, time, lostNumbers);
+    return new ClusterRecord(
+        id, shards, copies, createdAt, lost, clock, time, stampedFrom, lostNumbers);
+  }
+
+  public ClusterRecord stamped(long time) {
+    return new ClusterRecord(
+        id, shards, copies, createdAt, lost, clock, upgradedAt, time, lostNumbers);
   }
 
   /** Whether an instant or snapshot is answered by today's rules. See {@link #upgradedAt}. */

@@ -72,6 +72,9 @@ public final class Evaluator {
   /** The rows of nulls that were accepted before this may be deletions. */
   private long unstampedBefore;
 
+  /** The same for an early build of 0.3.0, which wrote no stamps either. */
+  private long earlyBuildBefore;
+
   /** Whether the last read met a row that is sure to be visible. */
   private boolean metARow;
 
@@ -268,6 +271,10 @@ public final class Evaluator {
     metARow = false;
     ClusterRecord cluster = catalog.cluster();
     unstampedBefore = cluster.isUpgraded(knownAt) ? cluster.upgradedAt() : Times.BEGINNING;
+    earlyBuildBefore =
+        knownAt >= cluster.stampedFrom() && cluster.stampedFrom() > cluster.upgradedAt()
+            ? cluster.stampedFrom()
+            : Times.BEGINNING;
     effort.beginRead();
     values.reset(plan);
     inputs.copyTo(values, plan.inputs(), plan.inputIndexes);
@@ -409,19 +416,31 @@ public final class Evaluator {
       EntityKey entity,
       long time,
       Sight sight) {
-    if (unstampedBefore == Times.BEGINNING) {
-      return;
+    if (isInDoubt(unstampedBefore, found, lookup, catalog, store, entity, time, sight)
+        || isInDoubt(earlyBuildBefore, found, lookup, catalog, store, entity, time, sight)) {
+      Arrays.stream(lookup.indexes()).forEach(values::markDegraded);
+    }
+  }
+
+  private boolean isInDoubt(
+      long before,
+      @Nullable Slice found,
+      Plan.Lookup lookup,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      Sight sight) {
+    if (before == Times.BEGINNING) {
+      return false;
     }
     Table table = catalog.table(lookup.tableId());
     // Over HTTP a deletion is a row of nulls in every release.
-    if (!table.hadTopicBy(unstampedBefore)) {
-      return;
+    if (!table.hadTopicBy(before)) {
+      return false;
     }
-    boolean isKeyed =
-        table.keyedPartitionsAt(catalog.findPartitions(table.id()), unstampedBefore) > 0;
-    if (reader.isInDoubt(found, unstampedBefore, isKeyed, store, table.id(), entity, time, sight)) {
-      Arrays.stream(lookup.indexes()).forEach(values::markDegraded);
-    }
+    boolean isKeyed = table.keyedPartitionsAt(catalog.findPartitions(table.id()), before) > 0;
+    return reader.isInDoubt(found, before, isKeyed, store, table.id(), entity, time, sight);
   }
 
   /** Returns false, having set no value, if the entity's rows must be read after all. */

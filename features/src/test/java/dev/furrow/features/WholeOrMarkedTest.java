@@ -13,6 +13,8 @@ import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.Stamp;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Edition;
 import dev.furrow.testing.KnownBug;
@@ -424,6 +426,33 @@ class WholeOrMarkedTest {
     assertThat(read("v@v1:a", 1).apply(shard.upgrade()))
         .as("an entity that is back")
         .isIn("5", "missing degraded");
+  }
+
+  @Test
+  void anEarlyBuildsDeletionIsMarkedFromTheNextUpgradeOn() {
+    shard.upgradeTo(Edition.THIRD);
+    viewOfTopic(true);
+    shard.stream("v@v1", nulls(1, -1) + row(2, -5, "a", 5));
+    shard.stream("v@v1", row(1, -5, "a", 6) + nulls(2, -1));
+
+    assertUpgrade(read("v@v1:a", 1), "missing", "missing degraded");
+    assertThat(read("v@v1:a", 2).apply(shard.now())).isEqualTo("missing");
+  }
+
+  @Test
+  void butNotALaterBuildsWhichHasAStamp() {
+    shard.upgradeTo(Edition.FOURTH);
+    viewOfTopic(false);
+    batch("v@v1", LOAD, -9, 0, row(2, -3, "a", 5));
+    RowBatch nulls = shard.rows("v@v1", nulls(1, -3) + nulls(1, -1));
+    long deleted = Stamp.of(Stamp.Kind.ROW_DELETED, shard.now(), Stamp.key(0));
+    RowBatch.Builder stamped = RowBatch.Builder.like(nulls);
+    stamped.add(nulls, 0, Stamp.ofRowNamedBy(deleted));
+    stamped.add(nulls, 1, deleted);
+    shard.write("v@v1", LoadState.STREAMED, stamped.build());
+    shard.stream("v@v1", row(1, -5, "a", 6));
+
+    assertUpgrade(read("v@v1:a", 1), "missing", "missing");
   }
 
   @Test

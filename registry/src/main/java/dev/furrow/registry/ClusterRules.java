@@ -40,6 +40,7 @@ final class ClusterRules {
             List.of(),
             ClockHistory.NONE,
             decision.since(Edition.THIRD) ? Times.BEGINNING : Times.NEVER,
+            decision.since(Edition.FIFTH) ? Times.BEGINNING : Times.NEVER,
             null),
         Token.FIRST_ADMINISTRATOR);
     return decision.done();
@@ -67,13 +68,21 @@ final class ClusterRules {
     AccessRules.issue(decision, first, command.administratorHash());
   }
 
-  /** The first tick of the third edition dates the upgrade. */
+  /** The first tick of the third edition dates the upgrade, and that of the fifth the stamps. */
   static void dateUpgrade(Decision decision) {
     Catalog catalog = decision.catalog;
-    if (decision.since(Edition.THIRD)
-        && catalog.created()
-        && catalog.cluster().upgradedAt() == Times.NEVER) {
-      decision.change(new Change.PutCluster(catalog.cluster().upgraded(decision.time)));
+    if (!catalog.created()) {
+      return;
+    }
+    ClusterRecord dated = catalog.cluster();
+    if (decision.since(Edition.THIRD) && dated.upgradedAt() == Times.NEVER) {
+      dated = dated.upgraded(decision.time);
+    }
+    if (decision.since(Edition.FIFTH) && dated.stampedFrom() == Times.NEVER) {
+      dated = dated.stamped(decision.time);
+    }
+    if (!dated.equals(catalog.cluster())) {
+      decision.change(new Change.PutCluster(dated));
     }
   }
 

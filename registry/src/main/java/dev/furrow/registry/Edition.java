@@ -11,8 +11,10 @@ public enum Edition {
   SECOND,
   /** Early builds of 0.3.0, such as commit 70d9035c. */
   THIRD,
-  /** Its ticks are logged as those of the third, since they do the same. */
-  FOURTH;
+  /** Later builds of 0.3.0. Its ticks are logged as those of the third, since they do the same. */
+  FOURTH,
+  /** Release 0.3.0. */
+  FIFTH;
 
-  public static final Edition CURRENT = FOURTH;
+  public static final Edition CURRENT = FIFTH;
 }

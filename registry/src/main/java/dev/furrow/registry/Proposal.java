@@ -16,9 +16,10 @@ public record Proposal(
     Command command,
     Edition edition) {
   private static final int FORMAT = 1;
-  private static final int EARLIER_TICK = 0;
+  private static final int FIRST_TICK = 0;
   private static final int JSON = 1;
-  private static final int TICK = 2;
+  private static final int THIRD_TICK = 2;
+  private static final int FIFTH_TICK = 3;
 
   private record Body(
       Actor actor, @Nullable String idempotencyKey, Command command, @Nullable Edition edition) {}
@@ -35,7 +36,7 @@ public record Proposal(
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer().int8(FORMAT).int64(proposedTime);
     if (command instanceof Command.Tick(var progress) && actor.equals(Actor.CLUSTER)) {
-      out.int8(edition.compareTo(Edition.THIRD) >= 0 ? TICK : EARLIER_TICK).varint(progress.size());
+      out.int8(tickKind()).varint(progress.size());
       for (ShardProgress shard : progress) {
         out.varint(shard.shard()).varint(shard.epoch());
         out.varint(shard.durablePosition()).varint(shard.timesSyncedThrough());
@@ -44,6 +45,14 @@ public record Proposal(
       out.int8(JSON).sized(Json.bytes(new Body(actor, idempotencyKey, command, edition)));
     }
     return out.toArray();
+  }
+
+  private int tickKind() {
+    return switch (edition) {
+      case FIRST, SECOND -> FIRST_TICK;
+      case THIRD, FOURTH -> THIRD_TICK;
+      case FIFTH -> FIFTH_TICK;
+    };
   }
 
   public static Proposal decode(byte[] bytes) {
@@ -63,7 +72,12 @@ public record Proposal(
     for (int left = in.count(); left > 0; left--) {
       progress.add(new ShardProgress(in.count(), in.count(), in.varint(), in.varint()));
     }
-    Edition edition = kind == TICK ? Edition.THIRD : Edition.FIRST;
+    Edition edition =
+        switch (kind) {
+          case FIFTH_TICK -> Edition.FIFTH;
+          case THIRD_TICK -> Edition.THIRD;
+          default -> Edition.FIRST;
+        };
     return new Proposal(time, Actor.CLUSTER, null, new Command.Tick(progress), edition);
   }
 }

@@ -62,6 +62,9 @@ final class RestoreRules {
             Math.min(
                 command.origin().upgradedAt(),
                 decision.since(Edition.THIRD) ? decision.time : Times.NEVER),
+            Math.min(
+                command.origin().stampedFrom(),
+                decision.since(Edition.FIFTH) ? decision.time : Times.NEVER),
             null);
     if (command.thorough()) {
       // Programs count on a restored cluster's new models to start at version 1.

@@ -2,6 +2,7 @@ package dev.furrow.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Times;
@@ -29,9 +30,23 @@ class UpgradeDateTest {
     assertThat(apply(100, CREATE, Edition.THIRD)).isEqualTo(Times.BEGINNING);
   }
 
+  @Test
+  void anEarlyBuildsClusterGetsASecondDateForGood() {
+    apply(100, CREATE, Edition.THIRD);
+    apply(200, TICK, Edition.FOURTH);
+    assertThat(stored().stampedFrom()).isEqualTo(Times.NEVER);
+    apply(300, TICK, Edition.FIFTH);
+    assertThat(apply(400, TICK, Edition.FIFTH)).isEqualTo(Times.BEGINNING);
+    assertThat(stored().stampedFrom()).isEqualTo(300);
+  }
+
+  private ClusterRecord stored() {
+    return Registry.restore(registry.snapshot()).catalog().cluster();
+  }
+
   private long apply(long time, Command command, Edition edition) {
     registry.apply(
         Proposal.decode(new Proposal(time, Actor.CLUSTER, null, command, edition).encode()));
-    return Registry.restore(registry.snapshot()).catalog().cluster().upgradedAt();
+    return stored().upgradedAt();
   }
 }

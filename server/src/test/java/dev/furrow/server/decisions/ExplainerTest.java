@@ -26,7 +26,7 @@ class ExplainerTest {
     String text = "{name: risk, team: cards, features: ['spend@v1:sum'], model: {kind: external}}";
     ModelSpec spec = ModelParser.parse(new SourceFile("model.yaml", text), null);
     var version = new ModelVersion(spec, 1, spec.digest(), "owner", 0);
-    var cluster = new ClusterRecord("test", 1, 1, 0, List.of(LOST), ClockHistory.NONE, 0, null);
+    var cluster = new ClusterRecord("test", 1, 1, 0, List.of(LOST), ClockHistory.NONE, 0, 0, null);
     Catalog catalog =
         Catalog.EMPTY.with(
             List.of(new Change.PutCluster(cluster), new Change.AddModelVersion(version)));

@@ -16,8 +16,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Releases before 0.3.0 stored a view's deletion as an ordinary row of nulls. This tells whether an
- * entity would have other values, had its last such row been a deletion.
+ * Releases before 0.3.0, and its early builds, stored a view's deletion as an ordinary row of
+ * nulls. This tells whether an entity would have other values, had its last such row been a
+ * deletion.
  */
 public final class OldDeletions {
   private static final Comparator<Arrival> BY_ARRIVAL =
@@ -61,10 +62,16 @@ public final class OldDeletions {
       return false;
     }
     Search search = new Search(table, entity, eventTime, sight, onLongWork, known);
+    // A later build of 0.3.0 may have run before that date. Its first stamp shows it.
+    long oldBefore =
+        search.streamed.stream()
+            .filter(row -> row.isRecord() || Stamp.isDeletion(row.stamp()))
+            .mapToLong(Arrival::acceptedAt)
+            .reduce(upgradedAt, Math::min);
     List<Arrival> deletions =
         search.streamed.stream()
             .filter(row -> !row.hasValues())
-            .filter(row -> row.acceptedAt() < upgradedAt || Stamp.isDeletion(row.stamp()))
+            .filter(row -> row.acceptedAt() < oldBefore || Stamp.isDeletion(row.stamp()))
             .sorted(BY_ARRIVAL.reversed())
             .toList();
     Arrival nulls =
