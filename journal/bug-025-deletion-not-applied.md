@@ -104,7 +104,7 @@ Such a deletion now works as a tombstone does. By reading, a tombstone's nulls f
 so no rule can give the right value, and the test that asked for it is gone. From the upgrade on, `OldDeletions` marks a value `degraded` where the two readings differ. `WholeOrMarkedTest` has both cases.
 
 The cost: in an upgraded cluster each stored value takes a second search, of the stream from its row on; not measured. A real row of nulls is marked too, as is a deletion that was accepted together with an earlier row. Builds of 0.3.0 up to `70d9035c`
-also wrote no stamps, but nothing dates the change from them, so their deletions are not marked.
+also wrote no stamps; see "Early builds" below.
 
 **Marked too seldom, and too often.** A tester (a model) upgraded from `7a663c9`, and broke that mark both ways.
 
@@ -172,5 +172,28 @@ wrong timestamp date all later records, so that a late stream undid patches. But
 On a real node, with 3,000 random histories of three keys and random timestamps, live and backlog differed in 61 before and in none after. `DeletionsTest.anotherKeysRowThatIsReadBeforeAReturn...` failed before,
 and `StamperTest` has the rule. The cost: each feed of a view remembers up to 4,096 entities; not measured.
 
-**Still open.** A feed that starts over, as after a restart or a handover, has forgotten those entities, and so has one that has met 4,096 others since. `DeletedRowsTest.anotherKeysRowBeforeAReturn...` shows what is then stored,
-as a known bug. What is left to try is to ask the shard for the entity's last stamp whenever a timestamp may have gone back. That takes a call for most rounds of a topic whose timestamps are event times.
+**Early builds.** Nothing dated the change from a build of 0.3.0 without stamps, so its deletions stayed unmarked. The registry now has a fifth edition, whose first tick gives such a cluster a second date, `stampedFrom`.
+From then on `OldDeletions` marks the nulls from before that date too. Earlier instants read as they did. The date can't tell the builds that had stamps from those that had none, so nulls that came with or after
+a stamped row of their entity don't count.
+
+`WholeOrMarkedTest.anEarlyBuildsDeletion...` fails without the date, and `butNotALaterBuilds...` without that exception. `UpgradeDateTest` has the date. Three nodes that were upgraded from `70d9035c` marked two entities that were back,
+and left six right values plain. Their old instant read as before, also after a crash. From `f847c230`, which has stamps, none of the eight was marked.
+
+The cost: a new kind of tick in the registry's log. A cluster that has run an earlier build of 0.3.0 pays for its older values as one from 0.2.0 does, and a real row of nulls without a stamp can be marked there too.
+A new cluster pays nothing.
+
+**Tenth attempt: ask the shard.** A feed that starts over, as after a restart or a handover, has forgotten the deleted entities, and so has one that has met 4,096 others since. In a trial build it held back each row
+whose timestamp may have gone back, and asked the shard for the entity's last stamp, in one call for many rows. It was not kept. On a real node:
+
+| Case | Today | Asking for any timestamp before the feed's start | Asking only below one that the feed has seen |
+|---|---|---|---|
+| The node restarts between the other key's row and the return | Wrong | Right | Wrong |
+| The same, but that row is in another partition, and did come after the return | Right | **Wrong** | Right |
+
+A stamp's hash doesn't give its partition away, so the shard holds the same for both cases. The trial thus broke a topic whose timestamps are sound, to mend one whose timestamps are not.
+
+A backlog of 600,000 rows with event times as timestamps, up to 5 s out of order, took 3.0 to 3.9 s against 1.5 to 2.0 s, in three runs each on a busy machine. The second variant took 9 to 12 s on a far busier one, with no control. Most rounds of such a topic would also wait for every shard.
+With one of three nodes paused, that made no clear difference: values were up to 1.8 to 4.3 s old, against 2.0 to 2.6 s.
+
+**Still open.** `DeletedRowsTest.anotherKeysRowBeforeAReturn...` shows what a feed that has forgotten stores, as a known bug. What is left to try is to ask only below the partition's own highest stamp, and to keep that
+over a restart: with the shard's offsets, which changes their format, or by a search of the broker by time.
