@@ -325,20 +325,60 @@ class DeletionsTest {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "the row that came back")
-  void aReplayedDeletionSparesAReturnThatTheStreamHasStored() {
-    try (TestTopic topic = KAFKA.topic("belated", 1)) {
+  @ParameterizedTest
+  @CsvSource({"false, 1000", "false, 0", "false, -1000", "true, 1000"})
+  void aReplayedDeletionSparesAReturnThatTheStreamHasStored(boolean isKeyed, int millisLater) {
+    String more = isKeyed ? KEYED : "";
+    String key = isKeyed ? "0" : "id=0";
+    try (TestTopic topic = KAFKA.topic("belated_%s_%d".formatted(isKeyed, 1000 + millisLater), 1)) {
       long written = hourAgo + 10 * Times.MINUTE;
-      topic.sendKeyed("id=0", written, zoneless(0, hourAgo + Times.MINUTE, "'__deleted':'true'"));
-      topic.sendKeyed("id=0", written + Times.SECOND, Limits.row(0, hourAgo, "'amount':6"));
-      try (Limits limits = reading(topic, "")) {
+      topic.sendKeyed(key, written, zoneless(0, hourAgo + Times.MINUTE, "'__deleted':'true'"));
+      topic.sendKeyed(
+          key, written + millisLater * Times.MILLISECOND, Limits.row(0, hourAgo, "'amount':6"));
+      try (Limits limits = reading(topic, more)) {
         limits.awaitCaughtUp();
-        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+        limits.define(topic.stream("caught_up", more) + ", time_zone: UTC");
 
-        limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+        JsonNode first = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
         limits.awaitCaughtUp();
         assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+        assertThat(first.path("conflicting").asInt()).isEqualTo(1);
+
+        limits.client.post(
+            "/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().status()).isEqualTo(Reading.Status.MISSING);
+      }
+    }
+  }
+
+  @Test
+  void andOneThatAnEarlierReplayStoredButNoRowThatCameFirstOrUnderAnotherKey() {
+    try (TestTopic topic = KAFKA.topic("piecemeal", 1);
+        Limits limits = reading(topic, "required: [note]")) {
+      long later = hourAgo + Times.MINUTE;
+      long written = hourAgo + 10 * Times.MINUTE;
+      topic.sendKeyed("id=1", written, Limits.row(1, hourAgo, "'note':'','amount':7"));
+      limits.awaitCaughtUp();
+      topic.sendKeyed("id=2", written, Limits.row(2, hourAgo, "'amount':6"));
+      for (int borrower = 0; borrower < 4; borrower++) {
+        topic.sendKeyed("id=" + borrower, written, zoneless(borrower, later, "'__deleted':'true'"));
+      }
+      topic.sendKeyed("id=0", written, Limits.row(0, hourAgo, "'amount':6"));
+      topic.sendKeyed("id=9", written, Limits.row(3, hourAgo, "'note':'','amount':8"));
+      limits.awaitCaughtUp();
+      String stream = topic.stream("caught_up", "");
+      limits.define(stream);
+      JsonNode first = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      assertThat(first.path("replayed").asInt()).isEqualTo(2);
+
+      limits.define(stream + ", time_zone: UTC");
+      JsonNode second = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+      limits.awaitCaughtUp();
+      assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+      assertThat(second.path("remaining").asInt()).isEqualTo(1);
+      for (int borrower = 1; borrower < 4; borrower++) {
+        assertThat(limits.amount(borrower).status()).isEqualTo(Reading.Status.MISSING);
       }
     }
   }

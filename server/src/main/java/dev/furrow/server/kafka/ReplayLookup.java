@@ -45,12 +45,21 @@ final class ReplayLookup {
   record Standing(
       Match match, long acceptedAt, boolean isReplayed, @Nullable ReplayNote note, long stamp) {}
 
-  /**
-   * When a view's reject was written to its topic, under which key, and when it was quarantined.
-   */
-  record Origin(long writtenAt, int key, long filedAt) {
-    boolean hasKeyOf(RowVersion nulls) {
-      return key != Stamp.NO_KEY && key == Stamp.keyOf(nulls.stamp());
+  /** What a view's {@link Reject} says of its place in the topic. */
+  record Origin(
+      long writtenAt, int partition, long offset, int key, long filedAt, boolean isDeletion) {
+    static Origin of(Reject reject, boolean isDeletion) {
+      return new Origin(
+          reject.time(),
+          reject.partition(),
+          reject.offset(),
+          reject.key(),
+          reject.firstFiledAt(),
+          isDeletion);
+    }
+
+    boolean hasKeyOf(RowVersion row) {
+      return key != Stamp.NO_KEY && key == Stamp.keyOf(row.stamp());
     }
 
     /**
@@ -67,6 +76,24 @@ final class ReplayLookup {
     /** Whether it may have come before it. They may share a millisecond, or be dated anyhow. */
     boolean mayFollow(RowVersion nulls) {
       return nulls.eventTime() < writtenAt + Times.MILLISECOND || nulls.acceptedAt() < filedAt;
+    }
+
+    /**
+     * Whether a row from the stream may have come after it. No row passes a reject that is not yet
+     * filed, and only among those that were read with it do the timestamps decide.
+     */
+    boolean mayPrecedeStreamed(RowVersion row) {
+      return row.acceptedAt() >= filedAt
+          && (Stamp.writtenAt(row.stamp()) >= writtenAt
+              || writtenAt > filedAt
+              || row.acceptedAt() > filedAt + Watermarks.CLOCK_SKEW);
+    }
+
+    /** The same for a row from a replay. Offsets may have been given twice. */
+    boolean mayPrecedeReplayed(ReplayNote note) {
+      return note.partition() == partition
+          ? note.offset() > offset || note.writtenAt() > writtenAt
+          : note.writtenAt() >= writtenAt;
     }
   }
 
@@ -197,15 +224,67 @@ final class ReplayLookup {
       } else {
         match = differs(versions.getLast(), rows, row) ? Match.OTHER : Match.SAME;
       }
+      // A replay's deletion comes last, so it would take a return away.
+      boolean mayHaveReturned =
+          origin.isDeletion()
+              && match != Match.SAME
+              && mayHaveReturned(store, sight, query.tableId(), rows, row, origin, isKeyed);
       long acceptedAt = versions.isEmpty() ? Times.NEVER : versions.getLast().acceptedAt();
       // The stream's version may follow the replay's in the same cut.
       boolean isReplayed =
           note != null
               && note.storedAt() == acceptedAt
               && versions.stream().filter(one -> one.acceptedAt() == acceptedAt).count() == 1;
-      all.add(new Standing(match, acceptedAt, isReplayed, note, stamp));
+      all.add(
+          mayHaveReturned
+              ? new Standing(Match.OTHER, acceptedAt, false, note, stamp)
+              : new Standing(match, acceptedAt, isReplayed, note, stamp));
     }
     return new Standings(all);
+  }
+
+  /** Whether a deletion's entity has a row with an earlier time that may have brought it back. */
+  private static boolean mayHaveReturned(
+      ShardStore store,
+      Sight sight,
+      int tableId,
+      RowBatch rows,
+      int row,
+      Origin deletion,
+      boolean isKeyed) {
+    EntityKey entity = rows.entity(row);
+    TimeRange earlier = new TimeRange(Times.BEGINNING, rows.eventTime(row));
+    Map<Long, ReplayNote> notes = new HashMap<>();
+    String noteId = ReplayNote.idOf(tableId, rows, row); // A view's rows all have one id.
+    store.history(
+        TableSchema.REPLAYED_ID,
+        entity,
+        earlier,
+        sight,
+        stored -> {
+          if (stored.id().toString().equals(noteId)) {
+            notes.put(stored.eventTime(), ReplayNote.of(stored));
+          }
+          return true;
+        });
+    boolean[] found = {false};
+    store.history(
+        tableId,
+        entity,
+        earlier,
+        sight,
+        stored -> {
+          if (stored.loadId() == LoadState.STREAMED && hasValues(stored)) {
+            found[0] |=
+                notes.get(stored.eventTime()) instanceof ReplayNote note
+                        && note.storedAt() == stored.acceptedAt()
+                    ? deletion.mayPrecedeReplayed(note)
+                    : (isKeyed || deletion.key() == Stamp.NO_KEY || deletion.hasKeyOf(stored))
+                        && deletion.mayPrecedeStreamed(stored);
+          }
+          return !found[0];
+        });
+    return found[0];
   }
 
   /** A row that is dated no earlier than the deleted one brings its entity back with no stamp. */

@@ -165,10 +165,7 @@ final class ReplayPage {
       int shard, RowBatch all, List<Candidate> own, long began, long time) {
     List<ReplayLookup.Origin> origins =
         own.stream()
-            .map(
-                one ->
-                    new ReplayLookup.Origin(
-                        one.latest.time(), one.latest.key(), one.latest.firstFiledAt()))
+            .map(one -> ReplayLookup.Origin.of(one.latest, deletions.get(one.row)))
             .toList();
     List<ReplayLookup.Standing> standings =
         lookup.standings(shard, table.id(), rowsOf(all, own), origins, time);
