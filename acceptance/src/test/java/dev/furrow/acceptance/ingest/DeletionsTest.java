@@ -10,7 +10,6 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -358,7 +357,10 @@ class DeletionsTest {
         Limits limits = reading(topic, "required: [note]")) {
       long later = hourAgo + Times.MINUTE;
       long written = hourAgo + 10 * Times.MINUTE;
-      topic.sendKeyed("id=1", written, Limits.row(1, hourAgo, "'note':'','amount':7"));
+      // Enough good records that the bad ones open no gap.
+      for (int i = 0; i < 10; i++) {
+        topic.sendKeyed("id=1", written, Limits.row(1, hourAgo, "'note':'','amount':7"));
+      }
       limits.awaitCaughtUp();
       topic.sendKeyed("id=2", written, Limits.row(2, hourAgo, "'amount':6"));
       for (int borrower = 0; borrower < 4; borrower++) {
@@ -384,7 +386,6 @@ class DeletionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the row that came back")
   void aReplayedReturnCountsThoughItsTimestampIsBeforeItsDeletions() {
     try (TestTopic topic = KAFKA.topic("predated", 1)) {
       long later = hourAgo + Times.MINUTE;

@@ -22,6 +22,7 @@ final class BadRecords {
 
   private final Cursor.Context context;
   private final Bookmarks place;
+  private final DeletedKeys deleted;
   private final RejectTally tally;
   private final List<Reject> rejects = new ArrayList<>();
 
@@ -43,9 +44,10 @@ final class BadRecords {
 
   private CompletableFuture<?> stored = CompletableFuture.completedFuture(null);
 
-  BadRecords(Cursor.Context context, Bookmarks place) {
+  BadRecords(Cursor.Context context, Bookmarks place, DeletedKeys deleted) {
     this.context = context;
     this.place = place;
+    this.deleted = deleted;
     tally = new RejectTally(context.topic().partitionCount());
   }
 
@@ -92,7 +94,7 @@ final class BadRecords {
   }
 
   private Reject keep(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason) {
-    Reject reject = Reject.of(record, reason);
+    Reject reject = Reject.of(record, deleted.timeBefore(record), reason);
     rejects.add(reject);
     bytes += reject.value().length + reject.reason().length();
     return reject;

@@ -49,6 +49,7 @@ final class Cursor implements AutoCloseable {
   private final BadRecords bad;
   private final FieldWatch fields;
   private final PendingDeletions deletions;
+  private final DeletedKeys deleted = new DeletedKeys();
 
   /** By partition, the last row's key if Debezium had deleted that row. */
   private final @Nullable ByteBuffer[] deletedKeys;
@@ -78,7 +79,7 @@ final class Cursor implements AutoCloseable {
     rejectedKeys = new ByteBuffer[topic.partitionCount()];
     lastRead = new long[topic.partitionCount()];
     Arrays.fill(lastRead, Long.MAX_VALUE);
-    bad = new BadRecords(context, place);
+    bad = new BadRecords(context, place, deleted);
     deletions = new PendingDeletions(context, bad);
     fields =
         new FieldWatch(
@@ -187,16 +188,22 @@ final class Cursor implements AutoCloseable {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
     ShardFeed feed = byShard[EntityKey.shardOf(row.entityHash(), byShard.length)];
+    boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
+    boolean isDeletion = isView && (record.value() == null || context.decoder().saidDeleted());
     if (feed == null || !feed.lacks(record.partition(), record.offset())) {
+      if (isDeletion) {
+        noteDeletion(record, row, LogSampler.timeOf(record), now);
+      }
       return false;
     }
-    boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
-    if (isView && (record.value() == null || context.decoder().saidDeleted())) {
+    if (isDeletion) {
+      noteDeletion(record, row, feed.earliestWriteOf(record), now);
       deletions.add(row, record.value() == null || isKeyedBy(row, record), record, feed, now);
     } else if (isView && deletions.hasOneOf(row)) {
-      deletions.addLater(row, record, feed);
+      deletions.addLater(row, deleted.inOrder(record), feed);
     } else if (isView) {
-      feed.add(row.stamp(feed.stampRow(row.entityHash(), row.eventTime(), record)));
+      feed.add(
+          row.stamp(feed.stampRow(row.entityHash(), row.eventTime(), deleted.inOrder(record))));
     } else {
       feed.add(row);
     }
@@ -204,6 +211,11 @@ final class Cursor implements AutoCloseable {
       endRound();
     }
     return true;
+  }
+
+  private void noteDeletion(
+      ConsumerRecord<ByteBuffer, ?> record, Row row, long writtenAt, long now) {
+    deleted.add(record, Math.min(now, Math.max(row.eventTime(), writtenAt)), false);
   }
 
   /** Turns what was taken into one write for each shard. */
@@ -272,6 +284,9 @@ final class Cursor implements AutoCloseable {
       boolean isDeletion = value != null && e.getMessage().startsWith(Reject.DELETION);
       rejectedKeys[record.partition()] = isDeletion ? record.key() : null;
       bad.add(record, e.getMessage(), now);
+      if (isDeletion && context.assignment().table().kind() == Table.Kind.STORED_VIEW) {
+        deleted.add(record, Math.min(now, LogSampler.timeOf(record)), true);
+      }
       return null;
     }
   }

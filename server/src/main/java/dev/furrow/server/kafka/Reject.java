@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time the record's timestamp
  * @param key as a {@link Stamp} has it; earlier releases kept none
+ * @param keyDeletedAt the time of a deletion of its key that the reader met before it, or {@link
+ *     Times#BEGINNING}
  * @param size the length of the record's value, of which {@code value} may be only the start
  * @param firstFiledAt when the quarantine first accepted it, or {@link Times#NEVER} until then
  * @param filedAt when it last did, since a shard that catches up has it read again
@@ -34,6 +36,7 @@ record Reject(
     int partition,
     long offset,
     int key,
+    @Micros long keyDeletedAt,
     String reason,
     int size,
     byte[] value,
@@ -64,12 +67,14 @@ record Reject(
               new Field("reason", FieldType.STRING),
               new Field("value_base64", FieldType.STRING),
               new Field("size", FieldType.LONG),
-              new Field("key", FieldType.LONG)));
+              new Field("key", FieldType.LONG),
+              new Field("key_deleted_at", FieldType.LONG)));
 
   private static final int LONGEST_REASON = 2_000;
   private static final long LATEST_MILLIS = Times.parse("9000-01-01T00:00:00Z") / Times.MILLISECOND;
 
-  static Reject of(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason) {
+  static Reject of(
+      ConsumerRecord<ByteBuffer, ByteBuffer> record, long keyDeletedAt, String reason) {
     ByteBuffer source = record.value();
     int size = source == null ? 0 : source.remaining();
     byte[] value =
@@ -85,6 +90,7 @@ record Reject(
         record.partition(),
         record.offset(),
         Stamper.keyOf(record),
+        keyDeletedAt,
         named.substring(0, Math.min(named.length(), LONGEST_REASON)),
         size,
         value,
@@ -113,6 +119,7 @@ record Reject(
         Integer.parseInt(String.valueOf(row.value(1))),
         Long.parseLong(String.valueOf(row.value(2))),
         row.value(6) instanceof Long key ? key.intValue() : Stamp.NO_KEY,
+        row.value(7) instanceof Long time ? time : Times.BEGINNING,
         String.valueOf(row.value(3)),
         Integer.parseInt(String.valueOf(row.value(5))),
         StoredValue.decode(String.valueOf(row.value(4))),
@@ -153,6 +160,7 @@ record Reject(
         partition,
         offset,
         key,
+        Math.max(keyDeletedAt, other.keyDeletedAt),
         reason,
         size,
         value,
@@ -168,6 +176,7 @@ record Reject(
         partition,
         offset,
         key,
+        keyDeletedAt,
         reason,
         size,
         Arrays.copyOf(value, Math.min(bytes, value.length)),
@@ -186,6 +195,7 @@ record Reject(
         .setString(3, reason)
         .setString(4, StoredValue.encode(value))
         .set(5, size)
-        .set(6, key);
+        .set(6, key)
+        .set(7, keyDeletedAt);
   }
 }

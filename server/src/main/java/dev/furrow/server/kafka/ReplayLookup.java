@@ -47,13 +47,20 @@ final class ReplayLookup {
 
   /** What a view's {@link Reject} says of its place in the topic. */
   record Origin(
-      long writtenAt, int partition, long offset, int key, long filedAt, boolean isDeletion) {
+      long writtenAt,
+      int partition,
+      long offset,
+      int key,
+      long keyDeletedAt,
+      long filedAt,
+      boolean isDeletion) {
     static Origin of(Reject reject, boolean isDeletion) {
       return new Origin(
           reject.time(),
           reject.partition(),
           reject.offset(),
           reject.key(),
+          reject.keyDeletedAt(),
           reject.firstFiledAt(),
           isDeletion);
     }
@@ -75,7 +82,8 @@ final class ReplayLookup {
 
     /** Whether it may have come before it. They may share a millisecond, or be dated anyhow. */
     boolean mayFollow(RowVersion nulls) {
-      return nulls.eventTime() < writtenAt + Times.MILLISECOND || nulls.acceptedAt() < filedAt;
+      return nulls.eventTime() < Math.max(writtenAt, keyDeletedAt) + Times.MILLISECOND
+          || nulls.acceptedAt() < filedAt;
     }
 
     /**

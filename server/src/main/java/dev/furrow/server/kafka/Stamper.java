@@ -92,13 +92,15 @@ final class Stamper {
     }
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // With the buffer's own offset.
   static int keyOf(ConsumerRecord<ByteBuffer, ?> record) {
+    return record.key() == null ? Stamp.NO_KEY : Stamp.key(hashOfKey(record));
+  }
+
+  /** Of its partition and key, which it must have. */
+  @SuppressWarnings("ByteBufferBackingArray") // With the buffer's own offset.
+  static long hashOfKey(ConsumerRecord<ByteBuffer, ?> record) {
     ByteBuffer key = record.key();
-    if (key == null) {
-      return Stamp.NO_KEY;
-    }
     long hash = EntityKey.hash(key.array(), key.arrayOffset() + key.position(), key.remaining());
-    return Stamp.key(hash + record.partition());
+    return hash + record.partition();
   }
 }

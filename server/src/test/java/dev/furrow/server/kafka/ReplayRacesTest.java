@@ -303,7 +303,8 @@ class ReplayRacesTest {
   private static Reject reject(long amount) {
     long offset = amount == ORIGINAL ? 0 : 1;
     ByteBuffer empty = ByteBuffer.allocate(0);
-    return Reject.of(new ConsumerRecord<>("events", 0, offset, empty, empty), "no time zone");
+    return Reject.of(
+        new ConsumerRecord<>("events", 0, offset, empty, empty), Times.BEGINNING, "no time zone");
   }
 
   private static ShardWrite streamed(long amount) {
