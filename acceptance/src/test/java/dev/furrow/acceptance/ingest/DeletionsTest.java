@@ -10,6 +10,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -386,6 +387,22 @@ class DeletionsTest {
   }
 
   @Test
+  void aDeletionThatWasReadWithTheRowBeforeItIsReplayedAsUsual() {
+    try (TestTopic topic = KAFKA.topic("ordinary", 1)) {
+      long later = hourAgo + Times.MINUTE;
+      topic.sendKeyed("0", hourAgo, Limits.row(0, hourAgo, "'amount':6"));
+      topic.sendKeyed("0", later + Times.SECOND, zoneless(0, later, "'__deleted':'true'"));
+      try (Limits limits = reading(topic, KEYED)) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", KEYED) + ", time_zone: UTC");
+        limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().status()).isEqualTo(Reading.Status.MISSING);
+      }
+    }
+  }
+
+  @Test
   void aReplayedReturnCountsThoughItsTimestampIsBeforeItsDeletions() {
     try (TestTopic topic = KAFKA.topic("predated", 1)) {
       long later = hourAgo + Times.MINUTE;
@@ -397,6 +414,48 @@ class DeletionsTest {
 
         limits.client.post(
             "/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+      }
+    }
+  }
+
+  @Test
+  void soItDoesIfAnotherReaderRejectedTheDeletionAndItWasReplayedFirst() {
+    try (TestTopic topic = KAFKA.topic("relayed", 1)) {
+      long later = hourAgo + Times.MINUTE;
+      topic.sendKeyed("id=0", later + Times.SECOND, zoneless(0, later, "'__deleted':'true'"));
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "properties: {client.id: another}"));
+        limits.awaitCaughtUp();
+        topic.sendKeyed("id=0", hourAgo, zoneless(0, hourAgo, "'amount':6"));
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "required: [note]") + ", time_zone: UTC");
+        JsonNode first = limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+        assertThat(first.path("replayed").asInt()).isEqualTo(1);
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+        limits.client.post(
+            "/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the row that came back")
+  void aReturnCountsAfterTheReplayOfADeletionWhoseTimestampIsItsRowsTime() {
+    try (TestTopic topic = KAFKA.topic("rowdated", 1)) {
+      long later = hourAgo + Times.MINUTE;
+      topic.sendKeyed("id=0", later, zoneless(0, later, "'__deleted':'true'"));
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+        limits.client.post("/v1/rejects/replay", Map.of("target", limits.target));
+
+        topic.sendKeyed("id=0", Limits.row(0, hourAgo, "'amount':6"));
         limits.awaitCaughtUp();
         assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
       }

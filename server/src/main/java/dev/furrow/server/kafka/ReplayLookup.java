@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
@@ -97,7 +99,14 @@ final class ReplayLookup {
               || row.acceptedAt() > filedAt + Watermarks.CLOCK_SKEW);
     }
 
-    /** The same for a row from a replay. Offsets may have been given twice. */
+    /** Whether there are some, and it came later in their partition. */
+    boolean followsAll(List<ReplayNote> notes) {
+      return !notes.isEmpty()
+          && notes.stream()
+              .allMatch(note -> note.partition() == partition && note.offset() < offset);
+    }
+
+    /** Whether a row from a replay may have come after it. Offsets may have been given twice. */
     boolean mayPrecedeReplayed(ReplayNote note) {
       return note.partition() == partition
           ? note.offset() > offset || note.writtenAt() > writtenAt
@@ -197,6 +206,7 @@ final class ReplayLookup {
             && table.stream().kafka() instanceof KafkaSettings kafka
             && kafka.keyedByEntity();
     Map<EntityKey, List<RowVersion>> nullRows = new HashMap<>();
+    Map<EntityKey, Map<Long, ReplayNote>> notesOf = new HashMap<>();
     RowBatch rows = RowBatch.decode(query.rows());
     Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
     List<Standing> all = new ArrayList<>();
@@ -221,7 +231,14 @@ final class ReplayLookup {
               : List.of();
       boolean mayReturn =
           hasValues(rows, row) && (isKeyed || isDatedBeforeItsKeysDeletion(time, origin, nulls));
-      long stamp = mayReturn ? stampOfReturn(time, origin, nulls) : Times.NEVER;
+      long stamp = Times.NEVER;
+      if (mayReturn && !nulls.isEmpty()) {
+        if (!notesOf.containsKey(rows.entity(row))) {
+          notesOf.put(
+              rows.entity(row), notes(store, sight, query.tableId(), rows, row, TimeRange.ALL));
+        }
+        stamp = stampOfReturn(time, origin, nulls, requireNonNull(notesOf.get(rows.entity(row))));
+      }
       Match match;
       if (stamp != Times.NEVER) {
         match = Match.OTHER;
@@ -232,21 +249,20 @@ final class ReplayLookup {
       } else {
         match = differs(versions.getLast(), rows, row) ? Match.OTHER : Match.SAME;
       }
-      // A replay's deletion comes last, so it would take a return away.
-      boolean mayHaveReturned =
-          origin.isDeletion()
-              && match != Match.SAME
-              && mayHaveReturned(store, sight, query.tableId(), rows, row, origin, isKeyed);
       long acceptedAt = versions.isEmpty() ? Times.NEVER : versions.getLast().acceptedAt();
       // The stream's version may follow the replay's in the same cut.
       boolean isReplayed =
           note != null
               && note.storedAt() == acceptedAt
               && versions.stream().filter(one -> one.acceptedAt() == acceptedAt).count() == 1;
-      all.add(
-          mayHaveReturned
-              ? new Standing(Match.OTHER, acceptedAt, false, note, stamp)
-              : new Standing(match, acceptedAt, isReplayed, note, stamp));
+      // A replay's deletion comes last, so it would take a return away.
+      if (origin.isDeletion()
+          && (match == Match.ABSENT || (match == Match.OTHER && isReplayed))
+          && mayHaveReturned(store, sight, query.tableId(), rows, row, origin, isKeyed)) {
+        match = Match.OTHER;
+        isReplayed = false;
+      }
+      all.add(new Standing(match, acceptedAt, isReplayed, note, stamp));
     }
     return new Standings(all);
   }
@@ -260,39 +276,45 @@ final class ReplayLookup {
       int row,
       Origin deletion,
       boolean isKeyed) {
-    EntityKey entity = rows.entity(row);
     TimeRange earlier = new TimeRange(Times.BEGINNING, rows.eventTime(row));
-    Map<Long, ReplayNote> notes = new HashMap<>();
-    String noteId = ReplayNote.idOf(tableId, rows, row); // A view's rows all have one id.
-    store.history(
-        TableSchema.REPLAYED_ID,
-        entity,
-        earlier,
-        sight,
-        stored -> {
-          if (stored.id().toString().equals(noteId)) {
-            notes.put(stored.eventTime(), ReplayNote.of(stored));
-          }
-          return true;
-        });
+    Map<Long, ReplayNote> notes = notes(store, sight, tableId, rows, row, earlier);
     boolean[] found = {false};
     store.history(
         tableId,
-        entity,
+        rows.entity(row),
         earlier,
         sight,
         stored -> {
           if (stored.loadId() == LoadState.STREAMED && hasValues(stored)) {
-            found[0] |=
-                notes.get(stored.eventTime()) instanceof ReplayNote note
-                        && note.storedAt() == stored.acceptedAt()
-                    ? deletion.mayPrecedeReplayed(note)
-                    : (isKeyed || deletion.key() == Stamp.NO_KEY || deletion.hasKeyOf(stored))
-                        && deletion.mayPrecedeStreamed(stored);
+            ReplayNote note = notes.get(stored.eventTime());
+            if (note != null && note.storedAt() == stored.acceptedAt()) {
+              found[0] |= deletion.mayPrecedeReplayed(note);
+            } else if (isKeyed || deletion.key() == Stamp.NO_KEY || deletion.hasKeyOf(stored)) {
+              found[0] |= deletion.mayPrecedeStreamed(stored);
+            }
           }
           return !found[0];
         });
     return found[0];
+  }
+
+  /** The last for each event time of a row's entity. A view's rows all have one id. */
+  private static Map<Long, ReplayNote> notes(
+      ShardStore store, Sight sight, int tableId, RowBatch rows, int row, TimeRange times) {
+    Map<Long, ReplayNote> notes = new HashMap<>();
+    String id = ReplayNote.idOf(tableId, rows, row);
+    store.history(
+        TableSchema.REPLAYED_ID,
+        rows.entity(row),
+        times,
+        sight,
+        stored -> {
+          if (stored.id().toString().equals(id)) {
+            notes.put(stored.eventTime(), ReplayNote.of(stored));
+          }
+          return true;
+        });
+    return notes;
   }
 
   /** A row that is dated no earlier than the deleted one brings its entity back with no stamp. */
@@ -303,14 +325,27 @@ final class ReplayLookup {
   }
 
   /** For a row that is dated before its entity's last deletion, but may have been written after. */
-  private static long stampOfReturn(long time, Origin origin, List<RowVersion> nulls) {
+  private static long stampOfReturn(
+      long time, Origin origin, List<RowVersion> nulls, Map<Long, ReplayNote> notes) {
     return nulls.stream()
         .filter(one -> one.loadId() == LoadState.STREAMED && !one.retraction())
         .max(Comparator.comparingLong(RowVersion::eventTime))
-        .filter(last -> last.eventTime() > time && origin.mayFollow(last))
+        .filter(last -> last.eventTime() > time)
+        .filter(
+            last -> origin.mayFollow(last) || origin.followsAll(replayedWith(last, nulls, notes)))
         .map(last -> Math.max(origin.writtenAt(), last.eventTime() + Times.MILLISECOND))
         .map(writtenAt -> Stamp.of(Stamp.Kind.RECORD, writtenAt, origin.key()))
         .orElse(Times.NEVER);
+  }
+
+  /** The notes of the deletions that a replay stored in the same instant as a row of nulls. */
+  private static List<ReplayNote> replayedWith(
+      RowVersion last, List<RowVersion> nulls, Map<Long, ReplayNote> notes) {
+    return nulls.stream()
+        .filter(one -> one.acceptedAt() == last.acceptedAt())
+        .map(one -> notes.get(one.eventTime()))
+        .filter(note -> note != null && note.storedAt() == last.acceptedAt())
+        .toList();
   }
 
   /** The streamed ones with the row's entity and time, in the order of the log. */
