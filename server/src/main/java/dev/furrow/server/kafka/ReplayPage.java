@@ -13,8 +13,10 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.Stamp;
 import dev.furrow.server.node.NodeContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -144,16 +146,47 @@ final class ReplayPage {
 
   private List<Candidate> store(int shard, RowBatch all, List<Candidate> own, long began) {
     List<Candidate> done = tryToStore(shard, all, own, began, began);
-    // This ends, since whatever overtakes a try settles one of its candidates.
-    while (done == null) {
+    if (done == null) {
+      done = storeInHalves(shard, all, own, began);
+    }
+    findOutlived(shard, all, done);
+    return done;
+  }
+
+  /**
+   * One row that was overtaken turns down its whole entry, so a busy stream could hold up a large
+   * one. This ends, since whatever overtakes a try settles one of its candidates.
+   */
+  private List<Candidate> storeInHalves(int shard, RowBatch all, List<Candidate> own, long began) {
+    List<Candidate> done = new ArrayList<>();
+    Deque<List<Candidate>> left = new ArrayDeque<>(halves(all, own));
+    while (!left.isEmpty()) {
       Table present = node.currentCatalog().table(table.id());
       if (present.schema().fields().size() > table.schema().fields().size()) {
         throw FurrowException.unavailable("the table gained a field meanwhile; replay again");
       }
-      done = tryToStore(shard, all, own, began, Futures.await(node.timeline().barrier()));
+      List<Candidate> part = left.remove();
+      List<Candidate> settled =
+          tryToStore(shard, all, part, began, Futures.await(node.timeline().barrier()));
+      if (settled == null) {
+        left.addAll(halves(all, part));
+      } else {
+        done.addAll(settled);
+      }
     }
-    findOutlived(shard, all, done);
     return done;
+  }
+
+  /** An entity's rows stay together, since its deletions depend on their order. */
+  private static List<List<Candidate>> halves(RowBatch all, List<Candidate> some) {
+    List<List<Candidate>> halves = List.of(new ArrayList<>(), new ArrayList<>());
+    Map<EntityKey, Integer> places = new HashMap<>();
+    for (Candidate one : some) {
+      EntityKey entity = all.entity(one.row);
+      places.putIfAbsent(entity, places.size() % 2);
+      halves.get(requireNonNull(places.get(entity))).add(one);
+    }
+    return halves.stream().filter(half -> !half.isEmpty()).toList();
   }
 
   /**

@@ -238,6 +238,29 @@ class ReplayRacesTest {
   }
 
   @Test
+  void anEntityThatIsOvertakenAgainAndAgainHoldsNoOtherUp() {
+    List<String> ids = List.of("1", "2", "3");
+    ReplayPage page = new ReplayPage(node, lookup, TABLE, OnConflict.KEEP_STORED);
+    page.add(reject(ORIGINAL), row(ORIGINAL).entity(EntityKey.of(8)), false);
+    List<Boolean> applied = new ArrayList<>();
+    for (String id : ids) {
+      page.add(reject(ORIGINAL), row(ORIGINAL).id(id), false);
+      script.add(
+          write -> {
+            accept(
+                ShardWrite.streamed(SCHEMA.id(), batch(SCHEMA, row(STREAMED).id(id)), List.of()));
+            Receipt receipt = accept(write);
+            applied.add(receipt.applied());
+            return receipt;
+          });
+    }
+
+    assertThat(page.store()).hasSize(1);
+    assertThat(applied).startsWith(false, true);
+    assertThat(versions()).containsOnly(STREAMED);
+  }
+
+  @Test
   void otherRowsOfTheSameInstantHoldNoReplayUp() {
     script.add(
         write -> {
