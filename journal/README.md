@@ -253,7 +253,7 @@ and the rest were found by testers, which were models.
 | [501](bug-501-every-empty-spare-called.md) | A shard that was being re-formed called every empty spare |
 | [510](bug-510-verify-refuses-a-title.md) | `--verify` refused a CSV file with commas in its title |
 | [511](bug-511-retention-hides-truncation.md) | After retention emptied a partition, its truncation went unseen |
-| [520](bug-520-replayed-deletion-after-return.md) | A replay can misplace a deletion and the return that followed it |
+| [520](bug-520-replayed-deletion-after-return.md) | A replay could misplace a deletion and the return that followed it (partly fixed) |
 | [530](bug-530-overlapping-replays-keep-old-value.md) | A replay that overlapped another, or was cut short, kept a superseded value |
 | [535](bug-535-another-entity-type.md) | A version of another entity type took an alias, and scored other entities |
 | [536](bug-536-rehearsal-forgets-fp32.md) | A rehearsal did not see that an input was FP32 |
