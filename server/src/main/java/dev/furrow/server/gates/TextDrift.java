@@ -7,29 +7,54 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** The PSI of a text feature. Texts have no order, so no one set of bins shows every change. */
 final class TextDrift {
   /** With more, an order that the reference itself gives would make its noise look like drift. */
   private static final int FEW_TEXTS = 10;
 
-  /** About how often chance alone may make some text of a feature stand out. */
-  private static final double FALSE_ALARMS = 1e-3;
+  /** A bound on how often chance alone makes some text stand out, which seldom fails a model. */
+  private static final double FALSE_ALARMS = 0.02;
 
   /**
    * @param codes each row's {@link Observations#code}, or NaN for a null
    * @param entities whose each row is
    */
   record Texts(double[] codes, double[] entities) {
-    /** How many entities have each text. However many rows one has, they share one vote. */
+    /**
+     * How many independent draws gave each text. An entity's rows share one vote if entities keep
+     * their texts, have one each if texts come whatever the entity, and otherwise lie between.
+     */
     private Map<Double, Double> votes() {
       Map<Double, Integer> rows = new HashMap<>();
       Arrays.stream(entities).forEach(entity -> rows.merge(entity, 1, Integer::sum));
+      double kept = kept();
       Map<Double, Double> votes = new HashMap<>();
       for (int row = 0; row < codes.length; row++) {
-        votes.merge(codes[row], 1.0 / rows.getOrDefault(entities[row], 1), Double::sum);
+        int others = rows.getOrDefault(entities[row], 1) - 1;
+        votes.merge(codes[row], 1 / (1 + others * kept), Double::sum);
       }
       return votes;
+    }
+
+    /** 1 if an entity's rows always have the same text, and 0 if no more often than any two. */
+    private double kept() {
+      double differWithin =
+          1 - pairs(row -> List.of(entities[row], codes[row])) / pairs(row -> entities[row]);
+      double differ = 1 - pairs(row -> codes[row]) / pairs(_ -> "any");
+      // Nothing shows it if no entity comes twice, or there is only one text.
+      return differWithin > 0 ? Math.max(0, 1 - differWithin / differ) : 1;
+    }
+
+    /** How many pairs of rows have the same key. */
+    private double pairs(IntFunction<Object> keyOfRow) {
+      Map<Object, Integer> seen = new HashMap<>();
+      double pairs = 0;
+      for (int row = 0; row < codes.length; row++) {
+        pairs += seen.merge(keyOfRow.apply(row), 1, Integer::sum) - 1;
+      }
+      return pairs;
     }
   }
 

@@ -115,6 +115,32 @@ class MeasuresTest {
   }
 
   @Test
+  void aShiftOfRequestsShowsHoweverFewEntitiesSendThem() {
+    for (String spelling : List.of("RENT OWN OTHER", "web branch broker", "A B C", "C B A")) {
+      String[] names = spelling.split(" ");
+      for (int[] entities : new int[][] {{100, 100}, {120, 120}, {2_000, 30}, {10, 10}, {1, 1}}) {
+        Texts holdout = dealt(counted(names, 1820, 170, 10), entities[0]);
+        Texts shifted = dealt(counted(names, 455, 0, 45), entities[1]);
+        Texts sound = dealt(counted(names, 455, 43, 2), entities[1]);
+
+        assertThat(new TextDrift(holdout, shifted).psi())
+            .as("%s from %s", spelling, Arrays.toString(entities))
+            .isCloseTo(0.8184, within(1e-4));
+        assertThat(new TextDrift(holdout, sound).psi()).isLessThan(0.01);
+      }
+    }
+  }
+
+  @Test
+  void aShiftShowsAmongAHundredEntitiesThatKeepTheirTexts() {
+    String[] names = {"RENT", "OWN", "OTHER"};
+    Texts holdout = repeated(counted(names, 91, 8, 1).codes(), 20);
+    Texts live = repeated(counted(names, 91, 0, 9).codes(), 5);
+
+    assertThat(new TextDrift(holdout, live).psi()).isGreaterThan(0.5);
+  }
+
+  @Test
   void aTextThatTakesAnothersPlaceAmongManyIsDrift() {
     String[] names = IntStream.range(100, 130).mapToObj(Integer::toString).toArray(String[]::new);
     int[] before = IntStream.range(0, 30).map(i -> i == 0 ? 120 : i == 1 ? 5 : 60).toArray();
@@ -142,6 +168,13 @@ class MeasuresTest {
             .mapToDouble(name -> Observations.code(names[name].getBytes(UTF_8)))
             .toArray(),
         1);
+  }
+
+  /** The same rows, dealt out to so many entities whatever their texts. */
+  private static Texts dealt(Texts rows, int entities) {
+    return new Texts(
+        rows.codes(),
+        new Random(1).ints(rows.codes().length, 0, entities).asDoubleStream().toArray());
   }
 
   private static Texts repeated(double[] byEntity, int times) {
