@@ -36,13 +36,16 @@ final class ReplayLookup {
   enum Match {
     ABSENT,
     SAME,
-    OTHER
+    OTHER,
+    /** The row came before a deletion. Stored now, it would hide the entity's return. */
+    BEFORE_RETURN
   }
 
   /**
    * @param acceptedAt of that version
    * @param isReplayed whether a replay wrote that version
-   * @param stamp by which the row, if stored, follows its entity's deletion; or {@link Times#NEVER}
+   * @param stamp that places the row, if stored, before or after its entity's deletion; or {@link
+   *     Times#NEVER}
    */
   record Standing(
       Match match, long acceptedAt, boolean isReplayed, @Nullable ReplayNote note, long stamp) {}
@@ -206,6 +209,7 @@ final class ReplayLookup {
             && table.stream().kafka() instanceof KafkaSettings kafka
             && kafka.keyedByEntity();
     Map<EntityKey, List<RowVersion>> nullRows = new HashMap<>();
+    Map<EntityKey, List<RowVersion>> returnsOf = new HashMap<>();
     Map<EntityKey, Map<Long, ReplayNote>> notesOf = new HashMap<>();
     RowBatch rows = RowBatch.decode(query.rows());
     Sight sight = Sight.at(query.at(), node.catalog()::loadStates);
@@ -262,9 +266,102 @@ final class ReplayLookup {
         match = Match.OTHER;
         isReplayed = false;
       }
+      List<RowVersion> deletions = deletionsAbove(time, nulls);
+      if (stamp == Times.NEVER
+          && match != Match.SAME
+          && hasValues(rows, row)
+          && !deletions.isEmpty()) {
+        Map<Long, ReplayNote> noted = notesOf.get(rows.entity(row));
+        if (noted == null) {
+          noted = notes(store, sight, query.tableId(), rows, row, TimeRange.ALL);
+          notesOf.put(rows.entity(row), noted);
+        }
+        RowVersion last = deletions.getLast();
+        boolean cameFirst =
+            !origin.mayFollow(last) && !origin.followsAll(replayedWith(last, nulls, noted));
+        List<RowVersion> returns =
+            returnsOf.computeIfAbsent(
+                rows.entity(row), entity -> returns(store, sight, query.tableId(), entity, nulls));
+        if (mayHideReturn(time, origin, deletions, returns, noted)) {
+          match = cameFirst ? Match.BEFORE_RETURN : Match.OTHER;
+          isReplayed = false;
+        } else if (cameFirst) {
+          // Or it would count along with a return that is yet to be stored. A key would make it
+          // one.
+          long writtenAt = Math.min(origin.writtenAt(), Stamp.writtenAt(last.stamp()));
+          stamp = Stamp.of(Stamp.Kind.RECORD, writtenAt, Stamp.NO_KEY);
+        }
+      }
       all.add(new Standing(match, acceptedAt, isReplayed, note, stamp));
     }
     return new Standings(all);
+  }
+
+  /** The stamped deletions after an event time, earliest first, if one names a row after it too. */
+  private static List<RowVersion> deletionsAbove(long time, List<RowVersion> nulls) {
+    List<RowVersion> later = nulls.stream().filter(one -> one.eventTime() > time).toList();
+    if (later.stream()
+        .allMatch(
+            one -> Stamp.isDeletion(one.stamp()) && !Stamp.is(Stamp.Kind.TOMBSTONE, one.stamp()))) {
+      return List.of();
+    }
+    return later.stream()
+        .filter(one -> Stamp.isDeletion(one.stamp()))
+        .sorted(Comparator.comparingLong(RowVersion::eventTime))
+        .toList();
+  }
+
+  /** The entity's records that were accepted no earlier than its first row of nulls. */
+  private static List<RowVersion> returns(
+      ShardStore store, Sight sight, int tableId, EntityKey entity, List<RowVersion> nulls) {
+    long since = nulls.stream().mapToLong(RowVersion::acceptedAt).min().orElse(Times.NEVER);
+    List<RowVersion> found = new ArrayList<>();
+    store.history(
+        tableId,
+        entity,
+        TimeRange.ALL,
+        sight,
+        stored -> {
+          if (stored.acceptedAt() >= since
+              && Stamp.is(Stamp.Kind.RECORD, stored.stamp())
+              && hasValues(stored)) {
+            found.add(stored);
+          }
+          return true;
+        });
+    return found;
+  }
+
+  /**
+   * Whether a row with an earlier time may have come after the reject and brought the entity back.
+   * Whatever is stored after that row counts along with it.
+   */
+  private static boolean mayHideReturn(
+      long time,
+      Origin origin,
+      List<RowVersion> deletions,
+      List<RowVersion> returns,
+      Map<Long, ReplayNote> notes) {
+    return returns.stream()
+        .filter(back -> back.eventTime() < time)
+        .filter(
+            back ->
+                notes.get(back.eventTime()) instanceof ReplayNote note
+                        && note.storedAt() == back.acceptedAt()
+                    ? origin.mayPrecedeReplayed(note)
+                    : back.acceptedAt() >= origin.filedAt())
+        .anyMatch(back -> deletions.stream().anyMatch(deletion -> mayUndo(back, deletion)));
+  }
+
+  private static boolean mayUndo(RowVersion back, RowVersion deletion) {
+    long later = Stamp.writtenAt(back.stamp()) - Stamp.writtenAt(deletion.stamp());
+    boolean follows =
+        back.acceptedAt() == deletion.acceptedAt()
+            ? later >= 0
+            : back.acceptedAt() > deletion.acceptedAt();
+    return follows
+        && (Stamp.haveSameKey(back.stamp(), deletion.stamp())
+            || (later >= 0 && !Stamp.is(Stamp.Kind.ROW_DELETED, deletion.stamp())));
   }
 
   /** Whether a deletion's entity has a row with an earlier time that may have brought it back. */

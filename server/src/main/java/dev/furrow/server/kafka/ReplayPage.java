@@ -236,6 +236,7 @@ final class ReplayPage {
   /** What the stream has brought meanwhile is the newer, whatever the caller said. */
   private boolean mayOverwrite(ReplayLookup.Standing standing, long began) {
     return onConflict == RejectReplay.OnConflict.OVERWRITE
+        && standing.match() != ReplayLookup.Match.BEFORE_RETURN
         && (standing.acceptedAt() <= began || standing.acceptedAt() == Times.NEVER);
   }
 
