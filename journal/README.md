@@ -265,3 +265,4 @@ and the rest were found by testers, which were models.
 | [542](bug-542-drift-by-spelling.md) | `drift` passed or failed a text feature by its spelling |
 | [550](bug-550-write-from-before-a-thaw.md) | A write that waited in a frozen node could undo a correction |
 | [560](bug-560-replay-hides-a-return.md) | A replay brought back a value from before an entity's deletion |
+| [561](bug-561-old-deletion-mark-cleared.md) | Deleting another row cleared the mark of an old deletion |

@@ -352,6 +352,26 @@ class WholeOrMarkedTest {
     assertThat(read("v@v1:a", 2).apply(shard.stream("v@v1", row(2, 0, "a", 7)))).isEqualTo("7");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-5, missing degraded", "-4, missing", "-3, missing"})
+  void onlyTheDeletionOfALaterRowClearsTheMarkOfAnOldOne(int day, String expected) {
+    viewOfTopic(false);
+    shard.stream("v@v1", row(1, -5, "a", 5));
+    shard.stream("v@v1", nulls(1, -3));
+    shard.upgrade();
+    shard.stream("v@v1", row(1, -4, "a", 6));
+
+    long stamp = Stamp.of(Stamp.Kind.ROW_DELETED, shard.now(), Stamp.key(1));
+    RowBatch both = shard.rows("v@v1", nulls(1, day) + nulls(1, -1));
+    RowBatch deletion =
+        RowBatch.Builder.like(both)
+            .add(both, 0, Stamp.ofRowNamedBy(stamp))
+            .add(both, 1, stamp)
+            .build();
+    long now = shard.write("v@v1", LoadState.STREAMED, deletion);
+    assertThat(read("v@v1:a", 1).apply(now)).isEqualTo(expected);
+  }
+
   @Test
   void anOlderLoadMayHaveUndoneAnOldDeletion() {
     viewOfTopic(false);

@@ -183,6 +183,9 @@ public final class OldDeletions {
 
   private boolean isFromBeforeDeletion(BlockSlice slice) {
     Arrival row = Arrival.lastOf(slice, fields);
+    if (Stamp.is(Stamp.Kind.ROW_DELETED, row.stamp())) {
+      return true; // It spares later rows, so only the nulls of the row that it names count.
+    }
     Arrival nulls = requireNonNull(deletion);
     boolean replacesIt = row.hasValues() && BY_ARRIVAL.compare(row, nulls) == 0;
     return row.isStreamed() && !follows(row, nulls) && !replacesIt;
