@@ -346,8 +346,8 @@ final class ReplayLookup {
         .filter(back -> back.eventTime() < time)
         .filter(
             back ->
-                notes.get(back.eventTime()) instanceof ReplayNote note
-                        && note.storedAt() == back.acceptedAt()
+                (notes.get(back.eventTime()) instanceof ReplayNote note
+                        && note.storedAt() == back.acceptedAt())
                     ? origin.mayPrecedeReplayed(note)
                     : back.acceptedAt() >= origin.filedAt())
         .anyMatch(back -> deletions.stream().anyMatch(deletion -> mayUndo(back, deletion)));
