@@ -24,6 +24,6 @@ More rejects are `conflicting`: a deletion that was read with an earlier row of 
 
 - A replayed deletion whose timestamp is not after its row's time gets no stamped nulls, so a later return with an earlier time only corrects history. A fix would write them as a reader does, clear of other rows; not tried.
   `DeletionsTest.aReturnCountsAfterTheReplayOfADeletionWhoseTimestampIsItsRowsTime` is expected to fail.
-- Both were rejected, and the return has the earlier timestamp. A replay may then store the return first, and `--overwrite` lets the deletion take it away. Our first test of the notes failed so.
+- Both were rejected, and the return has the earlier timestamp. A replay may then store the return first, and `--overwrite` lets the deletion take it away. `DeletionsTest.andAfterOneReplayOfBoth...` is expected to fail.
   Without `--overwrite` the deletion is `conflicting`. A fix would keep the key in the replay's note.
 - By reading, and with no test: the stream stores the return between the replay's look and its write. Or timestamps go back, and the reader forgets the key among records that it reads together.

@@ -463,6 +463,26 @@ class DeletionsTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the row that came back")
+  void andAfterOneReplayOfBothWhereTheReturnHasTheEarlierTimestamp() {
+    try (TestTopic topic = KAFKA.topic("bothbad", 1)) {
+      long later = hourAgo + Times.MINUTE;
+      topic.sendKeyed("id=0", later + Times.SECOND, zoneless(0, later, "'__deleted':'true'"));
+      try (Limits limits = reading(topic, "")) {
+        limits.awaitCaughtUp();
+        topic.sendKeyed("id=0", hourAgo, zoneless(0, hourAgo, "'amount':6"));
+        limits.awaitCaughtUp();
+        limits.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+        limits.client.post(
+            "/v1/rejects/replay", Map.of("target", limits.target, "overwrite", true));
+        limits.awaitCaughtUp();
+        assertThat(limits.amount().value().asLong(-1)).as("the row that came back").isEqualTo(6);
+      }
+    }
+  }
+
+  @Test
   void anotherKeysRowThatIsReadBeforeAReturnOnlyCorrectsHistoryThoughItsTimestampIsLater() {
     try (TestTopic topic = KAFKA.topic("backwards", 1);
         Limits limits =
