@@ -266,3 +266,4 @@ and the rest were found by testers, which were models.
 | [550](bug-550-write-from-before-a-thaw.md) | A write that waited in a frozen node could undo a correction |
 | [560](bug-560-replay-hides-a-return.md) | A replay brought back a value from before an entity's deletion |
 | [561](bug-561-old-deletion-mark-cleared.md) | Deleting another row cleared the mark of an old deletion |
+| [562](bug-562-old-null-row-clears-a-mark.md) | An old row of nulls hides the mark of an old deletion (open) |

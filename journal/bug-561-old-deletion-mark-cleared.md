@@ -11,4 +11,4 @@ Once an older row of another key was deleted, it read plain `missing`.
 
 **Test.** `WholeOrMarkedTest.onlyTheDeletionOfALaterRowClearsTheMarkOfAnOldOne`.
 
-**Cost.** None measured.
+**Cost.** None measured. By reading, an instant that an early build of 0.3.0 answered plainly in this case gains the mark too.

@@ -436,6 +436,21 @@ class WholeOrMarkedTest {
         .isEqualTo("missing degraded");
   }
 
+  @Test
+  @KnownBug(failsWith = "the return before the nulls")
+  void aRealRowOfNullsDoesNotHideAnOldDeletion() {
+    viewOfTopic(true);
+    shard.stream("v@v1", row(1, -2, "a", 5) + row(2, -2, "a", 5));
+    shard.stream("v@v1", nulls(1, -2) + nulls(2, -2));
+    shard.stream("v@v1", row(1, -4, "a", 6) + row(2, -4, "a", 6));
+    shard.stream("v@v1", nulls(1, -5));
+
+    assertUpgrade(read("v@v1:a", 2), "missing", "missing degraded");
+    assertThat(read("v@v1:a", 1).apply(shard.now()))
+        .as("the return before the nulls")
+        .isEqualTo("missing degraded");
+  }
+
   /** It is stored as a row and then its tombstone are, which must stay plain. */
   @Test
   @KnownBug(failsWith = "an entity that is back")
