@@ -27,5 +27,8 @@ of postcodes. That order is also why `s0` to `s999` against `s1000` to `s1999` g
 | 11,438 pairs with a true PSI of 0.3 or more | 84% | 89% |
 | 2,856 more with such drift, and texts that come whatever the entity (first fix: 84%) | 83% | 91% |
 
+The second fix pooled pairs of rows, so one busy entity whose texts vary made all others' rows count as independent. A tester (a model) showed sound models failing for that. Each entity now counts once,
+and `MeasuresTest.oneBusyEntity...` failed before. The table is from before that change.
+
 **Cost.** A live sample's row has one more number. With over ten texts, a shift too small for any one text to stand out is still seen or missed by spelling.
 With up to ten, such a shift among the rarest tenth of the rows is missed for every spelling, where a lucky one showed it before. That takes few independent draws, such as 30 entities that keep their texts.

@@ -14,6 +14,9 @@ We did not teach reads to skip a row that is accepted after the return. That tak
 
 **Test.** `ReplayedReturnsTest.theReturnGivesTheValue`.
 
+A tester (a model) then showed a reject that had come after the return, and was refused for good. It had an earlier timestamp, and an earlier build had filed it without its key.
+Only a reject with the deletion's own key now stays for good. Any other is `conflicting`, and `--overwrite` stores it. `aRejectThatMayHaveFollowedTheReturnCanBeStored` failed before.
+
 **Cost.** Such a reject stays for good, and reads of event times between it and the deletion lack it. A replay lists a deleted entity's rows once more for each page; not measured.
 
 **Still open.**

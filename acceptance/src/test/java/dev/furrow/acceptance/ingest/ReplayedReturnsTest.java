@@ -30,6 +30,11 @@ class ReplayedReturnsTest {
   }
 
   @Test
+  void aRejectThatMayHaveFollowedTheReturnCanBeStored() {
+    assertThat(replay("last", "+a6 -a6 +a1 +b4!", true)).isEqualTo(new Outcome(4, 0));
+  }
+
+  @Test
   @KnownBug(failsWith = "the row that came back")
   void alsoAfterAnotherKeysRejectBetweenTheDeletionAndARejectedReturn() {
     assertThat(replay("between", "+a7 -a7 +b6! +a2!", false).amount())

@@ -1,5 +1,6 @@
 package dev.furrow.server.gates;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 
 /** The PSI of a text feature. Texts have no order, so no one set of bins shows every change. */
 final class TextDrift {
@@ -40,21 +40,30 @@ final class TextDrift {
 
     /** 1 if an entity's rows always have the same text, and 0 if no more often than any two. */
     private double kept() {
+      Map<Double, List<Double>> byEntity = new HashMap<>();
+      for (int row = 0; row < codes.length; row++) {
+        byEntity.computeIfAbsent(entities[row], _ -> new ArrayList<>()).add(codes[row]);
+      }
+      // Each entity counts once, or a busy one would speak for all.
       double differWithin =
-          1 - pairs(row -> List.of(entities[row], codes[row])) / pairs(row -> entities[row]);
-      double differ = 1 - pairs(row -> codes[row]) / pairs(_ -> "any");
+          byEntity.values().stream()
+              .filter(own -> own.size() > 1)
+              .mapToDouble(Texts::differing)
+              .average()
+              .orElse(0);
+      double differ = differing(Arrays.stream(codes).boxed().toList());
       // Nothing shows it if no entity comes twice, or there is only one text.
       return differWithin > 0 ? Math.max(0, 1 - differWithin / differ) : 1;
     }
 
-    /** How many pairs of rows have the same key. */
-    private double pairs(IntFunction<Object> keyOfRow) {
-      Map<Object, Integer> seen = new HashMap<>();
-      double pairs = 0;
-      for (int row = 0; row < codes.length; row++) {
-        pairs += seen.merge(keyOfRow.apply(row), 1, Integer::sum) - 1;
+    /** The share of pairs of these rows that have different texts. */
+    private static double differing(List<Double> texts) {
+      Map<Double, Integer> seen = new HashMap<>();
+      double same = 0;
+      for (Double text : texts) {
+        same += seen.merge(text, 1, Integer::sum) - 1;
       }
-      return pairs;
+      return 1 - same / (texts.size() * (texts.size() - 1.0) / 2);
     }
   }
 

@@ -283,7 +283,8 @@ final class ReplayLookup {
             returnsOf.computeIfAbsent(
                 rows.entity(row), entity -> returns(store, sight, query.tableId(), entity, nulls));
         if (mayHideReturn(time, origin, deletions, returns, noted)) {
-          match = cameFirst ? Match.BEFORE_RETURN : Match.OTHER;
+          // Timestamps may go back. Only of its own key's deletion would a reject have a note.
+          match = cameFirst && origin.hasKeyOf(last) ? Match.BEFORE_RETURN : Match.OTHER;
           isReplayed = false;
         } else if (cameFirst) {
           // Or it would count along with a return that is yet to be stored. A key would make it

@@ -132,6 +132,30 @@ class MeasuresTest {
   }
 
   @Test
+  void oneBusyEntityWhoseTextsVaryDoesNotMakeTheOthersNoiseLookLikeDrift() {
+    Random random = new Random(1);
+    double[] psis = new double[21];
+    Arrays.setAll(
+        psis, _ -> new TextDrift(withABusyOne(random, 100, 10), withABusyOne(random, 60, 6)).psi());
+    Arrays.sort(psis);
+
+    assertThat(psis[psis.length / 2]).isLessThan(0.2);
+  }
+
+  /** Entities that each keep one of 50 texts, and one with 23% of the rows and any text. */
+  private static Texts withABusyOne(Random random, int entities, int times) {
+    int[] own = random.ints(entities, 0, 50).toArray();
+    double[] codes = new double[entities * times * 13 / 10];
+    double[] whose = new double[codes.length];
+    for (int row = 0; row < codes.length; row++) {
+      int entity = Math.min(row / times, entities);
+      whose[row] = entity;
+      codes[row] = entity < entities ? own[entity] : random.nextInt(50);
+    }
+    return new Texts(codes, whose);
+  }
+
+  @Test
   void aShiftShowsAmongAHundredEntitiesThatKeepTheirTexts() {
     String[] names = {"RENT", "OWN", "OTHER"};
     Texts holdout = repeated(counted(names, 91, 8, 1).codes(), 20);
