@@ -19,10 +19,12 @@ No streamed row beats a batch's, so a loaded event can't be retracted. Whichever
 The first fix missed the reverse: an event that moves into a loaded range was retracted at its old time and hidden at its new one. That is marked too,
 also for an event that only a load had. Whether it had must not depend on an unpublished load, which some copies have dropped.
 
+An update that gives a row to another entity has [its own entry](610-row-given-to-another-entity.md).
+
 **Tests.** `ChangeFeedTest` compares random feeds with a map from id to row, at every instant. `WholeOrMarkedTest` has the marks and training rows.
 
 **Cost.** A write to a change feed reads the ids of all of each entity's events. Other feeds pay nothing.
 On a very busy machine, applying 300,000 events in writes of 1,000 took 3.0-4.9 µs each for 3,000 entities and 3.8-5.6 µs for one, against 0.05-0.5 µs. Both grow with the history.
 
-**Still open.** An update that gives a row to another entity leaves it with the first too, since that is in another shard and the record does not name it. Events that 0.3.0 doubled stay so until their id changes again:
+**Still open.** Events that 0.3.0 doubled stay so until their id changes again:
 it did not store which feeds were change feeds.

@@ -187,6 +187,7 @@ components:
             optional: {type: array, items: {type: string}}
             required: {type: array, items: {type: string}}
         complete_from: {$ref: '#/components/schemas/Start'}
+        fixed_entity: {type: boolean, description: No update of a change feed gives a row to another entity.}
         watermark:
           type: object
           required: [kind, producers]

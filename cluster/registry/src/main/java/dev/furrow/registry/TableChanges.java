@@ -365,6 +365,7 @@ final class TableChanges {
         decision.since(Level.V0_3)
             && !decision.catalog.cluster().follows(Level.V0_3, before.createdAt());
     return old.followedBy(kafka, rule, decision.time, isOld)
+        .withFixedEntity(setting("fixed_entity", old.fixedEntity(), declared.fixedEntity(), edits))
         .withOptional(setting("optional", old.optional(), declared.optional(), edits));
   }
 

@@ -574,21 +574,6 @@ class WholeOrMarkedTest {
     assertThat(read("a@v1:sum", 1).apply(loaded)).isEqualTo("100");
   }
 
-  /** Its record does not name the first entity, which may be in another shard. */
-  @Test
-  @KnownBug(failsWith = "the entity that it left")
-  void anEventThatAChangeGivesToAnotherEntityCountsOnce() {
-    source("a");
-    shard.upgrade();
-    sum("a");
-    shard.stream("s", changed(row(1, -5, "a", 100)));
-    long given = shard.stream("s", changed(row(2, -5, "a", 100)));
-
-    assertThat(read("a@v1:sum", 1).apply(given))
-        .as("the entity that it left")
-        .isIn("0", "100 degraded");
-  }
-
   /** That release stored a change as any other event. */
   @Test
   @KnownBug(failsWith = "an event that was redated")

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     the upgrade made optional, until a definition gives another list.
  * @param lanes which lanes made up the watermark after each change of the rule, oldest first
  * @param restarts when a topic came or went, or its watermark came to ask for more, oldest first
+ * @param fixedEntity whether no update of a change feed gives a row to another entity
  */
 public record StreamSettings(
     @Nullable KafkaSettings kafka,
@@ -33,7 +34,8 @@ public record StreamSettings(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UsualFields usual,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sparse,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lanes> lanes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> restarts) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> restarts,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fixedEntity) {
   /** For this long a node that lags may still go by the old rule. */
   private static final long OLD_RULE_LASTS = Times.SECOND;
 
@@ -57,32 +59,39 @@ public record StreamSettings(
   }
 
   public StreamSettings(@Nullable KafkaSettings kafka, long completeFrom, Watermark watermark) {
-    this(kafka, completeFrom, watermark, null, null, List.of(), List.of(), List.of());
+    this(kafka, completeFrom, watermark, null, null, List.of(), List.of(), List.of(), null);
+  }
+
+  public StreamSettings withFixedEntity(@Nullable Boolean isFixed) {
+    return new StreamSettings(
+        kafka, completeFrom, watermark, optional, usual, sparse, lanes, restarts, isFixed);
   }
 
   public StreamSettings withCompleteFrom(long time) {
-    return new StreamSettings(kafka, time, watermark, optional, usual, sparse, lanes, restarts);
+    return new StreamSettings(
+        kafka, time, watermark, optional, usual, sparse, lanes, restarts, fixedEntity);
   }
 
   public StreamSettings withOptional(@Nullable List<String> fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, fields, usual, sparse, lanes, restarts);
+        kafka, completeFrom, watermark, fields, usual, sparse, lanes, restarts, fixedEntity);
   }
 
   public StreamSettings withUsual(UsualFields fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, fields, sparse, lanes, restarts);
+        kafka, completeFrom, watermark, optional, fields, sparse, lanes, restarts, fixedEntity);
   }
 
   public StreamSettings withSparse(String field) {
     List<String> all = append(sparse, field);
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, usual, all, lanes, restarts);
+        kafka, completeFrom, watermark, optional, usual, all, lanes, restarts, fixedEntity);
   }
 
   /** In place of all that release 0.3.0 kept about fields. */
   public StreamSettings presuming(List<String> fields) {
-    return new StreamSettings(kafka, completeFrom, watermark, null, null, fields, lanes, restarts);
+    return new StreamSettings(
+        kafka, completeFrom, watermark, null, null, fields, lanes, restarts, fixedEntity);
   }
 
   /**
@@ -103,7 +112,8 @@ public record StreamSettings(
         usual,
         sparse,
         numbers.equals(lanesAt(time)) ? lanes : append(lanes, new Lanes(time, numbers, used)),
-        !staysWithoutTopic && voidsWatermarks(topic, rule) ? append(restarts, time) : restarts);
+        !staysWithoutTopic && voidsWatermarks(topic, rule) ? append(restarts, time) : restarts,
+        fixedEntity);
   }
 
   /** A topic's lanes are its partitions, so they can't be exchanged for new ones. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what sources and stored views have in common: columns, and a stream. */
 final class TableParser {
-  static final List<String> STREAM_KEYS = List.of("kafka", "complete_from", "watermark");
+  static final List<String> STREAM_KEYS =
+      List.of("kafka", "complete_from", "watermark", "fixed_entity");
 
   private static final List<String> COLUMN_KEYS =
       List.of("entity", "time", "time_zone", "time_unit", "time_format", "max_future", "optional");
@@ -106,9 +107,10 @@ final class TableParser {
                     table.error(
                         "'watermark' is required: event_time for a busy stream, caught_up for a quiet one, or {producers: [...]}; or write `feed: batch` if only loads feed it"));
     return new StreamSettings(
-        table.orNull("kafka", TableParser::kafka),
-        table.optional("complete_from").map(Element::time).orElse(Times.NEVER),
-        watermark(watermark));
+            table.orNull("kafka", TableParser::kafka),
+            table.optional("complete_from").map(Element::time).orElse(Times.NEVER),
+            watermark(watermark))
+        .withFixedEntity(table.orNull("fixed_entity", Element::flag));
   }
 
   private static Watermark watermark(Element watermark) {

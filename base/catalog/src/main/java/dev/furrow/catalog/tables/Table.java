@@ -102,6 +102,11 @@ public record Table(
     return stream == null ? null : stream.kafka();
   }
 
+  /** Only then does it take a change feed's updates, which don't name a row's former entity. */
+  public boolean hasFixedEntity() {
+    return stream != null && Boolean.TRUE.equals(stream.fixedEntity());
+  }
+
   /** The fields that its definition calls optional, in the table's order. */
   public List<String> optionalFields() {
     Set<String> listed = new HashSet<>(Objects.requireNonNullElse(schema.optional(), List.of()));

@@ -37,6 +37,12 @@ public final class RowReader {
   public static final String PLACEHOLDER =
       "is only a placeholder; the database must log whole deleted rows (REPLICA IDENTITY FULL)";
 
+  /** The refusal of an {@linkplain #isUpdate update} by a table whose rows may change entity. */
+  public static final String MAY_MOVE =
+      "a row with `__deleted: false` may be an update that takes it from another entity, which it"
+          + " does not name; add `fixed_entity: true` to the definition if a row changes its entity"
+          + " only by a deletion and an insertion";
+
   public static final int MAX_TEXT_BYTES = 64 * 1024;
 
   /** Of all of a row's texts. A store holds a dozen copies of a row while it sorts and packs it. */
@@ -54,6 +60,7 @@ public final class RowReader {
   private final boolean mayHaveTooMuchText;
   private boolean deletedUpstream;
   private boolean hasUpstreamFlag;
+  private boolean hasReadUpdate;
 
   /** What is wrong with the current row's time, unless it turns out to be a placeholder. */
   private @Nullable String mistakenTime;
@@ -223,6 +230,16 @@ public final class RowReader {
     return hasUpstreamFlag;
   }
 
+  /** Whether the current row is a change feed's update or insertion, which look alike. */
+  public boolean isUpdate() {
+    return hasUpstreamFlag && !isDeletion();
+  }
+
+  /** Whether any finished row was one. */
+  public boolean hasReadUpdate() {
+    return hasReadUpdate;
+  }
+
   /** Whether either mark of a deletion has been read in the current row. */
   public boolean isDeletion() {
     return deletedUpstream || row.retraction;
@@ -256,6 +273,7 @@ public final class RowReader {
     if (mayHaveTooMuchText && !row.retraction) {
       RowChecks.requireTextsFit(textBytes());
     }
+    hasReadUpdate |= isUpdate();
     return row;
   }
 

@@ -77,6 +77,7 @@ public final class FeastPush implements RouteGroup {
         request,
         table,
         ColumnBodies.length(columns),
+        reader,
         () ->
             RowBodies.Rows.of(
                 reader,

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -113,22 +114,34 @@ public final class IngestRoutes implements RouteGroup {
 
   private WriteReply write(Request request) {
     Table table = target(request);
+    RowReader reader = new RowReader(table.schema());
     return write(
         request,
         table,
         RowBodies.mostRows(request),
-        () ->
-            RowBodies.read(
-                request, new RowReader(table.schema()), timeline.catalog().omissible(table)));
+        reader,
+        () -> RowBodies.read(request, reader, timeline.catalog().omissible(table)));
+  }
+
+  /** A binary batch passes no reader. */
+  private static boolean hasUpdate(RowBatch rows) {
+    return rows.hasProvenances()
+        && IntStream.range(0, rows.size())
+            .anyMatch(row -> rows.provenance(row) != null && !rows.isRetraction(row));
   }
 
   /**
    * Stores rows whose writer was authorized, and waits until they are durable.
    *
    * @param table from {@link DefinitionLease#catalog}
+   * @param reader the one that {@code body} reads with
    */
   public WriteReply write(
-      Request request, Table table, long mostRows, Supplier<RowBodies.Rows> body) {
+      Request request,
+      Table table,
+      long mostRows,
+      RowReader reader,
+      Supplier<RowBodies.Rows> body) {
     if (table.isBatchSource()) {
       throw FurrowException.refused(
           table.name()
@@ -136,11 +149,16 @@ public final class IngestRoutes implements RouteGroup {
     }
     Deadline deadline = Deadline.of(request, timeline, USUAL_DEADLINE);
     return memory.within(
-        mostRows, table.schema(), () -> store(table, largeBodies.compute(request, body), deadline));
+        mostRows,
+        table.schema(),
+        () -> store(table, reader, largeBodies.compute(request, body), deadline));
   }
 
-  private WriteReply store(Table table, RowBodies.Rows body, Deadline deadline) {
+  private WriteReply store(Table table, RowReader reader, RowBodies.Rows body, Deadline deadline) {
     RowBatch rows = body.batch();
+    if (!table.hasFixedEntity() && (reader.hasReadUpdate() || hasUpdate(rows))) {
+      throw FurrowException.badInput(RowReader.MAY_MOVE);
+    }
     RowChecks.eachRow(
         rows,
         row ->

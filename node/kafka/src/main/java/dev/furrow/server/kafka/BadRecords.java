@@ -80,7 +80,7 @@ final class BadRecords {
     // A view serves a row of any age.
     boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
     if (mark == null) {
-      if ((isView && reject.isDeletion()) || !isBeforeTheTable(record)) {
+      if (reject.mayMoveRow() || (isView && reject.isDeletion()) || !isBeforeTheTable(record)) {
         noteUntraced(reject, watermark, now);
       }
       return reject;
@@ -101,11 +101,13 @@ final class BadRecords {
   }
 
   private void noteUntraced(Reject reject, long watermark, long now) {
-    boolean isFlood = tally.countUntraced(reject.partition(), reject.offset());
+    // A whole change feed lacks its declaration after an upgrade, which must not stop its scores.
+    boolean isFlood =
+        !reject.mayMoveRow() && tally.countUntraced(reject.partition(), reject.offset());
     // A deletion is meant for a stored row, which may have any time.
-    long from =
-        reject.isDeletion() ? Times.BEGINNING : context.assignment().earliestEventAfter(watermark);
-    Gap.Cause cause = reject.isDeletion() && !isFlood ? Gap.Cause.DELETION : Gap.Cause.REJECTS;
+    boolean mayDelete = reject.isDeletion() || reject.mayMoveRow();
+    long from = mayDelete ? Times.BEGINNING : context.assignment().earliestEventAfter(watermark);
+    Gap.Cause cause = mayDelete && !isFlood ? Gap.Cause.DELETION : Gap.Cause.REJECTS;
     long last =
         cause == Gap.Cause.DELETION
             ? now + Times.of(context.assignment().table().schema().maxFuture())

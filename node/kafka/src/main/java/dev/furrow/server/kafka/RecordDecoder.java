@@ -141,12 +141,18 @@ final class RecordDecoder implements AutoCloseable {
     }
     try {
       Row row = read(whole, value, now);
+      requireFixedEntity(whole.reader());
       if (!named().isEmpty()) {
         whole.reader().requireRealEntity();
       }
       return row;
     } catch (FurrowException e) {
-      if (e.code() != ErrorCode.BAD_INPUT || !marksDeletion(value)) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      if (!marksDeletion(value)) {
+        // This reason goes before any other, since it marks more.
+        requireFixedEntity(flags.reader());
         throw e;
       }
       if (e.getMessage().endsWith(RowReader.PLACEHOLDER)) {
@@ -160,6 +166,12 @@ final class RecordDecoder implements AutoCloseable {
       throw e.code() == ErrorCode.BAD_INPUT
           ? FurrowException.badInput(Reject.DELETION + e.getMessage())
           : e;
+    }
+  }
+
+  private void requireFixedEntity(RowReader reader) {
+    if (reader.isUpdate() && !assignment.table().hasFixedEntity()) {
+      throw FurrowException.badInput(RowReader.MAY_MOVE);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.RowVersion;
 import java.nio.ByteBuffer;
@@ -163,6 +164,11 @@ record Reject(
 
   boolean isDeletion() {
     return reason.startsWith(DELETION);
+  }
+
+  /** If so, it may have deleted a row of any entity. */
+  boolean mayMoveRow() {
+    return reason.equals(RowReader.MAY_MOVE);
   }
 
   /** Orders the records of one instant as the topic does. */

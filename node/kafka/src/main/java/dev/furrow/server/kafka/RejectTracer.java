@@ -36,7 +36,7 @@ final class RejectTracer {
   }
 
   /**
-   * Null if the record's entity can't be read.
+   * Null if the record's entity can't be read, or it may have taken its row from another.
    *
    * @param watermark its partition's, before it
    * @param readAt when the record was read
@@ -50,7 +50,8 @@ final class RejectTracer {
     EntityKey entity = named.entityKey();
     RowReader flags = format(Scope.FLAGS).reader();
     boolean isDeletion = read(Scope.FLAGS, value) == null || flags.isDeletion();
-    if (flags.isDeletedUpstream() && entity.equals(PLACEHOLDER)) {
+    if ((flags.isDeletedUpstream() && entity.equals(PLACEHOLDER))
+        || (flags.isUpdate() && !table.hasFixedEntity())) {
       return null;
     }
     Row timed = read(Scope.PLACE, value);

@@ -33,6 +33,10 @@ final class KafkaCluster implements BeforeAllCallback, AfterEachCallback, AfterA
     return reading(topic, "caught_up", "");
   }
 
+  Accounts readingChanges(TestTopic topic) {
+    return new Accounts(cluster, topic.name, topic.changeFeed());
+  }
+
   /** Defines a source of the topic's name; {@code more} goes inside {@code kafka}. */
   Accounts reading(TestTopic topic, String watermark, String more) {
     return new Accounts(cluster, topic.name, topic.stream(watermark, more));

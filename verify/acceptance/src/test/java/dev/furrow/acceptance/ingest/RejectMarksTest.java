@@ -3,6 +3,7 @@ package dev.furrow.acceptance.ingest;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.Cli;
 import dev.furrow.acceptance.ingest.Accounts.Event;
@@ -33,7 +34,7 @@ class RejectMarksTest {
   @Test
   void aRejectMarksOnlyItsEntityAndOnlyWindowsThatCanHoldIt() {
     try (TestTopic topic = KAFKA.topic("own", 1);
-        Accounts accounts = KAFKA.reading(topic)) {
+        Accounts accounts = KAFKA.readingChanges(topic)) {
       accounts.register("strict");
       accounts.awaitCaughtUp();
       topic.send(0, badAmount(event(1)));
@@ -85,7 +86,7 @@ class RejectMarksTest {
   @Test
   void aChangeFeedsRejectIsMadeUpForOnlyByAnotherChange() {
     try (TestTopic topic = KAFKA.topic("changed", 1);
-        Accounts accounts = KAFKA.reading(topic)) {
+        Accounts accounts = KAFKA.readingChanges(topic)) {
       String flag = "\"__deleted\":false";
       IntStream.range(0, 2)
           .forEach(borrower -> topic.send(0, with(badAmount(event(borrower)), flag)));
@@ -94,6 +95,60 @@ class RejectMarksTest {
       accounts.client.post("/v1/sources/changed/events", Json.MAPPER.readTree(event(1).json()));
       accounts.awaitCaughtUp();
       assertThat(accounts.marked(2)).containsExactly(1);
+    }
+  }
+
+  @Test
+  void anEventThatAChangeGivesToAnotherEntityMarksTheEntityThatItLeft() {
+    try (TestTopic topic = KAFKA.topic("given", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      topic.send(0, event(1).json());
+      // A second fault must not narrow the mark to the record's own entity.
+      topic.send(0, with(badAmount(event(2)), CHANGED));
+      accounts.awaitCaughtUp();
+
+      assertThat(accounts.marked(3)).contains(1, 2);
+    }
+  }
+
+  @Test
+  void soDoesAViewsRowWhateverItsKey() {
+    try (TestTopic topic = KAFKA.topic("handed", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+      String update = with(limit(2, hourAgo, "5"), CHANGED);
+      topic.sendKeyed("1", limit(1, hourAgo, "5"));
+      topic.sendKeyed("2", update);
+      limits.awaitCaughtUp();
+
+      assertThat(marked(limits, 3)).contains(1, 2);
+      assertThatThrownBy(() -> limits.client.write(limits.target, lines(update)))
+          .hasMessageContaining("add `fixed_entity: true`");
+    }
+  }
+
+  @Test
+  void aChangeFeedIsMarkedUntilItsEntityIsDeclaredFixedAndLosesNothing() {
+    try (TestTopic topic = KAFKA.topic("undeclared", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      String inserted = with(event(1).json(), CHANGED);
+      topic.sendDated(0, Times.wallClock(), nCopies(150, inserted));
+      topic.send(0, with(event(1).json(), DELETED));
+      topic.send(0, with(event(2).json(), CHANGED));
+      accounts.awaitCaughtUp();
+
+      assertThat(accounts.marked(3)).containsExactly(0, 1, 2);
+      assertThat(accounts.rejects().at("/0/reason").asString()).contains("`fixed_entity: true`");
+      assertThatThrownBy(() -> accounts.client.write(accounts.name, lines(inserted)))
+          .hasMessageContaining("add `fixed_entity: true`");
+
+      accounts.define(topic.changeFeed());
+      assertThat(accounts.replay().path("remaining").asInt()).isZero();
+      accounts.discard();
+      accounts.awaitCaughtUp();
+      assertThat(accounts.marked(3)).isEmpty();
+      assertThat(accounts.totals(1)).isEqualTo(new Totals(0, 0));
+      assertThat(accounts.totals(2)).isEqualTo(new Totals(1, 100));
     }
   }
 
@@ -300,7 +355,7 @@ class RejectMarksTest {
   @Test
   void andAChangeLikewise() {
     try (TestTopic topic = KAFKA.topic("repaired", 1);
-        Accounts accounts = KAFKA.reading(topic)) {
+        Accounts accounts = KAFKA.readingChanges(topic)) {
       Event updated = new Event(1, 0, hourAgo + 1, 120);
       topic.send(0, with(event(1).json(), CHANGED));
       topic.send(0, with(zoneless(updated), CHANGED));

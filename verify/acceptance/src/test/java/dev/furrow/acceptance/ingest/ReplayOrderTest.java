@@ -156,7 +156,7 @@ class ReplayOrderTest {
   @Test
   void aChangeFeedsEventHasTheTimeOfItsLastRecordThoughSomeAreReplayed() {
     try (TestTopic topic = KAFKA.topic("redated", 1);
-        Accounts accounts = KAFKA.reading(topic)) {
+        Accounts accounts = KAFKA.readingChanges(topic)) {
       // By borrower, the versions of one event. Those with a minus are rejected.
       List<List<Integer>> versions =
           List.of(List.of(1, 2), List.of(-1, 2), List.of(1, -2), List.of(-3, 1, -2), List.of(-1));
@@ -181,7 +181,7 @@ class ReplayOrderTest {
   @Test
   void aReplayedChangeConflictsWithOneThatCameOverHttp() {
     try (TestTopic topic = KAFKA.topic("reposted", 1);
-        Accounts accounts = KAFKA.reading(topic)) {
+        Accounts accounts = KAFKA.readingChanges(topic)) {
       topic.send(0, change(0, 1, false).replace("Z", ""));
       accounts.client.write(accounts.name, lines(change(0, 3, false)));
       accounts.client.write(accounts.name, lines(change(0, 2, false)));

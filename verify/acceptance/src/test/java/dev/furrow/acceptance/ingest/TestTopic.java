@@ -32,6 +32,10 @@ final class TestTopic implements AutoCloseable {
     return streamAt(broker.address(), watermark, more);
   }
 
+  String changeFeed() {
+    return stream("caught_up", "") + ", fixed_entity: true";
+  }
+
   String streamAt(String address, String watermark, String more) {
     return "watermark: %s, kafka: {brokers: '%s', topic: %s, %s}"
         .formatted(watermark, address, name, more);
