@@ -57,21 +57,21 @@ One reader takes in 1.7 million rejects, with their marks, in 42 s on a heap of 
 ## The window after an upgrade
 
 Rejects of 0.3.0 get their marks in the background (`OldRejects`), and a mark counts from when it is put. So from the start of level 4 until then, a value
-that lacks such a row is plain, as it was under 0.3.0, and a replay of those instants stays so. We looked for a cure, and built none.
+that lacks such a row was plain, as under 0.3.0. At first we built no cure, since each has a price. But a wrong plain value is worse than a right marked one, so we took the first option below.
 
 With the fixture `rejects-0.3.0.zip` on one busy machine, the three marks counted 750, 750 and 800 ms after the level began, probed in steps of 50 ms.
 A flood takes longer, which we did not measure. The code sets no bound: marking waits for every shard, the topic's secrets and, for Avro, the schema registry.
 
-We had called it a race that no test could show. But the upgrade's audit entry gives the level's first instant, and a read as of it is plain every time.
-`ReleasedFormatsTest` has that as a known bug.
+We had called it a race that no test could show. But the upgrade's audit entry gives the level's first instant, and a read as of it was plain every time.
+`ReleasedFormatsTest` reads that instant, the one before it, and those on both sides of the marking's end.
 
 The level begins in the new release's first registry entry, which is decided from the catalog alone. The catalog does not say which tables have rejects:
 they lie in whichever shard took them, not in their entity's. So at that instant neither the registry nor the shard that answers can tell a clean table from
 another. An answer must then mark both, wait for all shards, or be plain.
 
-| Option | Why not |
+| Option | Its price |
 |---|---|
-| The upgrade opens an accepted gap in every Kafka table, and the marking closes it | The simplest that is whole. But every value of every clean topic is `degraded` at those instants, for good, and so are the decisions made then. |
+| **Chosen.** The upgrade opens an accepted gap in every Kafka table, and the marking closes it | The simplest that is whole. But every value of every clean topic is `degraded` at those instants, for good, and so are the decisions made then. |
 | The same, only where the catalog has a gap of rejects | Those ranges are marked already. The strays that opened no gap are the problem. |
 | Open a gap at the first old reject that is found | It shortens a flood's window to a call to each shard, but closes none, and marks a whole table for one stray. |
 | Let the marks count from the upgrade | Answers that were given meanwhile would change. |
@@ -79,12 +79,19 @@ another. An answer must then mark both, wait for all shards, or be plain.
 | Hold `/ready`, or the topic's reader, until the marks are put | Nodes answer all the same, and those instants stay plain. One team's missing secret would keep the cluster from being ready. |
 | Put the marks first, and begin the level afterwards | The same values are plain, under level 3's name. 0.4.0 would also have to run at level 3 and write its formats. |
 
+The gap's cause is `upgrade`. It has no end, no load fills it (none hides a rejected deletion), and no team can settle it. Closing it is a registry entry that follows
+the last mark's acceptance, and it also spares later starts the survey. A table with no rejects needs neither secret nor schema registry, and one whose topic was never reached is surveyed by a scout.
+
+What lasts in a clean cluster is a closed gap for each Kafka table, and the marks of the instants between the two entries: reads, decisions and training rows of just those instants.
+We did not lift them in training, which would then differ from serving. A later window that spans them is plain. Meanwhile a promotion warns, and Feast's `features` refuses unless it asks for marks.
+Any gap used to send a table's training rows down the slow path that judges each value, for good, so this one is left out of that test.
+
 A later rule of this kind need have no window. A rolling upgrade runs at the old level until `furrow upgrade finish`, so the survey can be done while the
 cluster serves, and that command can be refused until the catalog records its end.
 
 ## Left
 
-- Values that lack a reject of 0.3.0 are plain for [a moment after the upgrade](#the-window-after-an-upgrade).
+- Every value of a Kafka table is marked for [a moment after the upgrade](#the-window-after-an-upgrade). Instants before it stay plain, in training too.
 - A record with an unreadable time that the producer sends again stays marked until a replay or a discard, since nothing ties the two.
 - So does a change whose id is sent again at another time. A mark keeps no offset, so a later note of the id may be a replay's of an earlier record.
 - An entity with very many marks that were made up for by sending again pays a look-up for each in every read, until they are discarded.

@@ -89,6 +89,22 @@ final class GapRules {
   }
 
   /**
+   * Earlier releases put no marks for their rejects, and the catalog can't tell which tables have
+   * any. So each table with a topic is in doubt until a node has marked them and closed this gap.
+   */
+  static void openForOldRejects(Decision decision) {
+    long id = nextId(decision);
+    for (Table table : decision.catalog.tables()) {
+      if (table.kafka() != null) {
+        long start = decision.catalog.history(table.id()).start(decision.time);
+        TimeRange range = new TimeRange(Math.min(start, table.createdAt()), Times.NEVER);
+        String detail = "see: furrow rejects " + table.name();
+        add(decision, id++, table, Gap.UPGRADE_KEY, Gap.Cause.UPGRADE, range, decision.time - 1, detail);
+      }
+    }
+  }
+
+  /**
    * Records the holes that a batch table's loads leave once this one is published or reverted. A
    * day that has no rows looks like one that was lost, so they start accepted and stop no score.
    */
@@ -230,6 +246,11 @@ final class GapRules {
     if (reason.isBlank()) {
       throw FurrowException.badInput("give a reason, for the audit log");
     }
+    if (gap.cause() == Gap.Cause.UPGRADE && !decision.actor.equals(Actor.CLUSTER)) {
+      throw FurrowException.refused(
+          "gap %d closes by itself, once the rejects of %s are marked or discarded"
+              .formatted(gap.id(), table.name()));
+    }
     Gap.Version latest = gap.latest();
     switch (command) {
       case Command.CloseGap close -> close(decision, gap, close);
@@ -254,7 +275,7 @@ final class GapRules {
       return;
     }
     TimeRange range = gap.latest().range();
-    if (range.to() == Times.NEVER) {
+    if (range.to() == Times.NEVER && gap.cause() != Gap.Cause.UPGRADE) {
       throw FurrowException.refused(
           "gap %d can't be closed while its cause lasts: %s"
               .formatted(gap.id(), gap.cause().words()));

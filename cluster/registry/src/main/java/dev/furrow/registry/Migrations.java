@@ -21,7 +21,8 @@ final class Migrations {
   private static final List<Step> STEPS =
       List.of(
           // One line each, in the order in which they run.
-          new Step(Level.V0_4, FieldRules::migrate));
+          new Step(Level.V0_4, FieldRules::migrate),
+          new Step(Level.V0_4, GapRules::openForOldRejects));
 
   private Migrations() {}
 

@@ -192,7 +192,6 @@ class ReleasedFormatsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the marked borrowers at the upgrade's instant")
   void rejectsThatWereStoredWithoutMarksCountAtTheUpgradesOwnInstant() throws Exception {
     Script script = unpack(FIXTURES.resolveSibling("rejects-0.3.0.zip"));
     Process node = startNode();
@@ -200,12 +199,17 @@ class ReleasedFormatsTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(() -> assertThat(marked(client, "loans")).containsExactly(1, 2, 3));
-      JsonNode upgrade = client.get("/v1/audit?subject=loans").at("/entries/0");
-      assertThat(upgrade.get("action").asString()).isEqualTo("upgrade");
+      JsonNode upgrade = audited(client, "upgrade");
 
       assertThat(marked(client, "loans", Map.of("as_of", upgrade.get("time").asString())))
           .as("the marked borrowers at the upgrade's instant")
           .contains(1, 2, 3);
+
+      long began = Times.parse(upgrade.get("time").asString());
+      long closed = Times.parse(audited(client, "close_gap").get("time").asString());
+      assertThat(markedAt(client, began - 1)).isEmpty();
+      assertThat(markedAt(client, closed - 1)).contains(1, 2, 3);
+      assertThat(markedAt(client, closed)).containsExactly(1, 2, 3);
     } finally {
       node.destroyForcibly().waitFor();
     }
@@ -280,6 +284,15 @@ class ReleasedFormatsTest {
     } finally {
       node.destroyForcibly().waitFor();
     }
+  }
+
+  private static JsonNode audited(FurrowClient client, String action) {
+    return client.get("/v1/audit?subject=loans").get("entries").valueStream()
+        .filter(entry -> entry.get("action").asString().equals(action)).findFirst().orElseThrow();
+  }
+
+  private static IntStream markedAt(FurrowClient client, long asOf) {
+    return marked(client, "loans", Map.of("as_of", Times.format(asOf)));
   }
 
   private static Stream<JsonNode> gapsOf(FurrowClient client, String source, String cause) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Event times for which a table is known to lack rows. A load that owns them hides the stream
  * there, and so the gap, for as long as it is published. Any load from before a recovery may since
- * have been patched or replaced, so only later ones hide its gap.
+ * have been patched or replaced, so only later ones hide its gap. None hides an upgrade's, which may stand for a rejected deletion.
  *
  * @param id rises over all tables
  * @param key what its finder calls it, so that finding it again records nothing new
@@ -23,6 +23,9 @@ public record Gap(
 
   /** How the key of a gap for rejects whose entity can't be read starts. */
   public static final String UNTRACED = "untraced ";
+
+  /** The key of a table's one gap of cause {@link Cause#UPGRADE}. */
+  public static final String UPGRADE_KEY = "upgrade";
 
   /** Why the rows are missing. */
   public enum Cause {
@@ -38,7 +41,8 @@ public record Gap(
     RENAMED("rows that lack a usual field and have a new name were rejected"),
     DELETION("deletions in the topic were not applied, or not undone"),
     RECOVERY(
-        "the registry carried on from one disk, which may lack the last rows, loads and patches");
+        "the registry carried on from one disk, which may lack the last rows, loads and patches"),
+    UPGRADE("the records that an earlier release may have rejected are not marked yet");
 
     private final String words;
 
@@ -52,7 +56,7 @@ public record Gap(
 
     /** Whether the values may well be right or nearly so, so that no score stops for the gap. */
     boolean isDoubt() {
-      return this == DROPPED || this == RENAMED || this == DELETION;
+      return this == DROPPED || this == RENAMED || this == DELETION || this == UPGRADE;
     }
 
     /** Whether the rows that it lacks are in the quarantine. */

@@ -61,6 +61,10 @@ public record GapStanding(
   }
 
   private static String wayOn(Table table, Gap gap, Gap.Version version, Status status) {
+    if (gap.cause() == Gap.Cause.UPGRADE) {
+      return "it closes by itself, which takes every shard and, if there are rejects, the topic's secrets and schema registry; or give them up with `furrow rejects discard %s`"
+          .formatted(table.name());
+    }
     String fill =
         switch (gap.cause()) {
           case REJECTS, RENAMED ->

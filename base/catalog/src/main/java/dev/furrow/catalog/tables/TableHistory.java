@@ -32,6 +32,7 @@ public final class TableHistory {
   private final List<Load> published;
   private final List<LoadState> states;
   private final List<Gap> gaps;
+  private final boolean hasUpgradeGap;
 
   /** How many fields the table had when one or another load began. */
   private final BitSet fieldCounts = new BitSet();
@@ -61,6 +62,7 @@ public final class TableHistory {
         earlierVersion == null ? Times.NEVER : earlierVersion.at(table.createdAt()).start();
     this.table = table;
     this.gaps = List.copyOf(gaps);
+    hasUpgradeGap = gaps.stream().anyMatch(gap -> gap.cause() == Gap.Cause.UPGRADE);
     this.loads = List.copyOf(loads);
     published =
         loads.stream()
@@ -132,7 +134,8 @@ public final class TableHistory {
 
   /** Whether {@link #inHindsight} may mark more than serving did at {@code asOf}. */
   public boolean hasHindsightOf(long asOf) {
-    return !gaps.isEmpty()
+    // Serving knew all of an upgrade's gap from its first instant.
+    return gaps.size() > (hasUpgradeGap ? 1 : 0)
         || table.isKnownUnposted(asOf, Times.NEVER) != table.isKnownUnposted(asOf, asOf);
   }
 
@@ -283,10 +286,11 @@ public final class TableHistory {
 
   private Function<Gap, Coverage> filled(Coverage loaded, long asOf) {
     return gap ->
-        gap.cause() == Gap.Cause.RECOVERY
-            ? Batches.rangesOf(
-                publishedAnd(load -> load.visibleAt(asOf) && load.publishedAt() > gap.openedAt()))
-            : loaded;
+switch (gap.cause()) {
+ case RECOVERY -> Batches.rangesOf(publishedAnd(load -> load.visibleAt(asOf) && load.publishedAt() > gap.openedAt()));
+ case UPGRADE -> Coverage.NONE;
+ default -> loaded;
+ };
   }
 
   /** Where a hole between loads can be. Before the upgrade, one outlived the loads around it. */

@@ -2,7 +2,10 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.core.FurrowException;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.registry.Command;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
@@ -18,8 +21,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
-/** Marks what the rejects from before release 0.4.0 leave missing. Doing so again is harmless. */
+/**
+ * Marks what the rejects from before release 0.4.0 leave missing. Doing so again is harmless.
+ *
+ * <p>The entry that begins the level opens an upgrade's gap in each table with a topic. It is closed
+ * only once every mark has been accepted, so at each instant a value has the one or the other.
+ */
 final class OldRejects {
+  private static final Logger LOG = LoggerFactory.getLogger(OldRejects.class);
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   private final Path dataFolder;
@@ -35,19 +44,23 @@ final class OldRejects {
     this.marks = marks;
   }
 
-  /** Never waits. The reader of a topic's first partition does it, once in its process's life. */
+  /** Never waits. The reader of a topic's first partition does it, or a scout if it has none. */
   void markOnce(Assignment assignment) {
     Table table = assignment.table();
-    long upgradedAt = timeline.catalog().cluster().levels().beganAt(Level.V0_4);
-    if (table.createdAt() < upgradedAt
+    if (timeline.catalog().history(table.id()).findGap(Gap.UPGRADE_KEY) instanceof Gap doubt
+        && !doubt.closed()
         && !assignment.onTrial()
-        && assignment.partitions().contains(0)
+        && (assignment.partitions().isEmpty() || assignment.partitions().contains(0))
         && begun.add(table.id())) {
       Thread.startVirtualThread(
           () -> {
             try {
-              mark(assignment, upgradedAt);
-            } catch (FurrowException e) {
+              mark(table, doubt.openedAt());
+              Command close =
+                  new Command.CloseGap(doubt.id(), doubt.latest().range(), "any rejects are marked");
+              Futures.await(timeline.submit(Actor.CLUSTER, null, close));
+            } catch (RuntimeException e) {
+              LOG.warn("the old rejects of {} are not marked yet: {}", table.name(), e.toString());
               LockSupport.parkNanos(RETRY_PAUSE.toNanos());
               begun.remove(table.id());
             }
@@ -55,18 +68,19 @@ final class OldRejects {
     }
   }
 
-  private void mark(Assignment assignment, long upgradedAt) {
-    int tableId = assignment.table().id();
-    RejectGap gap = new RejectGap(timeline, tableId);
+  private void mark(Table table, long upgradedAt) {
+    RejectGap gap = new RejectGap(timeline, table.id());
     gap.endEndless();
     RejectPages rejectPages =
         new RejectPages(
-            quarantine, tableId, timeline.shardCount(), Futures.await(timeline.barrier()));
-    try (RecordDecoder decoder =
-        RecordDecoder.outsideReader(dataFolder, timeline, assignment.table())) {
-      for (List<Reject> page = rejectPages.nextPage();
-          !page.isEmpty();
-          page = rejectPages.nextPage()) {
+            quarantine, table.id(), timeline.shardCount(), Futures.await(timeline.barrier()));
+    List<Reject> page = rejectPages.nextPage();
+    // A clean table must not wait for its topic's secrets.
+    if (page.isEmpty()) {
+      return;
+    }
+    try (RecordDecoder decoder = RecordDecoder.outsideReader(dataFolder, timeline, table)) {
+      for (; !page.isEmpty(); page = rejectPages.nextPage()) {
         List<Row> found = new ArrayList<>();
         List<Reject> done = new ArrayList<>();
         long lastUntraced = Times.BEGINNING;
