@@ -99,7 +99,15 @@ final class GapRules {
         long start = decision.catalog.history(table.id()).start(decision.time);
         TimeRange range = new TimeRange(Math.min(start, table.createdAt()), Times.NEVER);
         String detail = "see: furrow rejects " + table.name();
-        add(decision, id++, table, Gap.UPGRADE_KEY, Gap.Cause.UPGRADE, range, decision.time - 1, detail);
+        add(
+            decision,
+            id++,
+            table,
+            Gap.UPGRADE_KEY,
+            Gap.Cause.UPGRADE,
+            range,
+            decision.time - 1,
+            detail);
       }
     }
   }

@@ -30,7 +30,8 @@ class UpgradeGapTest {
   @BeforeEach
   void upgrade() {
     var nodes = List.of(new NodeRecord("only", "host", 1, "", false));
-    submit(Actor.CLUSTER, new Command.CreateCluster("test", 1, 1, nodes, "1".repeat(64)), Level.V0_3);
+    submit(
+        Actor.CLUSTER, new Command.CreateCluster("test", 1, 1, nodes, "1".repeat(64)), Level.V0_3);
     submit(ADMIN, Harness.applying(SOURCES), Level.V0_3).result(Result.Applied.class);
     submit(Actor.CLUSTER, new Command.Tick(List.of()), Level.V0_4);
   }

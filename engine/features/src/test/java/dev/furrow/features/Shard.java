@@ -10,6 +10,7 @@ import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
@@ -97,9 +98,15 @@ final class Shard implements AutoCloseable {
     return now();
   }
 
-  /** Goes on under today's rules, and returns the first instant that has them. */
+  /** Goes on under today's rules, and returns the instant when no old rejects have been found. */
   long upgrade() {
-    return upgradeTo(Level.NEWEST);
+    upgradeTo(Level.NEWEST);
+    for (Gap gap : catalog.gaps()) {
+      if (gap.cause() == Gap.Cause.UPGRADE) {
+        submit(new Command.CloseGap(gap.id(), gap.latest().range(), "it has no rejects"));
+      }
+    }
+    return now();
   }
 
   long upgradeTo(Level next) {

@@ -501,6 +501,19 @@ class WholeOrMarkedTest {
   }
 
   @Test
+  void aTopicsValuesAreMarkedOnlyWhileItsOldRejectsAreSought() {
+    shard.upgradeTo(Level.V0_3);
+    viewOfTopic(false);
+    long before = shard.stream("v@v1", row(1, -5, "a", 6));
+    long during = shard.upgradeTo(Level.V0_4);
+    long after = shard.upgrade();
+
+    assertThat(List.of(before, during, after))
+        .map(at -> read("v@v1:a", 1).apply(at) + ", " + train("v@v1:a", at).apply(after))
+        .containsExactly("6, 6", "6 degraded, 6 degraded", "6, 6");
+  }
+
+  @Test
   void aReplayOfRelease030MayHaveStoredADeletionAsPlainNulls() {
     shard.upgradeTo(Level.V0_3);
     viewOfTopic(false);

@@ -287,8 +287,13 @@ class ReleasedFormatsTest {
   }
 
   private static JsonNode audited(FurrowClient client, String action) {
-    return client.get("/v1/audit?subject=loans").get("entries").valueStream()
-        .filter(entry -> entry.get("action").asString().equals(action)).findFirst().orElseThrow();
+    return client
+        .get("/v1/audit?subject=loans")
+        .get("entries")
+        .valueStream()
+        .filter(entry -> entry.get("action").asString().equals(action))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static IntStream markedAt(FurrowClient client, long asOf) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Event times for which a table is known to lack rows. A load that owns them hides the stream
  * there, and so the gap, for as long as it is published. Any load from before a recovery may since
- * have been patched or replaced, so only later ones hide its gap. None hides an upgrade's, which may stand for a rejected deletion.
+ * have been patched or replaced, so only later ones hide its gap. None hides an upgrade's, which
+ * may stand for a rejected deletion.
  *
  * @param id rises over all tables
  * @param key what its finder calls it, so that finding it again records nothing new

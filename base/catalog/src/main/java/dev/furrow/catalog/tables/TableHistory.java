@@ -286,11 +286,14 @@ public final class TableHistory {
 
   private Function<Gap, Coverage> filled(Coverage loaded, long asOf) {
     return gap ->
-switch (gap.cause()) {
- case RECOVERY -> Batches.rangesOf(publishedAnd(load -> load.visibleAt(asOf) && load.publishedAt() > gap.openedAt()));
- case UPGRADE -> Coverage.NONE;
- default -> loaded;
- };
+        switch (gap.cause()) {
+          case RECOVERY ->
+              Batches.rangesOf(
+                  publishedAnd(
+                      load -> load.visibleAt(asOf) && load.publishedAt() > gap.openedAt()));
+          case UPGRADE -> Coverage.NONE;
+          default -> loaded;
+        };
   }
 
   /** Where a hole between loads can be. Before the upgrade, one outlived the loads around it. */

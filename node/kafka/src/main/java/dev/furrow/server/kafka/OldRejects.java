@@ -1,16 +1,13 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.catalog.access.Actor;
-import dev.furrow.registry.Command;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
+import dev.furrow.registry.Command;
 import dev.furrow.timeline.Timeline;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -20,12 +17,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Marks what the rejects from before release 0.4.0 leave missing. Doing so again is harmless.
  *
- * <p>The entry that begins the level opens an upgrade's gap in each table with a topic. It is closed
- * only once every mark has been accepted, so at each instant a value has the one or the other.
+ * <p>The entry that begins the level opens an upgrade's gap in each table with a topic. It is
+ * closed only once every mark has been accepted, so at each instant a value has the one or the
+ * other.
  */
 final class OldRejects {
   private static final Logger LOG = LoggerFactory.getLogger(OldRejects.class);
@@ -57,7 +57,8 @@ final class OldRejects {
             try {
               mark(table, doubt.openedAt());
               Command close =
-                  new Command.CloseGap(doubt.id(), doubt.latest().range(), "any rejects are marked");
+                  new Command.CloseGap(
+                      doubt.id(), doubt.latest().range(), "any rejects are marked");
               Futures.await(timeline.submit(Actor.CLUSTER, null, close));
             } catch (RuntimeException e) {
               LOG.warn("the old rejects of {} are not marked yet: {}", table.name(), e.toString());
