@@ -1,5 +1,7 @@
 package dev.furrow.catalog;
 
+import dev.furrow.core.Times;
+import dev.furrow.core.Level;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Token;
@@ -273,6 +275,18 @@ public final class Catalog {
   /** See {@link TableHistory#loadStates}; empty for Furrow's own tables. */
   public List<LoadState> loadStates(int tableId) {
     return tableId < TableSchema.FIRST_USER_ID ? List.of() : history(tableId).loadStates();
+  }
+
+  /** When a source with a stream was upgraded to release 0.4.0; never for any other table. */
+  public long upgradeOf(int tableId) {
+    long upgradedAt = created() ? cluster().levels().beganAt(Level.V0_4) : Times.BEGINNING;
+    return upgradedAt != Times.BEGINNING
+            && findTable(tableId) instanceof Table table
+            && table.kind() == Table.Kind.SOURCE
+            && table.createdAt() < upgradedAt
+            && (table.stream() != null || table.formerStream() != null)
+        ? upgradedAt
+        : Times.NEVER;
   }
 
   public List<Load> loads() {

@@ -425,15 +425,21 @@ public final class Evaluator {
           findTimes(scan, slices, end, mode);
         }
       }
-      markMoved(scan, store, entity, end, sight, mode);
+      markMoved(scan, catalog, store, entity, end, sight, mode);
     }
   }
 
-  /** Marks the aggregates in whose windows a batch keeps a change feed from moving an event. */
+  /** Marks the aggregates in whose windows a batch, or an earlier release, kept a change feed from moving an event. */
   private void markMoved(
-      Plan.Scan scan, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
+      Plan.Scan scan, Catalog catalog, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
     long start = scan.fold().start(time);
     long moved = reader.newestMoved(store, scan.tableId(), entity, start, time + 1, sight);
+    long upgradedAt = catalog.upgradeOf(scan.tableId());
+    if (sight.acceptedBy() >= upgradedAt
+        && start <= upgradedAt + Times.of(catalog.table(scan.tableId()).greatestMaxFuture())) {
+      long doubled = reader.newestDoubled(store, scan.tableId(), entity, start, time + 1, upgradedAt, sight);
+      moved = Math.max(moved, doubled);
+    }
     for (int i = 0; moved != Times.BEGINNING && i < scan.indexes().length; i++) {
       if (modes[scan.indexes()[i]] == mode && scan.windows().get(i).start(time) <= moved) {
         values.markDegraded(scan.indexes()[i]);

@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.store.Loads;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClusterRecord;
@@ -281,6 +282,7 @@ final class Shard implements AutoCloseable {
   }
 
   private void open() {
-    store = storage.open(folder, table -> catalog.loadStates(table), Throwable::printStackTrace);
+    Loads loads = Loads.withUpgrades(table -> catalog.loadStates(table), table -> catalog.upgradeOf(table));
+    store = storage.open(folder, loads, Throwable::printStackTrace);
   }
 }

@@ -589,18 +589,75 @@ class WholeOrMarkedTest {
 
   /** That release stored a change as any other event. */
   @Test
-  @KnownBug(failsWith = "an event that was redated")
   void anEventThatRelease030CountedTwiceCountsOnceOrIsMarked() {
+    sourceOfRelease030();
+    shard.stream("s", row(1, -5, "a", 100) + row(1, -4, "a", 120) + row(2, -5, "a", 7));
+
+    assertUpgrade(read("a@v1:sum", 1), "220", "220 degraded");
+    long known = shard.stream("s", changed(row(3, -5, "a", 1)));
+    shard.summarise();
+    assertThat(read("a@v1:sum", 1).apply(known)).isEqualTo("220 degraded");
+    assertThat(read("a@v1:sum", 2).apply(known)).isEqualTo("7");
+    long loaded = batch("s", LOAD, -6, -3, row(1, -4, "a", 120));
+    assertThat(read("a@v1:sum", 1).apply(loaded)).isEqualTo("120");
+    assertThat(read("a@v1:sum", 1).apply(known)).isEqualTo("220 degraded");
+    assertThat(train("a@v1:sum", known).apply(loaded)).isEqualTo("220 degraded");
+  }
+
+  @Test
+  void soIsOneThatWasThenDeletedOrLeftTheWindowOrMetALoad() {
+    sourceOfRelease030();
+    batch("s", LOAD, -20, -10, row(3, -15, "a", 100));
+    shard.stream("s", row(1, -5, "a", 100) + row(2, -5, "a", 100) + row(4, -40, "a", 100));
+    shard.stream("s", row(1, -4, "a", 120) + row(2, -40, "a", 120));
+    shard.stream("s", row(3, -4, "a", 120) + row(4, -15, "a", 120) + row(5, -5, "a", 100));
+    shard.stream("s", retracted(row(1, -4, "a", 120) + row(5, -5, "a", 100)));
+    shard.stream("s", row(5, -4, "a", 120));
+    long upgraded = shard.upgrade();
+
+    assertThat(LongStream.rangeClosed(1, 5).mapToObj(k -> read("a@v1:sum", k).apply(upgraded)))
+        .containsExactly("100 degraded", "100 degraded", "220 degraded", "0 degraded", "120");
+    assertThat(read("a@v1:sum", 1).apply(shard.advanceTo(day(27)))).isEqualTo("0");
+  }
+
+  @Test
+  void aChangeOrARetractionMendsAnEventThatCountedTwice() {
+    sourceOfRelease030();
+    for (int entity = 1; entity <= 3; entity++) {
+      shard.stream("s", row(entity, -5, "a", 100) + row(entity, -4, "a", 120));
+    }
+    shard.upgrade();
+    long retracted = shard.stream("s", retracted(row(1, -5, "a", 100)));
+    long changed = shard.stream("s", changed(row(2, -4, "a", 120)));
+
+    assertThat(read("a@v1:sum", 1).apply(changed)).isEqualTo("120");
+    assertThat(read("a@v1:sum", 2).apply(changed)).isEqualTo("120");
+    assertThat(read("a@v1:sum", 3).apply(retracted)).isEqualTo("220 degraded");
+  }
+
+  @Test
+  void aSourceThatReusesIdsIsPlainOnceItShowsItselfToBeNoChangeFeed() {
+    sourceOfRelease030();
+    shard.stream("s", row(1, -5, "a", 100) + row(1, -4, "a", 120));
+    long upgraded = shard.upgrade();
+    long plain = shard.stream("s", row(2, -5, "a", 1));
+    shard.restart();
+    long changed = shard.stream("s", changed(row(3, -5, "a", 1)));
+    shard.flush();
+    shard.compact();
+
+    assertThat(LongStream.of(upgraded, plain, changed).mapToObj(read("a@v1:sum", 1)))
+        .containsExactly("220 degraded", "220", "220 degraded");
+  }
+
+  private void sourceOfRelease030() {
     shard.upgradeTo(Level.V0_3);
     source("a");
     sum("a");
-    shard.stream("s", row(1, -5, "a", 100) + row(1, -4, "a", 120));
-    shard.upgrade();
-    long known = shard.stream("s", changed(row(2, -5, "a", 1)));
+  }
 
-    assertThat(read("a@v1:sum", 1).apply(known))
-        .as("an event that was redated")
-        .isIn("120", "220 degraded");
+  private static String retracted(String rows) {
+    return rows.replace("}", ",\"_deleted\":true}");
   }
 
   private static String changed(String rows) {

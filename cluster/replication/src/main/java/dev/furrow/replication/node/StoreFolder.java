@@ -2,6 +2,7 @@ package dev.furrow.replication.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.furrow.store.Loads;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
@@ -56,7 +57,7 @@ final class StoreFolder implements CopyStore {
           node.storage()
               .open(
                   path,
-                  table -> node.peers().catalog().loadStates(table),
+                  Loads.withUpgrades(table -> node.peers().catalog().loadStates(table), table -> node.peers().catalog().upgradeOf(table)),
                   cause -> condemn(cause.getMessage()));
     }
 

@@ -1,5 +1,7 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.core.TimeRange;
+import dev.furrow.store.read.OldDoubles;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
@@ -44,6 +46,7 @@ public final class Reader implements StoreReader {
   private ValueFinder latest;
   private OldDeletions oldDeletions;
   private MovedRows moved;
+  private OldDoubles oldDoubles;
   private SummaryFinder summarised;
   private RejectMarkFinder rejectMarks;
   private Runnable onLongWork = () -> {};
@@ -75,6 +78,7 @@ public final class Reader implements StoreReader {
     latest = new ValueFinder(residentOnly);
     oldDeletions = new OldDeletions(residentOnly);
     moved = new MovedRows(residentOnly);
+    oldDoubles = new OldDoubles(residentOnly);
     summarised = new SummaryFinder(residentOnly, events);
     rejectMarks = new RejectMarkFinder(residentOnly);
   }
@@ -97,6 +101,7 @@ public final class Reader implements StoreReader {
                 + latest.release()
                 + oldDeletions.release()
                 + moved.release()
+ + oldDoubles.release()
                 + summarised.release()
                 + rejectMarks.release()
             > KEPT_BYTES;
@@ -262,6 +267,15 @@ public final class Reader implements StoreReader {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     return table.has(Companion.MOVED)
         ? moved.newest(table, entity, from, to, sight)
+        : Times.BEGINNING;
+  }
+
+  @Override
+  public long newestDoubled(
+      ShardStore store, int tableId, EntityKey entity, long from, long to, long upgradedAt, Sight sight) {
+    Table table = ((FolderStore) store).tableAt(tableId, sight);
+    return from < to && OldDoubles.mayBeChangeFeed(table, sight.acceptedBy())
+        ? oldDoubles.newest(table, entity, new TimeRange(from, to), upgradedAt, sight, onLongWork)
         : Times.BEGINNING;
   }
 

@@ -16,7 +16,9 @@ public enum Companion {
   /** That of a change feed's events. */
   CHANGES,
   /** The times from and to which a change feed has moved its events. */
-  MOVED;
+  MOVED,
+  /** The first event that was no change, since its source was upgraded to release 0.4.0. */
+  PLAIN;
 
   private static final Companion[] ALL = values();
 
