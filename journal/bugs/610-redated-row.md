@@ -26,5 +26,4 @@ An update that gives a row to another entity has [its own entry](610-row-given-t
 **Cost.** A write to a change feed reads the ids of all of each entity's events. Other feeds pay nothing.
 On a very busy machine, applying 300,000 events in writes of 1,000 took 3.0-4.9 µs each for 3,000 entities and 3.8-5.6 µs for one, against 0.05-0.5 µs. Both grow with the history.
 
-**Still open.** Events that 0.3.0 doubled stay so until their id changes again:
-it did not store which feeds were change feeds.
+Events that 0.3.0 doubled [are marked](610-doubled-by-release-030.md).

@@ -1,7 +1,5 @@
 package dev.furrow.catalog;
 
-import dev.furrow.core.Times;
-import dev.furrow.core.Level;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Token;
@@ -23,7 +21,9 @@ import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.rows.Omissible;
 import dev.furrow.core.rows.TableSchema;

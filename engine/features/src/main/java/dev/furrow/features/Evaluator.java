@@ -429,15 +429,25 @@ public final class Evaluator {
     }
   }
 
-  /** Marks the aggregates in whose windows a batch, or an earlier release, kept a change feed from moving an event. */
+  /**
+   * Marks the aggregates in whose windows a batch, or an earlier release, kept a change feed from
+   * moving an event.
+   */
   private void markMoved(
-      Plan.Scan scan, Catalog catalog, ShardStore store, EntityKey entity, long time, Sight sight, byte mode) {
+      Plan.Scan scan,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      Sight sight,
+      byte mode) {
     long start = scan.fold().start(time);
     long moved = reader.newestMoved(store, scan.tableId(), entity, start, time + 1, sight);
     long upgradedAt = catalog.upgradeOf(scan.tableId());
     if (sight.acceptedBy() >= upgradedAt
         && start <= upgradedAt + Times.of(catalog.table(scan.tableId()).greatestMaxFuture())) {
-      long doubled = reader.newestDoubled(store, scan.tableId(), entity, start, time + 1, upgradedAt, sight);
+      long doubled =
+          reader.newestDoubled(store, scan.tableId(), entity, start, time + 1, upgradedAt, sight);
       moved = Math.max(moved, doubled);
     }
     for (int i = 0; moved != Times.BEGINNING && i < scan.indexes().length; i++) {

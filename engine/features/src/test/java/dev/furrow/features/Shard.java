@@ -2,7 +2,6 @@ package dev.furrow.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.store.Loads;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClusterRecord;
@@ -32,6 +31,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
+import dev.furrow.store.Loads;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.block.Vectors;
@@ -282,7 +282,8 @@ final class Shard implements AutoCloseable {
   }
 
   private void open() {
-    Loads loads = Loads.withUpgrades(table -> catalog.loadStates(table), table -> catalog.upgradeOf(table));
+    Loads loads =
+        Loads.withUpgrades(table -> catalog.loadStates(table), table -> catalog.upgradeOf(table));
     store = storage.open(folder, loads, Throwable::printStackTrace);
   }
 }

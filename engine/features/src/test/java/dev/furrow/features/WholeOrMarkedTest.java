@@ -24,7 +24,6 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.Stamp;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -112,7 +112,13 @@ public interface StoreReader {
 
   /** The same for an event that a change feed may have redated before its source was upgraded. */
   long newestDoubled(
-      ShardStore store, int tableId, EntityKey entity, long from, long to, long upgradedAt, Sight sight);
+      ShardStore store,
+      int tableId,
+      EntityKey entity,
+      long from,
+      long to,
+      long upgradedAt,
+      Sight sight);
 
   /**
    * Whether what {@link #latest} has just found would be wrong, if a row of nulls that was accepted

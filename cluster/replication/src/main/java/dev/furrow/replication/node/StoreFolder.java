@@ -2,7 +2,6 @@ package dev.furrow.replication.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.furrow.store.Loads;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
@@ -12,6 +11,7 @@ import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Snapshot;
@@ -57,7 +57,9 @@ final class StoreFolder implements CopyStore {
           node.storage()
               .open(
                   path,
-                  Loads.withUpgrades(table -> node.peers().catalog().loadStates(table), table -> node.peers().catalog().upgradeOf(table)),
+                  Loads.withUpgrades(
+                      table -> node.peers().catalog().loadStates(table),
+                      table -> node.peers().catalog().upgradeOf(table)),
                   cause -> condemn(cause.getMessage()));
     }
 

@@ -1,8 +1,7 @@
 package dev.furrow.store.engine;
 
-import dev.furrow.core.TimeRange;
-import dev.furrow.store.read.OldDoubles;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.TableSchema;
@@ -18,6 +17,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.read.EventFinder;
 import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.OldDeletions;
+import dev.furrow.store.read.OldDoubles;
 import dev.furrow.store.read.Prefetcher;
 import dev.furrow.store.read.RejectMarkFinder;
 import dev.furrow.store.read.ValueFinder;
@@ -101,7 +101,7 @@ public final class Reader implements StoreReader {
                 + latest.release()
                 + oldDeletions.release()
                 + moved.release()
- + oldDoubles.release()
+                + oldDoubles.release()
                 + summarised.release()
                 + rejectMarks.release()
             > KEPT_BYTES;
@@ -272,7 +272,13 @@ public final class Reader implements StoreReader {
 
   @Override
   public long newestDoubled(
-      ShardStore store, int tableId, EntityKey entity, long from, long to, long upgradedAt, Sight sight) {
+      ShardStore store,
+      int tableId,
+      EntityKey entity,
+      long from,
+      long to,
+      long upgradedAt,
+      Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     return from < to && OldDoubles.mayBeChangeFeed(table, sight.acceptedBy())
         ? oldDoubles.newest(table, entity, new TimeRange(from, to), upgradedAt, sight, onLongWork)

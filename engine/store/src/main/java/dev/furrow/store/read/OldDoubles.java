@@ -74,7 +74,8 @@ public final class OldDoubles {
     }
     Map<RowId, List<Place>> sent = places(streamed, repeated, onLongWork);
     return places(visible, repeated, onLongWork).entrySet().stream()
-        .flatMap(id -> inDoubt(id.getValue(), sent.getOrDefault(id.getKey(), List.of()), upgradedAt))
+        .flatMap(
+            id -> inDoubt(id.getValue(), sent.getOrDefault(id.getKey(), List.of()), upgradedAt))
         .mapToLong(Place::time)
         .filter(range::contains)
         .max()
