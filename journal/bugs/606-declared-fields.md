@@ -29,6 +29,18 @@ What the upgrade adds is a guess, and is kept apart from what the team declared.
 And any field that had ever been null over HTTP became optional, so a nightly load that renamed its column erased it, where 0.3.0 had refused. Now the unchanged list changes nothing, and a load needs
 those columns, as it did, until the team gives a list of its own.
 
-**What remains.** Rows that leave out an optional field, or a new one before any row has named it, are nulls, and a sum over them is plain. So a streamed correction that leaves out a field which only the upgrade made optional erases its value, where 0.3.0 refused it. Refusing takes the lookup that was deleted (`ReleasedFormatsTest`).
+**What remains.** Rows that leave out an optional field, or a new one before any row has named it, are nulls, and a sum over them is plain.
 
-**Tests.** `VanishedFieldTest`, `DeclaredFieldsTest` and `SavedFilesTest`. The cost for each row, a few operations on a bit set, was not measured.
+**A correction erased what the upgrade had made optional.** Deleting the lookup was a mistake for those fields: nobody had declared them, and 0.3.0 had refused such a row.
+
+| Option | Outcome |
+|---|---|
+| Refuse every posted row that lacks one | No lookup, but it stops each sparse producer at the upgrade, which the list is there to prevent |
+| Keep the stored value | A row would no longer be replaced whole |
+| **Look up the replaced row, for these fields only** (`Erasures`) | Chosen for posts. A call that leaves one out pays a round trip to its shards, as in 0.3.0, until the team gives a list. Not measured. |
+| **A batch's rows all name them** | Chosen for loads, imports and patches. Asking only for a column let a patch's row erase a value if another row had the field. |
+
+JSON is judged row by row, so a stated null or a deletion passes beside a row that leaves the field out. A binary batch only lists fields, so all of their nulls are looked up.
+The lookup precedes the write, so it misses a value that the same call, or another at that moment, is storing. A Kafka record is a whole row, as 0.3.0's manual said, and is not looked up.
+
+**Tests.** `VanishedFieldTest`, `DeclaredFieldsTest`, `ReleasedFormatsTest` and `SavedFilesTest`. The cost for each row, a few operations on a bit set, was not measured.

@@ -76,7 +76,7 @@ paths:
                     properties:
                       optional: {type: array, items: {type: string}}
                       awaited: {type: array, items: {type: string}, description: 'Added later, and named by no row yet.'}
-                      presumed: {type: array, items: {type: string}, description: 'Made optional by an upgrade, so a load still needs their columns.'}
+                      presumed: {type: array, items: {type: string}, description: 'Made optional by an upgrade, so a load must name them, and a posted row too if it would erase a value.'}
                   problems: {type: array, items: {type: string}, description: One for each of those that no row has had.}
                   coverage: {type: array, items: {$ref: '#/components/schemas/Range'}}
                   gaps: {type: array, items: {$ref: '#/components/schemas/Range'}}

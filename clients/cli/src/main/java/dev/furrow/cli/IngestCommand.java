@@ -47,8 +47,7 @@ final class IngestCommand extends Subcommand implements Runnable {
     long now = Times.wallClock();
     Consumer<Row> check = row -> RowChecks.requireNotFuture(schema, row.eventTime(), now);
     RowInput input =
-        new RowInput(
-            files, new RowReader(schema), table.omissible().inStream(), options, check, output());
+        new RowInput(files, new RowReader(schema), table.omissible(), options, check, output());
     long rows = input.check();
     input.noteColumns();
     if (dryRun) {

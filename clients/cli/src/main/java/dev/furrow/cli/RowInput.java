@@ -27,7 +27,6 @@ final class RowInput {
 
   private final List<InputFile> files;
   private final RowReader reader;
-  private final Omissible omissible;
   private final RowOptions options;
   private final Consumer<Row> check;
   private final Output output;
@@ -48,7 +47,6 @@ final class RowInput {
       Output output) {
     this.files = files;
     this.reader = reader;
-    this.omissible = omissible;
     this.options = options;
     this.check = check;
     this.output = output;
@@ -97,11 +95,9 @@ final class RowInput {
 
   /** Says of a batch's nulls what the files so far have shown. */
   private Supplier<Body> encoding(RowBatch batch) {
-    BitSet unnamed = call.absent();
-    // Only the end of a file shows that it lacks one of these.
-    unnamed.andNot(RollCall.positions(reader.schema(), omissible.presumed()));
-    List<Integer> absent = unnamed.stream().boxed().toList();
-    return () -> Body.rows(batch, absent);
+    List<Integer> absent = call.absent().stream().boxed().toList();
+    List<Integer> sparse = call.sparse().stream().boxed().toList();
+    return () -> Body.rows(batch, absent, sparse);
   }
 
   private long read(String activity, Consumer<Row> action) {
@@ -111,17 +107,12 @@ final class RowInput {
         output.progress(activity, files.stream().mapToLong(InputFile::size).sum())) {
       for (InputFile file : files) {
         try (RowFile rows = RowFile.open(file, reader, options.csv())) {
-          boolean hasValues = false;
           for (Row row; (row = rows.next()) != null; ) {
             check(row, rows);
-            hasValues |= !reader.isDeletion();
             action.accept(row);
             if (++count % ROWS_PER_REDRAW == 0) {
               bar.update(bytesBefore + rows.bytesRead());
             }
-          }
-          if (hasValues) {
-            requireColumns(rows);
           }
           ignoredColumns.addAll(rows.ignoredColumns());
         }
@@ -130,16 +121,6 @@ final class RowInput {
       }
     }
     return count;
-  }
-
-  private void requireColumns(RowFile file) {
-    List<String> absent = file.absentFields();
-    try {
-      omissible.requireColumns(
-          name -> absent.contains(name) && !options.nullColumns.contains(name));
-    } catch (FurrowException e) {
-      throw file.refusal(e.getMessage());
-    }
   }
 
   private void check(Row row, RowFile from) {

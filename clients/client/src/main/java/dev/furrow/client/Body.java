@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
@@ -138,8 +139,24 @@ public record Body(String contentType, byte[] bytes) {
    * @param absent those fields' positions in the table
    */
   public static Body rows(RowBatch batch, Collection<Integer> absent) {
-    String listed = absent.stream().map(String::valueOf).collect(joining(","));
-    String parameter = absent.isEmpty() ? "" : "; %s=\"%s\"".formatted(RowBatch.ABSENT, listed);
-    return new Body(RowBatch.MEDIA_TYPE + parameter, batch.encode());
+    return rows(batch, absent, List.of());
+  }
+
+  /**
+   * The same, where some rows had fields that others left out.
+   *
+   * @param leftOut those fields' positions in the table
+   */
+  public static Body rows(RowBatch batch, Collection<Integer> absent, Collection<Integer> leftOut) {
+    return new Body(
+        RowBatch.MEDIA_TYPE
+            + parameter(RowBatch.ABSENT, absent)
+            + parameter(RowBatch.LEFT_OUT, leftOut),
+        batch.encode());
+  }
+
+  private static String parameter(String name, Collection<Integer> fields) {
+    String listed = fields.stream().map(String::valueOf).collect(joining(","));
+    return fields.isEmpty() ? "" : "; %s=\"%s\"".formatted(name, listed);
   }
 }

@@ -25,6 +25,7 @@ import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.http.Tokens;
+import dev.furrow.server.ingest.Erasures;
 import dev.furrow.server.ingest.FeastPush;
 import dev.furrow.server.ingest.IngestRoutes;
 import dev.furrow.server.ingest.LagGauges;
@@ -218,7 +219,15 @@ final class Node implements AutoCloseable {
                 new KafkaIngest(
                     self, dataFolder, transport, timeline, shards, calls, metrics, visibility)));
     IngestRoutes ingest =
-        serve(new IngestRoutes(timeline, shards, largeBodies, metrics, visibility, kafka::relay));
+        serve(
+            new IngestRoutes(
+                timeline,
+                shards,
+                largeBodies,
+                metrics,
+                visibility,
+                new Erasures(timeline, calls),
+                kafka::relay));
     serve(new FeastPush(timeline, largeBodies, ingest));
     own(new PostSurvey(timeline, calls));
     new LagGauges(timeline, shards, metrics);

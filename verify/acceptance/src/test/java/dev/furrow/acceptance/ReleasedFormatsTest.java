@@ -14,9 +14,9 @@ import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.Ports;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -74,6 +74,8 @@ class ReleasedFormatsTest {
         - {name: bureau, version: 1, team: cards, entity: k, time: t, feed: stream, watermark: caught_up,
            complete_from: 2026-12-01T00:00:00Z, features: {grade: long}}
       """;
+  private static final String OPTIONAL_LOANS =
+      "sources: [{name: loans, team: t, entity: borrower_id, id: event_id, time: event_time, watermark: caught_up, optional: [type, amount]}]";
 
   private record Exchange(String path, JsonNode request, JsonNode answer) {}
 
@@ -127,11 +129,7 @@ class ReleasedFormatsTest {
       assertThat(explained.get("reproduced").asBoolean()).isFalse();
       assertThat(explained.get("not_replayed").asString()).contains("training mode");
       assertThat(explained.has("corrected_score")).isFalse();
-      assertThat(
-              Cli.in(folder)
-                  .with("FURROW_URL", "http://" + address)
-                  .with("FURROW_TOKEN", script.token())
-                  .text("explain", id))
+      assertThat(cli(script).text("explain", id))
           .contains("spend@v1:n", "The score could not be replayed", "training mode")
           .doesNotContain("does NOT");
     } finally {
@@ -224,10 +222,7 @@ class ReleasedFormatsTest {
     Script script = unpack(FIXTURES.resolveSibling("rejects-0.3.0.zip"));
     Process node = startNode();
     try (FurrowClient client = connect(script.token())) {
-      Cli cli =
-          Cli.in(folder)
-              .with("FURROW_URL", "http://" + address)
-              .with("FURROW_TOKEN", script.token());
+      Cli cli = cli(script);
       String row =
           "{\"borrower_id\":9,\"event_id\":%d,\"event_time\":\"2027-01-02T00:00:00Z\",\"type\":\"buy\",\"%s\":5}\n";
       cli.write("renamed.jsonl", row.formatted(1, "sum"));
@@ -235,16 +230,17 @@ class ReleasedFormatsTest {
       Load patch = client.begin(LoadRequest.patch("loans"));
       Body renamed = Body.jsonLines(Files.readAllBytes(folder.resolve("renamed.jsonl")));
 
-      assertThatThrownBy(() -> patch.stage(renamed)).hasMessageContaining("no column amount");
-      assertThat(cli.refusal("patch", "loans", "sparse.jsonl", "renamed.jsonl"))
-          .contains("renamed.jsonl", "--null-column amount");
-      cli.text("patch", "loans", "sparse.jsonl");
+      Body sparse = Body.jsonLines(Files.readAllBytes(folder.resolve("sparse.jsonl")));
+      for (Body rows : List.of(sparse, renamed)) {
+        assertThatThrownBy(() -> patch.stage(rows)).hasMessageContaining("optional: [..., amount]");
+      }
+      for (String file : List.of("renamed.jsonl", "sparse.jsonl")) {
+        assertThat(cli.refusal("patch", "loans", file)).contains(file, "--null-column amount");
+      }
       cli.text("patch", "loans", "renamed.jsonl", "--null-column=amount");
       cli.text("ingest", "loans", "renamed.jsonl");
 
-      new Owner(client)
-          .apply(
-              "sources: [{name: loans, team: t, entity: borrower_id, id: event_id, time: event_time, watermark: caught_up, optional: [type, amount]}]");
+      new Owner(client).apply(OPTIONAL_LOANS);
       assertThat(patch.stage(renamed).rows()).isOne();
     } finally {
       node.destroyForcibly().waitFor();
@@ -252,35 +248,52 @@ class ReleasedFormatsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the corrected row's amount")
   void aCorrectionDoesNotEraseAFieldThatOnlyTheUpgradeMadeOptional() throws Exception {
     Script script = unpack(FIXTURES.resolveSibling("rejects-0.3.0.zip"));
     Process node = startNode();
     try (FurrowClient client = connect(script.token())) {
-      Map<String, Object> row =
-          new HashMap<>(
-              Map.of(
-                  "borrower_id",
-                  9,
-                  "event_id",
-                  1,
-                  "event_time",
-                  "2027-01-02T00:00:00Z",
-                  "type",
-                  "buy",
-                  "amount",
-                  5));
-      client.write("loans", Body.json(row));
-      row.remove("amount");
-      var _ = client.send(Request.post("/v1/sources/loans/events", Body.json(row)));
+      String row =
+          "{\"borrower_id\":9,\"event_id\":%d,\"event_time\":\"2027-01-02T00:00:00Z\",\"type\":\"buy\"%s}\n";
+      String five = ",\"amount\":5";
+      String bare = row.formatted(1, "");
+      client.write("loans", lines(row.formatted(1, five)));
 
+      for (String rows :
+          List.of(bare, row.formatted(3, ",\"_deleted\":true") + row.formatted(2, five) + bare)) {
+        assertThatThrownBy(() -> client.write("loans", lines(rows)))
+            .hasMessageContainingAll("entity 9", "'amount'", "`optional: [type, amount]`");
+        Cli cli = cli(script);
+        assertThat(cli.refusal("ingest", "loans", cli.write("rows.jsonl", rows)))
+            .contains("would erase");
+      }
       assertThat(
               client
                   .post("/v1/history", Map.of("entity", 9, "target", "loans"))
                   .findValues("amount"))
           .as("the corrected row's amount")
-          .isNotEmpty()
+          .hasSize(1)
           .noneMatch(JsonNode::isNull);
+
+      String erasing = row.formatted(2, "") + row.formatted(1, ",\"amount\":null");
+      assertThat(client.write("loans", lines(erasing)).rows()).isEqualTo(2);
+      client.write("loans", lines(row.formatted(1, five)));
+      new Owner(client).apply(OPTIONAL_LOANS);
+      assertThat(client.write("loans", lines(bare)).rows()).isOne();
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void norDoesAViewsLaterRow() throws Exception {
+    Script script = unpack(FIXTURES.resolve("0.3.0.zip"));
+    Process node = startNode();
+    try (FurrowClient client = connect(script.token())) {
+      String row = "{\"k\":%d,\"t\":\"2026-12-02T00:00:00Z\"%s}\n";
+      assertThatThrownBy(() -> client.write("bureau@v1", lines(row.formatted(0, ""))))
+          .hasMessageContainingAll("would erase", "`optional: [grade]`");
+      String harmless = row.formatted(1, "") + row.formatted(0, ",\"__deleted\":true");
+      assertThat(client.write("bureau@v1", lines(harmless)).rows()).isEqualTo(2);
     } finally {
       node.destroyForcibly().waitFor();
     }
@@ -458,6 +471,16 @@ class ReleasedFormatsTest {
                         "shop",
                         "s" + random.nextInt(9)))
             .toList());
+  }
+
+  private Cli cli(Script script) {
+    return Cli.in(folder)
+        .with("FURROW_URL", "http://" + address)
+        .with("FURROW_TOKEN", script.token());
+  }
+
+  private static Body lines(String rows) {
+    return Body.jsonLines(rows.getBytes(StandardCharsets.UTF_8));
   }
 
   private Process startNode() throws IOException {

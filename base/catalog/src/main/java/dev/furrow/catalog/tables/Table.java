@@ -133,7 +133,11 @@ public record Table(
             .map(field -> schema.fields().get(field).name())
             .filter(name -> !required.contains(name))
             .toList(),
-        presumedOptional());
+        presumedOptional().stream()
+            .filter(
+                name ->
+                    !(kafka() instanceof KafkaSettings topic && topic.optional().contains(name)))
+            .toList());
   }
 
   /** The optional fields that no definition has called so. */

@@ -48,6 +48,8 @@ public final class JsonRows {
   /** By field. */
   private final BitSet namedByRow = new BitSet();
 
+  private int checkedRows;
+
   private long rowsBegun;
 
   public JsonRows(RowReader reader) {
@@ -114,7 +116,13 @@ public final class JsonRows {
     if (!reader.isDeletion()) {
       check.accept(namedByRow);
     }
+    checkedRows++;
     return row;
+  }
+
+  /** How many rows came before the one that is being checked, with deletions. */
+  public int checkedRows() {
+    return checkedRows;
   }
 
   /** Reads exactly one object, such as a Kafka record or a line of a file. */

@@ -22,6 +22,7 @@ public final class RollCall {
   private final BitSet awaited;
   private final BitSet named = new BitSet();
   private final BitSet leftOut = new BitSet();
+  private final BitSet alwaysNamed = new BitSet();
   private final BitSet lacking = new BitSet();
 
   public RollCall(TableSchema schema, Omissible omissible) {
@@ -37,6 +38,7 @@ public final class RollCall {
     optional = positions(schema, omissible.optional());
     awaited = positions(schema, omissible.awaited());
     awaited.andNot(optional);
+    alwaysNamed.set(0, schema.fields().size());
   }
 
   public static BitSet positions(TableSchema schema, Collection<String> names) {
@@ -58,6 +60,7 @@ public final class RollCall {
     }
     check(inRow, inRow);
     leftOut.or(lacking);
+    alwaysNamed.and(inRow);
   }
 
   /**
@@ -90,6 +93,13 @@ public final class RollCall {
     absent.or(awaited);
     absent.andNot(named);
     return absent;
+  }
+
+  /** The fields that some rows of a call or file have named, and others not. */
+  public BitSet sparse() {
+    BitSet sparse = (BitSet) named.clone();
+    sparse.andNot(alwaysNamed);
+    return sparse;
   }
 
   private FurrowException refusal(String row) {

@@ -65,6 +65,7 @@ public final class IngestRoutes implements RouteGroup {
   private final LargeBodies largeBodies;
   private final MeterRegistry metrics;
   private final Visibility visibility;
+  private final Erasures erasures;
 
   private final RowMemory memory = new RowMemory();
   private final BiConsumer<Table, Heartbeat> topicHeartbeats;
@@ -79,12 +80,14 @@ public final class IngestRoutes implements RouteGroup {
       LargeBodies largeBodies,
       MeterRegistry metrics,
       Visibility visibility,
+      Erasures erasures,
       BiConsumer<Table, Heartbeat> topicHeartbeats) {
     this.timeline = timeline;
     this.shards = shards;
     this.largeBodies = largeBodies;
     this.metrics = metrics;
     this.visibility = visibility;
+    this.erasures = erasures;
     this.topicHeartbeats = topicHeartbeats;
   }
 
@@ -168,6 +171,7 @@ public final class IngestRoutes implements RouteGroup {
     if (rows.hasAvailableAt()) {
       throw RowChecks.inField(RowReader.AVAILABLE_AT, "belongs to imports only");
     }
+    erasures.refuse(table.schema(), body);
     if (rows.size() > 0) {
       NamedFields.report(timeline, table.id(), LoadState.STREAMED, body.named());
     }

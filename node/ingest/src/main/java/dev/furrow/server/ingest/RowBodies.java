@@ -13,7 +13,9 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.http.Request;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -31,15 +33,29 @@ public final class RowBodies {
    *
    * @param undeclared the first few names that were ignored
    * @param named the fields that some row has named
+   * @param omitted for each {@link Omissible#presumed} field, the rows that left it out
    */
-  public record Rows(RowBatch batch, List<String> undeclared, BitSet named) {
+  public record Rows(
+      RowBatch batch, List<String> undeclared, BitSet named, Map<Integer, BitSet> omitted) {
     public static Rows of(
         RowReader reader,
         Omissible omissible,
         BiFunction<JsonRows, Consumer<BitSet>, RowBatch> read) {
       JsonRows rows = new JsonRows(reader);
       RollCall call = new RollCall(reader.schema(), omissible);
-      return new Rows(read.apply(rows, call::check), List.copyOf(rows.undeclared()), call.named());
+      Map<Integer, BitSet> omitted = noneOmitted(reader.schema(), omissible);
+      Consumer<BitSet> check = call::check;
+      Consumer<BitSet> note =
+          named -> omitted.forEach((field, by) -> by.set(rows.checkedRows(), !named.get(field)));
+      RowBatch batch = read.apply(rows, omitted.isEmpty() ? check : check.andThen(note));
+      return new Rows(batch, List.copyOf(rows.undeclared()), call.named(), omitted);
+    }
+
+    List<Integer> omittedBy(int row) {
+      return omitted.entrySet().stream()
+          .filter(by -> by.getValue().get(row))
+          .map(Map.Entry::getKey)
+          .toList();
     }
   }
 
@@ -67,10 +83,33 @@ public final class RowBodies {
       RowBatch batch = RowBatch.decode(request.body());
       TableSchema schema = reader.schema();
       RowChecks.requireValid(schema, batch);
-      return new Rows(batch, List.of(), namedBy(request, batch, new RollCall(schema, omissible)));
+      RollCall call = new RollCall(schema, omissible);
+      BitSet named = namedBy(request, batch, call);
+      BitSet lacked = call.absent();
+      lacked.or(call.sparse());
+      Map<Integer, BitSet> omitted = noneOmitted(schema, omissible);
+      // A batch does not say which of such a field's nulls were meant.
+      omitted.replaceAll((field, none) -> lacked.get(field) ? nullsOf(batch, field) : none);
+      return new Rows(batch, List.of(), named, omitted);
     }
     Floats.requireIntact(entriesOf(request, Floats.PARAMETER).toList(), request.body(), reader);
     return Rows.of(reader, omissible, (json, check) -> json.readAll(request.body(), check));
+  }
+
+  private static Map<Integer, BitSet> noneOmitted(TableSchema schema, Omissible omissible) {
+    Map<Integer, BitSet> omitted = new TreeMap<>();
+    omissible.presumed().forEach(name -> omitted.put(schema.indexOf(name), new BitSet()));
+    return omitted;
+  }
+
+  private static BitSet nullsOf(RowBatch batch, int field) {
+    BitSet rows = new BitSet();
+    for (int row = 0; row < batch.size(); row++) {
+      rows.set(
+          row,
+          !batch.isRetraction(row) && (field >= batch.fieldCount() || batch.isNull(field, row)));
+    }
+    return rows;
   }
 
   /**

@@ -132,9 +132,6 @@ final class Stager {
         RowBodies.read(
             request, importing ? RowReader.forImport(schema) : new RowReader(schema), omissible);
     RowBatch batch = rows.batch();
-    if (!IntStream.range(0, batch.size()).allMatch(batch::isRetraction)) {
-      omissible.requireColumns(name -> !rows.named().get(schema.indexOf(name)));
-    }
     long origin = table.origin();
     RowChecks.eachRow(
         batch,
