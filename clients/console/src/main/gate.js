@@ -78,13 +78,15 @@ export function gateReport(model, version, verdict) {
 function linesOf({ gate, results }, version) {
   return (gate?.definition.checks ?? []).map((check) => {
     const name = check.metric ?? check.name ?? check.kind;
-    const result = results.findLast((each) => each.version === version && each.check === name);
+    const result = results.findLast(
+      (each) => each.version === version && each.check === name && !each.policy,
+    );
     return { check, name, result };
   });
 }
 
 /**
- * The results that the report leaves out: replaced ones, a twin's, and those of checks that are gone.
+ * The results that the report leaves out: replaced ones, a twin's, a policy's, and those of checks that are gone.
  * @param {Model} model
  * @param {number} version
  * @param {Verdict} verdict
@@ -98,7 +100,7 @@ export function resultsCard(model, version, verdict, moves) {
   return (
     results.length > 0 &&
     card(
-      `Earlier results of v${version}`,
+      `${results.some(({ policy }) => policy) ? "Other" : "Earlier"} results of v${version}`,
       failures > 0 ? badge("warn", plural(failures, "failure")) : plural(results.length, "result"),
       table(results, [
         [
@@ -108,7 +110,7 @@ export function resultsCard(model, version, verdict, moves) {
             h("div", { class: "muted" }, `${result.author}, of ${result.team}`),
           ],
         ],
-        ["Check", (result) => code(result.check)],
+        ["Check", ({ check, policy }) => [code(check), policy && muted(` of policy ${policy}`)]],
         [
           "Result",
           (result) => [
@@ -130,11 +132,14 @@ export function resultsCard(model, version, verdict, moves) {
 }
 
 /**
- * @param {{check: string, recorded_at: string}[]} results
+ * @param {{check: string, policy?: string, recorded_at: string}[]} results
  * @param {GateResult} one
  */
 const isAmong = (results, one) =>
-  results.some(({ check, recorded_at }) => check === one.check && recorded_at === one.recorded_at);
+  results.some(
+    ({ check, policy, recorded_at }) =>
+      check === one.check && policy === one.policy && recorded_at === one.recorded_at,
+  );
 
 /** @param {GateResult} result */
 export const judgedBy = (result) =>
@@ -161,7 +166,7 @@ function standing({ check, name, result }, verdict) {
   if (!result.passed) {
     return badge("bad", "failed");
   }
-  const counts = verdict.passed.some((passed) => passed.check === name);
+  const counts = verdict.passed.some((passed) => passed.check === name && !passed.policy);
   return counts ? badge("good", "passed") : badge("warn", "no longer counts");
 }
 

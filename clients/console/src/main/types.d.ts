@@ -104,6 +104,7 @@ export interface Chart {
 export interface GateResult {
   version: number;
   check: string;
+  policy?: string;
   passed: boolean;
   author: string;
   evidence: string;
@@ -180,7 +181,7 @@ export interface Move {
   author: string;
   reason?: string;
   forced: boolean;
-  approvals: { check: string; recorded_at: string }[];
+  approvals: { check: string; policy?: string; recorded_at: string }[];
 }
 
 export interface Rehearsal {

@@ -311,6 +311,7 @@ paths:
                 name: {type: string}
                 team: {type: string}
                 roles: {type: array, items: {$ref: '#/components/schemas/Role'}}
+                expires: {$ref: '#/components/schemas/Duration', description: 'How long it works. Default: until it is revoked.'}
       responses:
         '200':
           description: The secret, which is shown only here.
@@ -346,6 +347,7 @@ paths:
                         created_by: {type: string}
                         created_at: {$ref: '#/components/schemas/Time'}
                         revoked_at: {$ref: '#/components/schemas/TimeOrNull'}
+                        expires_at: {$ref: '#/components/schemas/TimeOrNull'}
   /v1/tokens/{name}/revoke:
     post:
       operationId: revokeToken

@@ -39,7 +39,7 @@ paths:
     get:
       operationId: getCatalog
       tags: [Definitions]
-      summary: List tables, views and gates
+      summary: List tables, views, gates and policies
       responses:
         '200':
           description: Everything that is defined.
@@ -47,11 +47,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [tables, views, gates]
+                required: [tables, views, gates, policies]
                 properties:
                   tables: {type: array, items: {$ref: '#/components/schemas/Table'}}
                   views: {type: array, items: {$ref: '#/components/schemas/View'}}
                   gates: {type: array, items: {$ref: '#/components/schemas/Gate'}}
+                  policies: {type: array, items: {$ref: '#/components/schemas/Policy'}}
   /v1/tables/{target}:
     get:
       operationId: getTable

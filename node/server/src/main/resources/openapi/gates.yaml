@@ -122,6 +122,20 @@ components:
             callers: {type: array, items: {type: string}}
         version: {type: integer}
         changed_at: {$ref: '#/components/schemas/Time'}
+    Policy:
+      type: object
+      required: [definition, version, changed_at]
+      properties:
+        definition:
+          type: object
+          description: Its other keys are those of a gate. A retired policy has no checks.
+          required: [name, checks]
+          properties:
+            name: {type: string}
+            checks: {type: array, items: {$ref: '#/components/schemas/Check'}}
+          additionalProperties: true
+        version: {type: integer}
+        changed_at: {$ref: '#/components/schemas/Time'}
     Check:
       type: object
       description: Its other keys are the limits in the gate's definition.
@@ -136,6 +150,7 @@ components:
         version: {type: integer}
         digest: {type: string}
         check: {type: string}
+        policy: {type: string, description: Whose check it is. Absent for the model's own gate.}
         gate_version: {type: integer}
         champion: {type: integer, description: 'The version it was compared with, or 0.'}
         passed: {type: boolean}

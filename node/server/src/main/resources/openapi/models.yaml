@@ -327,7 +327,7 @@ components:
           items:
             type: object
             required: [check, author, recorded_at]
-            properties: {check: {type: string}, author: {type: string}, recorded_at: {$ref: '#/components/schemas/Time'}}
+            properties: {check: {type: string}, policy: {type: string}, author: {type: string}, recorded_at: {$ref: '#/components/schemas/Time'}}
         results: {type: array, items: {$ref: '#/components/schemas/GateResult'}, description: 'In a history: what a promotion relied on.'}
         earlier_failures: {type: array, items: {$ref: '#/components/schemas/GateResult'}, description: 'In a history: what had failed before it.'}
     RollbackReadiness:

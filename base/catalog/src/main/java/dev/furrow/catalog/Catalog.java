@@ -6,6 +6,7 @@ import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
+import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
@@ -61,6 +62,7 @@ public final class Catalog {
   final Index<FeatureRef, Feature> features;
   final Index<String, Model> models;
   final Index<String, Gate> gates;
+  final Index<String, Policy> policies;
   final Index<String, Token> tokens;
   final AuditLog audit;
   private final @Nullable NightlyRun nightlyRun;
@@ -81,6 +83,7 @@ public final class Catalog {
     features = new Index<>();
     models = new Index<>();
     gates = new Index<>();
+    policies = new Index<>();
     tokens = new Index<>();
     audit = AuditLog.EMPTY;
     nightlyRun = null;
@@ -102,6 +105,7 @@ public final class Catalog {
     features = draft.features.finish();
     models = draft.models.finish();
     gates = draft.gates.finish();
+    policies = draft.policies.finish();
     tokens = draft.tokens.finish();
     this.audit = audit;
     nightlyRun = draft.nightlyRun;
@@ -136,6 +140,7 @@ public final class Catalog {
     loads().forEach(load -> all.add(new Change.PutLoad(load)));
     gaps().forEach(gap -> all.add(new Change.PutGap(gap)));
     gates().forEach(gate -> all.add(new Change.PutGate(gate)));
+    policies().forEach(policy -> all.add(new Change.PutPolicy(policy)));
     for (Model model : models()) {
       model.versions().forEach(version -> all.add(new Change.AddModelVersion(version)));
       model.moves().forEach(move -> all.add(new Change.AddAliasMove(move)));
@@ -429,6 +434,25 @@ public final class Catalog {
     return gates.get(model);
   }
 
+  /** Retired ones too. */
+  public List<Policy> policies() {
+    return policies.values();
+  }
+
+  public @Nullable Policy findPolicy(String name) {
+    return policies.get(name);
+  }
+
+  /**
+   * All that the model's versions must pass: its own gate, if it has one, and then the policies.
+   */
+  public List<Gate> gatesOf(Model model) {
+    return Stream.concat(
+            Stream.ofNullable(findGate(model.name())),
+            policies().stream().filter(Policy::inForce).map(policy -> policy.asGateOf(model)))
+        .toList();
+  }
+
   /** Revoked ones too. */
   public List<Token> tokens() {
     return tokens.values();
@@ -438,10 +462,10 @@ public final class Catalog {
     return tokens().stream().filter(token -> token.name().equals(name)).findAny().orElse(null);
   }
 
-  /** Whoever holds the token with this {@link Token#hashOf hash}, unless it is revoked. */
-  public @Nullable Actor authenticate(String hash) {
+  /** Whoever holds the token with this {@link Token#hashOf hash}, unless revoked or expired. */
+  public @Nullable Actor authenticate(String hash, long time) {
     Token token = tokens.get(hash);
-    return token != null && token.active() ? token.actor() : null;
+    return token != null && token.worksAt(time) ? token.actor() : null;
   }
 
   /** Throws FORBIDDEN if a restore {@link Restores#doubts doubts} the token with this hash. */

@@ -4,6 +4,7 @@ import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
@@ -57,6 +58,7 @@ final class CatalogDraft {
   final Index.Draft<FeatureRef, Feature> features;
   final Index.Draft<String, Model> models;
   final Index.Draft<String, Gate> gates;
+  final Index.Draft<String, Policy> policies;
   final Index.Draft<String, Token> tokens;
   final CatalogSize.Draft size;
 
@@ -82,6 +84,7 @@ final class CatalogDraft {
     features = base.features.edit();
     models = base.models.edit();
     gates = base.gates.edit();
+    policies = base.policies.edit();
     tokens = base.tokens.edit();
     size = new CatalogSize.Draft(base.size());
   }
@@ -104,6 +107,7 @@ final class CatalogDraft {
       case Change.PutLoad(var load) -> put(load);
       case Change.PutGap(var gap) -> put(gap);
       case Change.PutGate(var gate) -> gates.put(gate.definition().model(), gate);
+      case Change.PutPolicy(var policy) -> policies.put(policy.definition().name(), policy);
       case Change.AddModelVersion(var added) -> model(added.spec().name()).versions().add(added);
       case Change.AddAliasMove(var move) -> model(move.model()).moves().add(move);
       case Change.AddGateResult(var result) -> model(result.model()).results().add(result);

@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.ModelVersion;
@@ -41,6 +42,8 @@ public sealed interface Change {
   record PutGap(Gap gap) implements Change {}
 
   record PutGate(Gate gate) implements Change {}
+
+  record PutPolicy(Policy policy) implements Change {}
 
   record AddModelVersion(ModelVersion version) implements Change {}
 

@@ -9,7 +9,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "catalog",
-    description = "List the sources, views and gates, or the features of one view.",
+    description = "List the sources, views, gates and policies, or the features of one view.",
     footer = {"  furrow catalog", "  furrow catalog spend@v1"})
 final class CatalogCommand extends Subcommand implements Runnable {
   @Parameters(arity = "0..1", paramLabel = "VIEW@vN", description = "Show this view's definition.")
@@ -33,6 +33,11 @@ final class CatalogCommand extends Subcommand implements Runnable {
                     .toList(),
             "views", catalog.path("views").valueStream().map(CatalogCommand::view).toList(),
             "gates", catalog.path("gates").valueStream().map(CatalogCommand::gate).toList());
+    if (!catalog.path("policies").isEmpty()) {
+      shown
+          .putArray("policies")
+          .addAll(catalog.path("policies").valueStream().map(CatalogCommand::gate).toList());
+    }
     output().result(catalog, Layout.of(shown));
   }
 
@@ -76,10 +81,16 @@ final class CatalogCommand extends Subcommand implements Runnable {
   private static JsonNode gate(JsonNode gate) {
     JsonNode definition = gate.path("definition");
     return object(
-        "model", definition.get("model"),
-        "team", definition.get("team"),
-        "version", gate.get("version"),
-        "checks", definition.path("checks").valueStream().map(CatalogCommand::checkName).toList());
+        "name",
+        definition.get("name"),
+        "model",
+        definition.get("model"),
+        "team",
+        definition.get("team"),
+        "version",
+        gate.get("version"),
+        "checks",
+        definition.path("checks").valueStream().map(CatalogCommand::checkName).toList());
   }
 
   private static String checkName(JsonNode check) {

@@ -118,10 +118,7 @@ final class GateCommand extends Subcommand {
     String evidence = result.path("evidence").asString().replace("; ", "\n").indent(8);
     return "%s  %s%s\n%s"
         .formatted(
-            result.path("passed").asBoolean() ? "pass" : "FAIL",
-            result.path("check").asString(),
-            origin,
-            evidence)
+            result.path("passed").asBoolean() ? "pass" : "FAIL", title(result), origin, evidence)
         .stripTrailing();
   }
 
@@ -157,6 +154,11 @@ final class GateCommand extends Subcommand {
     }
     lines.add(verdict(standing, model + " v" + version));
     output().result(standing, String.join("\n", lines));
+  }
+
+  static String title(JsonNode result) {
+    String policy = result.has("policy") ? " of policy " + result.get("policy").asString() : "";
+    return result.path("check").asString() + policy;
   }
 
   /** For example {@code (min 0.7, max_drop 0.01)}, or nothing. */

@@ -89,7 +89,7 @@ final class ModelCommand extends Subcommand {
             result ->
                 result
                     .asObject()
-                    .put("check", result.path("check").asString() + GateCommand.limits(result))
+                    .put("check", GateCommand.title(result) + GateCommand.limits(result))
                     .retain("version", "check", "passed", "author", "evidence", "recorded_at"));
     output().result(model, Layout.of(shown));
   }
@@ -107,7 +107,7 @@ final class ModelCommand extends Subcommand {
               .valueStream()
               .map(
                   failure ->
-                      failure.path("check").asString() + " by " + failure.path("author").asString())
+                      GateCommand.title(failure) + " by " + failure.path("author").asString())
               .toList();
       move.asObject().remove("results");
       move.asObject().set("earlier_failures", Json.MAPPER.valueToTree(failures));

@@ -2,6 +2,7 @@ package dev.furrow.cli;
 
 import static dev.furrow.client.Request.escape;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,7 +14,7 @@ import tools.jackson.databind.JsonNode;
     name = "tokens",
     description = "List, create and revoke access tokens.",
     footer = {
-      "  furrow tokens create checkout --team cards --roles scorer,reader",
+      "  furrow tokens create checkout --team cards --roles scorer,reader --expires 90d",
       "  furrow tokens revoke checkout"
     })
 final class TokensCommand extends Subcommand implements Runnable {
@@ -43,9 +44,17 @@ final class TokensCommand extends Subcommand implements Runnable {
               split = ",",
               paramLabel = "ROLE",
               description = "reader, scorer, writer, model_owner, approver or administrator.")
-          List<String> roles) {
+          List<String> roles,
+      @Option(
+              names = "--expires",
+              paramLabel = "DURATION",
+              description = "How long it works, such as 90d. Default: until it is revoked.")
+          @Nullable Duration expires) {
     JsonNode answer =
-        client().post("/v1/tokens", object("name", name, "team", team, "roles", roles));
+        client()
+            .post(
+                "/v1/tokens",
+                object("name", name, "team", team, "roles", roles, "expires", expires));
     output().result(answer, answer.path("token").asString());
   }
 

@@ -5,16 +5,21 @@ import dev.furrow.catalog.Names;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Who may give a command at all, and the life of tokens. */
 final class AccessRules {
+  private static final Duration LONGEST_LIFE = Duration.ofDays(3_650);
+
   private AccessRules() {}
 
   static void admit(Decision decision, Command command) {
@@ -33,9 +38,9 @@ final class AccessRules {
     }
     // The node that took the request may not have heard of a revocation yet.
     Token token = decision.catalog.findToken(actor.name());
-    if (token == null || !token.active() || !token.actor().equals(actor)) {
+    if (token == null || !token.worksAt(decision.time) || !token.actor().equals(actor)) {
       throw new FurrowException(
-          ErrorCode.UNAUTHENTICATED, "token " + actor.name() + " is revoked or unknown");
+          ErrorCode.UNAUTHENTICATED, "token " + actor.name() + " is expired, revoked or unknown");
     }
   }
 
@@ -58,18 +63,35 @@ final class AccessRules {
     if (decision.catalog.tokens().stream().anyMatch(token -> token.hash().equals(command.hash()))) {
       throw FurrowException.refused("another token has the same secret");
     }
-    issue(decision, holder, command.hash());
+    issue(decision, holder, command.hash(), expiry(decision, command.expires()));
     return decision.done();
   }
 
+  private static long expiry(Decision decision, @Nullable Duration life) {
+    if (life == null) {
+      return Times.NEVER;
+    }
+    if (!life.isPositive() || life.compareTo(LONGEST_LIFE) > 0) {
+      throw FurrowException.badInput(
+          "expires must be over zero and at most %s; leave it out for a token that lasts"
+              .formatted(Durations.format(LONGEST_LIFE)));
+    }
+    return decision.time + Times.of(life);
+  }
+
   static void issue(Decision decision, Actor holder, String hash) {
-    decision.change(
-        new Change.PutToken(
-            new Token(holder, hash, decision.actor.name(), decision.time, Times.NEVER)));
+    issue(decision, holder, hash, Times.NEVER);
+  }
+
+  private static void issue(Decision decision, Actor holder, String hash, long expiresAt) {
+    Token token =
+        new Token(holder, hash, decision.actor.name(), decision.time, Times.NEVER, expiresAt);
+    decision.change(new Change.PutToken(token));
+    String until = token.expires() ? ", until " + Times.format(expiresAt) : "";
     decision.audit(
         "create_token",
         holder.name(),
-        "team %s, roles %s".formatted(holder.team(), keys(holder.roles())),
+        "team %s, roles %s%s".formatted(holder.team(), keys(holder.roles()), until),
         null);
   }
 
@@ -84,12 +106,13 @@ final class AccessRules {
     }
     boolean administratorRemains =
         decision.catalog.tokens().stream()
-            .filter(other -> !decision.catalog.restores().doubts(other))
+            .filter(other -> !decision.catalog.restores().doubts(other) && !other.expires())
             .anyMatch(
                 other -> other.active() && other.actor().administrator() && !other.equals(token));
     if (!administratorRemains) {
       throw FurrowException.refused(
-          token.name() + " is the last administrator's token; create another first");
+          token.name()
+              + " is the last administrator's token; create another first, which does not expire");
     }
     decision.change(new Change.PutToken(token.revoked(decision.time)));
     decision.audit("revoke_token", token.name(), "", command.reason());

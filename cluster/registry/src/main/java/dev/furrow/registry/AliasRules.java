@@ -84,7 +84,7 @@ final class AliasRules {
       warnings.addAll(earlierFailures(model, version, decision.time));
     }
     if (decision.since(Level.V0_3)) {
-      warnings.addAll(verdict.ownersWord(model, version.version()));
+      warnings.addAll(verdict.ownersWord(model));
     }
     return new Result.Moved(
         version.version(),

@@ -1,15 +1,20 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.ViewDefinition;
+import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.GateDefinition;
+import dev.furrow.catalog.gates.PolicyDefinition;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Level;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Applies a set of definitions: all of them, or none with every problem named. */
 final class ApplyRules {
@@ -26,6 +31,11 @@ final class ApplyRules {
       String change = GateRules.define(decision, gate, names);
       plan.record("gate " + gate.model(), change == null ? List.of() : List.of(change));
     }
+    for (PolicyDefinition policy : definitions.policies()) {
+      plan.record(
+          "policy " + policy.name(),
+          Stream.ofNullable(GateRules.define(decision, policy)).toList());
+    }
     List<String> changes = plan.finish();
     Catalog after = decision.catalog.with(decision.changes());
     if (decision.since(Level.V0_2_LATE)) {
@@ -39,21 +49,24 @@ final class ApplyRules {
     return new Result.Applied(decision.time, changes, backfilling);
   }
 
-  /** Only of the gates that change, since a folder may hold other teams' files. */
+  /** Only of the gates and policies that change, since a folder may hold other teams' files. */
   private static void requireKnownNames(Decision decision, Definitions definitions, Catalog after) {
-    List<String> problems = new ArrayList<>();
-    Forbiddance names = new Forbiddance(after);
-    for (GateDefinition gate : definitions.gates()) {
-      if (!Objects.equals(decision.catalog.findGate(gate.model()), after.findGate(gate.model()))) {
-        names
-            .unmatched(gate)
-            .forEach(
-                name ->
-                    problems.add(
-                        definitions.locate(
-                            "gate " + gate.model(), Forbiddance.matchesNothing(name))));
+    Map<String, List<Check>> changed = new LinkedHashMap<>();
+    for (Change change : decision.changes()) {
+      if (change instanceof Change.PutGate(var gate)) {
+        changed.put("gate " + gate.definition().model(), gate.definition().checks());
+      } else if (change instanceof Change.PutPolicy(var policy)) {
+        changed.put("policy " + policy.definition().name(), policy.definition().checks());
       }
     }
+    List<String> problems = new ArrayList<>();
+    Forbiddance names = new Forbiddance(after);
+    changed.forEach(
+        (subject, checks) -> {
+          for (String name : names.unmatched(checks)) {
+            problems.add(definitions.locate(subject, Forbiddance.matchesNothing(name)));
+          }
+        });
     Decision.failFor(ErrorCode.BAD_INPUT, "nothing was applied", problems);
   }
 }

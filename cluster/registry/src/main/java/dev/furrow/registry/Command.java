@@ -391,8 +391,25 @@ public sealed interface Command {
    * @param champion the version that it compared with, or {@link Alias#NONE}
    */
   record RecordGateRun(
-      String model, int version, int gateVersion, int champion, List<Finding> findings)
+      String model,
+      int version,
+      int gateVersion,
+      int champion,
+      List<Finding> findings,
+      List<OfPolicy> policies)
       implements Command {
+    public RecordGateRun {
+      policies = policies == null ? List.of() : policies;
+    }
+
+    public RecordGateRun(
+        String model, int version, int gateVersion, int champion, List<Finding> findings) {
+      this(model, version, gateVersion, champion, findings, List.of());
+    }
+
+    /** What the same run found for one version of a policy. */
+    public record OfPolicy(String name, int version, List<Finding> findings) {}
+
     /** The verdict on one {@link Check.Measured} check, with the parts of a {@code GateResult}. */
     public record Finding(
         String check,
@@ -461,7 +478,13 @@ public sealed interface Command {
       implements Command {}
 
   /** The caller makes the secret, and only its {@link Token#hashOf hash} gets here. */
-  record CreateToken(String name, String team, List<Role> roles, String hash) implements Command {}
+  record CreateToken(
+      String name, String team, List<Role> roles, String hash, @Nullable Duration expires)
+      implements Command {
+    public CreateToken(String name, String team, List<Role> roles, String hash) {
+      this(name, team, roles, hash, null);
+    }
+  }
 
   record RevokeToken(String name, @Nullable String reason) implements Command {}
 }

@@ -3,7 +3,6 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.gates.Check;
-import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
@@ -64,8 +63,12 @@ final class Forbiddance {
     return breaches;
   }
 
-  List<String> unmatched(GateDefinition gate) {
-    return gate.check("forbidden") instanceof Check.Forbidden check ? unmatched(check) : List.of();
+  List<String> unmatched(List<Check> checks) {
+    return checks.stream()
+        .flatMap(
+            check ->
+                check instanceof Check.Forbidden names ? unmatched(names).stream() : Stream.empty())
+        .toList();
   }
 
   List<String> unmatched(Check.Forbidden check) {

@@ -9,6 +9,8 @@ import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.gates.Policy;
+import dev.furrow.catalog.gates.PolicyDefinition;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
@@ -36,8 +38,8 @@ final class GateRules {
       Model model = decision.catalog.findModel(declared.model());
       decision.actor.require(
           Role.MODEL_OWNER, model == null ? declared.team() : model.team(), subject);
-      decision.change(new Change.PutGate(new Gate(declared, 1, decision.time)));
-      return "created with the checks " + names(declared);
+      decision.change(new Change.PutGate(new Gate(declared, 1, decision.time, null)));
+      return "created with the checks " + names(declared.checks());
     }
     GateDefinition old = before.definition();
     if (old.equals(declared)) {
@@ -45,7 +47,8 @@ final class GateRules {
     }
     decision.actor.require(Role.MODEL_OWNER, old.team(), subject);
     if (old.ofTeam(declared.team()).equals(declared)) {
-      decision.change(new Change.PutGate(new Gate(declared, before.version(), decision.time)));
+      decision.change(
+          new Change.PutGate(new Gate(declared, before.version(), decision.time, null)));
       return "team changed to " + declared.team();
     }
     List<String> weakenings = weakenings(decision, old, declared, names);
@@ -54,13 +57,31 @@ final class GateRules {
           ErrorCode.FORBIDDEN, "only an administrator can weaken " + subject, weakenings);
     }
     int version = before.version() + 1;
-    decision.change(new Change.PutGate(new Gate(declared, version, decision.time)));
+    decision.change(new Change.PutGate(new Gate(declared, version, decision.time, null)));
     return "version %d of team %s with the checks %s, which voids earlier results%s"
         .formatted(
             version,
             declared.team(),
-            names(declared),
+            names(declared.checks()),
             weakenings.isEmpty() ? "" : "; weakened: " + String.join(", ", weakenings));
+  }
+
+  /** The same for a policy. */
+  static @Nullable String define(Decision decision, PolicyDefinition declared) {
+    Policy before = decision.catalog.findPolicy(declared.name());
+    if (before != null && before.definition().equals(declared)) {
+      return null;
+    }
+    decision.actor.require(Role.ADMINISTRATOR);
+    Policy policy = new Policy(declared, before == null ? 1 : before.version() + 1, decision.time);
+    decision.change(new Change.PutPolicy(policy));
+    if (!policy.inForce()) {
+      return "retired";
+    }
+    return before == null
+        ? "created with the checks " + names(declared.checks())
+        : "version %d with the checks %s, which voids earlier results"
+            .formatted(policy.version(), names(declared.checks()));
   }
 
   private static List<String> weakenings(
@@ -102,19 +123,49 @@ final class GateRules {
                 && model.team().equals(recorded.by())));
   }
 
+  /** One word counts for the model's gate and for each policy that takes it from this actor. */
   static Result record(Decision decision, Command.RecordResult command) {
-    Actor actor = decision.actor;
-    actor.require(Role.APPROVER);
+    decision.actor.require(Role.APPROVER);
     Model model = decision.catalog.model(command.model());
     ModelVersion version = model.version(command.version());
-    Gate gate = gateOf(decision.catalog, model);
-    if (!(checkOf(gate, command.check()) instanceof Check.Recorded check)) {
-      throw FurrowException.refused(
+    List<Gate> gates = gatesOf(decision.catalog, model);
+    var finding =
+        new Command.RecordGateRun.Finding(
+            command.check(),
+            command.passed(),
+            command.evidence(),
+            Map.of(),
+            List.of(),
+            null,
+            Map.of());
+    int champion = model.alias(Alias.CHAMPION).version();
+    List<GateResult> results = new ArrayList<>();
+    List<FurrowException> refusals = new ArrayList<>();
+    for (Gate gate : gates) {
+      if (gate.definition().check(command.check()) instanceof Check check) {
+        if (refusalToRecord(decision, model, version, check) instanceof FurrowException refusal) {
+          refusals.add(refusal);
+        } else {
+          results.addAll(save(decision, gate, version, champion, List.of(finding)));
+        }
+      }
+    }
+    if (results.isEmpty()) {
+      throw refusals.isEmpty() ? noSuchCheck(gates, command.check()) : refusals.getFirst();
+    }
+    return new Result.Recorded(decision.time, results);
+  }
+
+  private static @Nullable FurrowException refusalToRecord(
+      Decision decision, Model model, ModelVersion version, Check named) {
+    Actor actor = decision.actor;
+    if (!(named instanceof Check.Recorded check)) {
+      return FurrowException.refused(
           "the cluster runs the check %s itself, so it can't be recorded by hand; use `furrow gate run %s %d`"
-              .formatted(command.check(), model.name(), version.version()));
+              .formatted(named.name(), model.name(), version.version()));
     }
     if (check.by() != null && !check.by().equals(actor.team())) {
-      throw actor.forbidden(
+      return actor.forbidden(
           "is of team %s, and only team %s records %s"
               .formatted(actor.team(), check.by(), check.name()));
     }
@@ -124,20 +175,11 @@ final class GateRules {
             ? new GateHistory(model).isAuthor(actor.name(), version.version())
             : actor.name().equals(version.author());
     if (author && (check.by() != null || !actor.administrator())) {
-      throw actor.forbidden(
+      return actor.forbidden(
           "registered this version or one just like it, and %s must come from someone other than its author"
               .formatted(check.name()));
     }
-    var finding =
-        new Command.RecordGateRun.Finding(
-            check.name(),
-            command.passed(),
-            command.evidence(),
-            Map.of(),
-            List.of(),
-            null,
-            Map.of());
-    return save(decision, gate, version, model.alias(Alias.CHAMPION).version(), List.of(finding));
+    return null;
   }
 
   static Result record(Decision decision, Command.RecordGateRun run) {
@@ -145,26 +187,44 @@ final class GateRules {
         decision.actor.has(Role.APPROVER)
             ? decision.catalog.model(run.model())
             : ModelRules.owned(decision, run.model());
-    Gate gate = gateOf(decision.catalog, model);
-    String runBy = gate.definition().runBy();
-    String team = decision.actor.team();
-    // A third team's pass does not count either, but its failure does.
-    if (runBy != null && !runBy.equals(team) && model.team().equals(team)) {
-      throw decision.actor.forbidden(
-          "is of team %s, and team %s runs the gate of %s".formatted(team, runBy, model.name()));
+    Gate own = gatesOf(decision.catalog, model).getFirst();
+    List<Gate> gates = GateRunners.gatesFor(decision.catalog, model, decision.actor);
+    ModelVersion version = model.version(run.version());
+    if (own.version() != run.gateVersion()) {
+      throw changedMeanwhile("the gate");
     }
-    if (gate.version() != run.gateVersion()) {
-      throw FurrowException.refused("the gate changed while its checks ran; run them again");
+    List<GateResult> results =
+        new ArrayList<>(saveMeasured(decision, own, version, run.champion(), run.findings()));
+    for (Command.RecordGateRun.OfPolicy part : run.policies()) {
+      Gate gate =
+          gates.stream()
+              .filter(one -> part.name().equals(one.policy()) && part.version() == one.version())
+              .findAny()
+              .orElseThrow(() -> changedMeanwhile("policy " + part.name()));
+      results.addAll(saveMeasured(decision, gate, version, run.champion(), part.findings()));
     }
-    for (Command.RecordGateRun.Finding finding : run.findings()) {
+    return new Result.Recorded(decision.time, results);
+  }
+
+  private static FurrowException changedMeanwhile(String subject) {
+    return FurrowException.refused(subject + " changed while its checks ran; run them again");
+  }
+
+  private static List<GateResult> saveMeasured(
+      Decision decision,
+      Gate gate,
+      ModelVersion version,
+      int champion,
+      List<Command.RecordGateRun.Finding> findings) {
+    for (Command.RecordGateRun.Finding finding : findings) {
       if (checkOf(gate, finding.check()) instanceof Check.Recorded) {
         throw FurrowException.refused(finding.check() + " is recorded by a person, not measured");
       }
     }
-    return save(decision, gate, model.version(run.version()), run.champion(), run.findings());
+    return save(decision, gate, version, champion, findings);
   }
 
-  private static Result save(
+  private static List<GateResult> save(
       Decision decision,
       Gate gate,
       ModelVersion version,
@@ -182,6 +242,7 @@ final class GateRules {
               version.version(),
               version.digest(),
               finding.check(),
+              gate.policy(),
               gate.version(),
               champion,
               finding.passed(),
@@ -202,31 +263,38 @@ final class GateRules {
           model,
           "version %d %s %s"
               .formatted(
-                  version.version(), finding.passed() ? "passed" : "failed", finding.check()),
+                  version.version(),
+                  finding.passed() ? "passed" : "failed",
+                  GateVerdict.title(finding.check(), gate.policy())),
           null);
     }
-    return new Result.Recorded(decision.time, results);
+    return results;
   }
 
-  private static Gate gateOf(Catalog catalog, Model model) {
-    Gate gate = catalog.findGate(model.name());
-    if (gate == null) {
+  private static List<Gate> gatesOf(Catalog catalog, Model model) {
+    if (catalog.findGate(model.name()) == null) {
       throw FurrowException.refused(GateVerdict.noGate(model));
     }
-    return gate;
+    return catalog.gatesOf(model);
   }
 
   private static Check checkOf(Gate gate, String name) {
     Check check = gate.definition().check(name);
     if (check == null) {
-      throw FurrowException.notFound(
-          "the gate of %s has no check '%.140s'; it has %s"
-              .formatted(gate.definition().model(), name, names(gate.definition())));
+      throw noSuchCheck(List.of(gate), name);
     }
     return check;
   }
 
-  private static String names(GateDefinition gate) {
-    return gate.checks().stream().map(Check::name).collect(Collectors.joining(", "));
+  private static FurrowException noSuchCheck(List<Gate> gates, String name) {
+    List<Check> checks =
+        gates.stream().flatMap(gate -> gate.definition().checks().stream()).toList();
+    return FurrowException.notFound(
+        "the gate of %s has no check '%.140s'; it has %s"
+            .formatted(gates.getFirst().definition().model(), name, names(checks)));
+  }
+
+  private static String names(List<Check> checks) {
+    return checks.stream().map(Check::name).distinct().collect(Collectors.joining(", "));
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a model version stands with its gate.
+ * How a model version stands with its gate and the policies.
  *
  * @param objections why it does not pass, each with what to do; empty if it passes
  * @param passed the results that count in its favour
@@ -27,19 +27,31 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
 
   static GateVerdict of(Catalog catalog, ModelVersion version, long time, Level level) {
     Model model = catalog.model(version.spec().name());
-    Gate gate = catalog.findGate(model.name());
-    if (gate == null) {
-      return new GateVerdict(List.of(noGate(model)), List.of());
-    }
     List<String> objections = new ArrayList<>();
     List<GateResult> passed = new ArrayList<>();
-    StandingFailures failures = new StandingFailures(model, version.version(), level);
+    if (catalog.findGate(model.name()) == null) {
+      objections.add(noGate(model));
+    }
+    for (Gate gate : catalog.gatesOf(model)) {
+      GateVerdict part = of(catalog, gate, version, time, level);
+      part.objections().forEach(objection -> objections.add(under(gate, objection)));
+      passed.addAll(part.passed());
+    }
+    return new GateVerdict(List.copyOf(objections), List.copyOf(passed));
+  }
+
+  private static GateVerdict of(
+      Catalog catalog, Gate gate, ModelVersion version, long time, Level level) {
+    Model model = catalog.model(version.spec().name());
+    List<String> objections = new ArrayList<>();
+    List<GateResult> passed = new ArrayList<>();
+    StandingFailures failures = new StandingFailures(model, gate, version.version(), level);
     for (Check check : gate.definition().checks()) {
       if (check instanceof Check.Forbidden forbidden) {
         objections.addAll(Forbiddance.objections(catalog, forbidden, version.spec(), level));
         continue;
       }
-      GateResult result = model.result(version.version(), check.name());
+      GateResult result = model.result(version.version(), gate, check.name());
       String flaw = result == null ? "has no result" : flaw(result, check, gate, model, time);
       if (flaw != null) {
         objections.add(
@@ -54,6 +66,7 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
     }
     boolean hasChampion = model.alias(Alias.CHAMPION).version() != Alias.NONE;
     if (level.isAtLeast(Level.V0_3)
+        && gate.policy() == null
         && gate.definition().checks().stream().noneMatch(check -> check.screens(hasChampion))) {
       objections.add(
           "the gate has no check whose result could stop a bad model (add a recorded check, or a limit such as `auc: {min: 0.7}`)");
@@ -61,12 +74,23 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
     return new GateVerdict(List.copyOf(objections), List.copyOf(passed));
   }
 
+  private static String under(Gate gate, String finding) {
+    return gate.policy() == null ? finding : "policy %s: %s".formatted(gate.policy(), finding);
+  }
+
+  static String title(String check, @Nullable String policy) {
+    return policy == null ? check : check + " of policy " + policy;
+  }
+
   /** Nobody can check a holdout's labels, so it matters whose word a pass is. */
-  List<String> ownersWord(Model model, int version) {
-    StandingFailures judge = new StandingFailures(model, version, Level.NEWEST);
+  List<String> ownersWord(Model model) {
+
     List<GateResult> own =
         passed.stream()
-            .filter(result -> result.limits() != null && !judge.isIndependent(result))
+            .filter(
+                result ->
+                    result.limits() != null
+                        && !StandingFailures.isIndependent(model, result, Level.NEWEST))
             .toList();
     if (own.isEmpty()
         || (own.size() < passed.size()
@@ -75,21 +99,33 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
     }
     return List.of(
         "only its own team vouches for %s (set the gate's `run_by` to have another team measure it)"
-            .formatted(String.join(", ", own.stream().map(GateResult::check).toList())));
+            .formatted(
+                String.join(
+                    ", ",
+                    own.stream().map(result -> title(result.check(), result.policy())).toList())));
   }
 
   /** What was found wrong with a version, unlike results that are only missing or old. */
   static List<String> findingsAgainst(Catalog catalog, ModelVersion version, Level level) {
+    return catalog.gatesOf(catalog.model(version.spec().name())).stream()
+        .flatMap(
+            gate ->
+                findingsAgainst(catalog, gate, version, level).stream()
+                    .map(finding -> under(gate, finding)))
+        .toList();
+  }
+
+  private static List<String> findingsAgainst(
+      Catalog catalog, Gate gate, ModelVersion version, Level level) {
     Model model = catalog.model(version.spec().name());
-    Gate gate = catalog.findGate(model.name());
     List<String> findings = new ArrayList<>();
-    StandingFailures failures = new StandingFailures(model, version.version(), level);
-    for (Check check : gate == null ? List.<Check>of() : gate.definition().checks()) {
+    StandingFailures failures = new StandingFailures(model, gate, version.version(), level);
+    for (Check check : gate.definition().checks()) {
       if (check instanceof Check.Forbidden forbidden) {
         Forbiddance.breaches(catalog, forbidden, version.spec(), Level.NEWEST)
             .forEach(
                 breach -> findings.add("in version %d, %s".formatted(version.version(), breach)));
-      } else if (model.result(version.version(), check.name()) instanceof GateResult result
+      } else if (model.result(version.version(), gate, check.name()) instanceof GateResult result
           && !result.passed()) {
         findings.add(describe(result));
       } else if (level.isAtLeast(Level.V0_3)

@@ -1,6 +1,7 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.gates.Check;
+import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Which failures, found by other teams than a model's, stand against one of its versions. */
 final class StandingFailures {
   private final Model model;
+  private final Gate gate;
   private final Set<Integer> twins;
   private final Level level;
 
-  StandingFailures(Model model, int version, Level level) {
+  StandingFailures(Model model, Gate gate, int version, Level level) {
+    this.gate = gate;
     this.model = model;
     this.twins = new GateHistory(model).twinsOf(version);
     this.level = level;
@@ -39,7 +42,7 @@ final class StandingFailures {
   }
 
   /** Whether a result is the word of someone other than whoever then owned the model. */
-  boolean isIndependent(GateResult result) {
+  static boolean isIndependent(Model model, GateResult result, Level level) {
     ModelVersion judged = model.version(result.version());
     boolean ofItsTeam = result.team().equals(judged.spec().team());
     boolean byItsAuthor = result.author().equals(judged.author());
@@ -47,10 +50,11 @@ final class StandingFailures {
       return !ofItsTeam && !byItsAuthor;
     }
     // An author of another team is an administrator who acts for the owner.
-    return !result.team().equals(ownerAt(result.recordedAt())) && (ofItsTeam || !byItsAuthor);
+    return !result.team().equals(ownerAt(model, result.recordedAt()))
+        && (ofItsTeam || !byItsAuthor);
   }
 
-  private String ownerAt(long time) {
+  private static String ownerAt(Model model, long time) {
     return model.versions().reversed().stream()
         .filter(version -> version.registeredAt() <= time)
         .findFirst()
@@ -62,14 +66,14 @@ final class StandingFailures {
   private @Nullable GateResult newest(Check check, Predicate<GateResult> concerns) {
     List<GateResult> results =
         model.results().reversed().stream()
-            .filter(result -> result.check().equals(check.name()))
+            .filter(result -> result.isOf(gate, check.name()))
             .toList();
     List<GateResult> passes =
         results.stream()
             .filter(result -> result.passed() && twins.contains(result.version()))
             .toList();
     return results.stream()
-        .filter(result -> !result.passed() && isIndependent(result))
+        .filter(result -> !result.passed() && isIndependent(model, result, level))
         .filter(failure -> !drewOnNothing(failure, check) && concerns.test(failure))
         .filter(failure -> passes.stream().noneMatch(pass -> answers(pass, failure)))
         .findFirst()

@@ -16,9 +16,11 @@ import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -101,10 +103,10 @@ class AccessTest {
   @Test
   void aRevokedTokenChangesNothingAndKeepsItsName() {
     Actor owner = cluster.token("ann", "cards", Role.MODEL_OWNER);
-    assertThat(cluster.catalog().authenticate(Token.hashOf("ann"))).isEqualTo(owner);
+    assertThat(cluster.catalog().authenticate(Token.hashOf("ann"), cluster.now())).isEqualTo(owner);
     cluster.run(new Command.RevokeToken("ann", "left"));
 
-    assertThat(cluster.catalog().authenticate(Token.hashOf("ann"))).isNull();
+    assertThat(cluster.catalog().authenticate(Token.hashOf("ann"), cluster.now())).isNull();
     assertThat(cluster.catalog().audit().getLast())
         .isEqualTo(
             new AuditEntry(cluster.now(), "admin", "admin", "revoke_token", "ann", "", "left"));
@@ -118,6 +120,28 @@ class AccessTest {
     cluster.run(
         cluster.token("ops", "platform", Role.ADMINISTRATOR),
         new Command.RevokeToken("admin", null));
-    assertThat(cluster.catalog().authenticate(Token.hashOf("first"))).isNull();
+    assertThat(cluster.catalog().authenticate(Token.hashOf("first"), cluster.now())).isNull();
+  }
+
+  @Test
+  void aTokenStopsWorkingWhenItExpires() {
+    List<Role> roles = List.of(Role.ADMINISTRATOR);
+    cluster.run(new Command.CreateToken("temp", "ops", roles, "hash", Duration.ofSeconds(2)));
+    long end = cluster.now() + 2 * Times.SECOND;
+    Actor temp = new Actor("temp", "ops", Set.copyOf(roles));
+    assertThat(cluster.catalog().authenticate("hash", end - 1)).isEqualTo(temp);
+    assertThat(cluster.catalog().authenticate("hash", end)).isNull();
+    assertThat(
+            cluster
+                .refused(ErrorCode.REFUSED, temp, new Command.RevokeToken("admin", null))
+                .message())
+        .contains("does not expire");
+
+    cluster.clock = end;
+    cluster.refused(ErrorCode.UNAUTHENTICATED, temp, new Command.RevokeToken("temp", null));
+    cluster.refused(
+        ErrorCode.BAD_INPUT,
+        Harness.ADMIN,
+        new Command.CreateToken("none", "ops", roles, "other", Duration.ZERO));
   }
 }

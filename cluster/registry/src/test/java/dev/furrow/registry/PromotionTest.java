@@ -164,7 +164,7 @@ class PromotionTest {
     cluster.refused(
         ErrorCode.FORBIDDEN, cluster.token("bo", "cards", Role.MODEL_OWNER), passing(1, "review"));
     cluster.run(cluster.token("cy", "cards", Role.APPROVER), passing(1, "review"));
-    assertThat(cluster.catalog().model("risk").result(1, "review").author()).isEqualTo("cy");
+    assertThat(cluster.catalog().model("risk").results().getLast().author()).isEqualTo("cy");
 
     Actor adminOfCards = cluster.token("di", "cards", Role.ADMINISTRATOR);
     cluster.run(adminOfCards, registering(PURCHASES));

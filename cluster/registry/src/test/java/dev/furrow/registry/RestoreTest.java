@@ -174,7 +174,7 @@ class RestoreTest {
   @Test
   void theOnlyAdministratorWhoCanConfirmIsNotRevoked() {
     Registry restored = restore(origin.catalog(), origin.now());
-    Actor founder = restored.catalog().authenticate(CREATE.administratorHash());
+    Actor founder = restored.catalog().authenticate(CREATE.administratorHash(), 0);
     Command revoke = new Command.RevokeToken(founder.name(), null);
 
     assertThat(restored.apply(restored.time(), founder, null, revoke).result())

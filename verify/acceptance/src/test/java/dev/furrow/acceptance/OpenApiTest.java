@@ -53,6 +53,8 @@ class OpenApiTest {
            inputs: {requested: double}, features: {burden: {expr: "requested / (spent + 1.0)"}}}
       gates:
         - {model: risk, team: cards, holdout: {min_entities: 40}, checks: {auc: {min: 0.6}, forbidden: [profile], recorded: [review]}}
+      policies:
+        - {name: floor, holdout: {min_entities: 40}, checks: {ks: {min: 0.1}, recorded: [review]}}
       """;
 
   private static DocumentedApi api;
@@ -324,7 +326,8 @@ class OpenApiTest {
     api.call("POST /v1/restore/confirm", Map.of("reason", "there was none"));
     api.call("POST /v1/time/confirm", Map.of("reason", "the clocks are right"));
     api.call(
-        "POST /v1/tokens", Map.of("name", "spare", "team", "cards", "roles", List.of("reader")));
+        "POST /v1/tokens",
+        Map.of("name", "spare", "team", "cards", "roles", List.of("reader"), "expires", "90d"));
     api.call("POST /v1/tokens/spare/revoke", Map.of("reason", "lost"));
     getAll("/v1/tokens", "/v1/whoami", "/v1/audit?limit=50", "/v1/topology", "/health", "/ready");
     getAll("/metrics", "/openapi.json", "/", "/console/main.js", "/console/frame.css");

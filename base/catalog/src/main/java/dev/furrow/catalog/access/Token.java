@@ -13,7 +13,12 @@ import java.util.Base64;
  * @param hash see {@link #hashOf}
  */
 public record Token(
-    Actor actor, String hash, String createdBy, @Micros long createdAt, @Micros long revokedAt) {
+    Actor actor,
+    String hash,
+    String createdBy,
+    @Micros long createdAt,
+    @Micros long revokedAt,
+    @Micros long expiresAt) {
   /** The name and team of the administrator that a cluster starts with. */
   public static final String FIRST_ADMINISTRATOR = "admin";
 
@@ -44,7 +49,15 @@ public record Token(
     return revokedAt == Times.NEVER;
   }
 
+  public boolean expires() {
+    return expiresAt != Times.NEVER;
+  }
+
+  public boolean worksAt(long time) {
+    return active() && time < expiresAt;
+  }
+
   public Token revoked(long time) {
-    return new Token(actor, hash, createdBy, createdAt, time);
+    return new Token(actor, hash, createdBy, createdAt, time, expiresAt);
   }
 }

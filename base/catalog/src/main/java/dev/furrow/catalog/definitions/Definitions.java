@@ -1,6 +1,8 @@
 package dev.furrow.catalog.definitions;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.gates.GateDefinition;
+import dev.furrow.catalog.gates.PolicyDefinition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -9,19 +11,31 @@ import java.util.TreeMap;
 /**
  * What a set of definition files declares.
  *
+ * @param policies written only if there are any, so that earlier releases' requests keep their
+ *     fingerprints
  * @param locations file and line by subject: a source's name, {@code source.field}, {@code
- *     view@vN}, {@code view@vN:feature} or {@code gate MODEL}
+ *     view@vN}, {@code view@vN:feature}, {@code gate MODEL} or {@code policy NAME}
  */
 public record Definitions(
     List<SourceDefinition> sources,
     List<ViewDefinition> views,
     List<GateDefinition> gates,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PolicyDefinition> policies,
     Map<String, String> locations) {
   public Definitions {
     sources = List.copyOf(sources);
     views = List.copyOf(views);
     gates = List.copyOf(gates);
+    policies = policies == null ? List.of() : List.copyOf(policies);
     locations = Collections.unmodifiableMap(new TreeMap<>(locations));
+  }
+
+  public Definitions(
+      List<SourceDefinition> sources,
+      List<ViewDefinition> views,
+      List<GateDefinition> gates,
+      Map<String, String> locations) {
+    this(sources, views, gates, List.of(), locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

@@ -5,12 +5,14 @@ import dev.furrow.core.Micros;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one check for one model version.
  *
+ * @param policy whose check it is; null for the model's own gate
  * @param champion the champion's version when it was measured, or {@link Alias#NONE}
  * @param evidence what was measured and found, or a link to it
  * @param metrics the numbers behind the verdict
@@ -23,6 +25,7 @@ public record GateResult(
     int version,
     String digest,
     String check,
+    @Nullable String policy,
     int gateVersion,
     int champion,
     boolean passed,
@@ -40,5 +43,9 @@ public record GateResult(
     metrics = Collections.unmodifiableMap(new TreeMap<>(metrics));
     charts = charts == null ? List.of() : List.copyOf(charts);
     callers = callers == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(callers));
+  }
+
+  public boolean isOf(Gate gate, String name) {
+    return check.equals(name) && Objects.equals(policy, gate.policy());
   }
 }

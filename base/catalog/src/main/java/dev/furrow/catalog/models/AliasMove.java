@@ -31,9 +31,10 @@ public record AliasMove(
   }
 
   /** Who vouched for a check, and when. */
-  public record Approval(String check, String author, @Micros long recordedAt) {
+  public record Approval(
+      String check, @Nullable String policy, String author, @Micros long recordedAt) {
     public static Approval of(GateResult result) {
-      return new Approval(result.check(), result.author(), result.recordedAt());
+      return new Approval(result.check(), result.policy(), result.author(), result.recordedAt());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.models;
 
+import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -93,9 +94,9 @@ public final class Model {
   }
 
   /** The newest result of a check for a version, which is the one that counts. */
-  public @Nullable GateResult result(int version, String check) {
+  public @Nullable GateResult result(int version, Gate gate, String check) {
     for (GateResult result : results.reversed()) {
-      if (result.version() == version && result.check().equals(check)) {
+      if (result.version() == version && result.isOf(gate, check)) {
         return result;
       }
     }

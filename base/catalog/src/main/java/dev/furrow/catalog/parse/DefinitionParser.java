@@ -9,6 +9,7 @@ import dev.furrow.catalog.definitions.SourceDefinition;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.catalog.gates.GateDefinition;
+import dev.furrow.catalog.gates.PolicyDefinition;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -26,7 +27,7 @@ import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads sources, views and gates. Whether they fit the catalog is for the registry to say. */
+/** Reads definitions. Whether they fit the catalog is for the registry to say. */
 public final class DefinitionParser {
   /** The longest expression, or other single value. */
   static final int MAX_TEXT = 2_000;
@@ -42,6 +43,7 @@ public final class DefinitionParser {
   private final List<SourceDefinition> sources = new ArrayList<>();
   private final List<ViewDefinition> views = new ArrayList<>();
   private final List<GateDefinition> gates = new ArrayList<>();
+  private final List<PolicyDefinition> policies = new ArrayList<>();
   private final Map<String, String> locations = new HashMap<>();
 
   private DefinitionParser() {}
@@ -57,14 +59,15 @@ public final class DefinitionParser {
     files.stream()
         .flatMap(file -> ElementReader.read(file, onValues).stream())
         .forEach(parser::document);
-    return new Definitions(parser.sources, parser.views, parser.gates, parser.locations);
+    return new Definitions(
+        parser.sources, parser.views, parser.gates, parser.policies, parser.locations);
   }
 
   private void document(Element document) {
     if (document.optional("model").isPresent() && document.optional("features").isPresent()) {
       throw document.error("this is a model, not a definition; use `furrow model register`");
     }
-    document.allowing("sources", "views", "gates");
+    document.allowing("sources", "views", "gates", "policies");
     document.itemsOf("sources").forEach(source -> sources.add(source(source)));
     document.itemsOf("views").forEach(view -> views.add(view(view)));
     for (Element element : document.itemsOf("gates")) {
@@ -72,7 +75,12 @@ public final class DefinitionParser {
       declare("gate " + gate.model(), element);
       gates.add(gate);
     }
-    if (sources.size() + views.size() + gates.size() > MAX_DEFINITIONS) {
+    for (Element element : document.itemsOf("policies")) {
+      PolicyDefinition policy = GateParser.parsePolicy(element);
+      declare("policy " + policy.name(), element);
+      policies.add(policy);
+    }
+    if (sources.size() + views.size() + gates.size() + policies.size() > MAX_DEFINITIONS) {
       throw document.error(
           "one apply takes at most " + MAX_DEFINITIONS + " sources, views and gates");
     }

@@ -3,6 +3,7 @@ package dev.furrow.catalog.parse;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.HoldoutRule;
+import dev.furrow.catalog.gates.PolicyDefinition;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Reads one gate. */
+/** Reads one gate or policy. */
 final class GateParser {
   private static final Duration DEFAULT_MISMATCH_WINDOW = Duration.ofDays(7);
   private static final int DEFAULT_SHADOW_REQUESTS = 100;
@@ -24,6 +25,20 @@ final class GateParser {
 
   static GateDefinition parse(Element gate) {
     gate.allowing("model", "team", "checks", "results_valid_for", "holdout", "run_by", "callers");
+    return settings(gate, "model")
+        .asGateOf(gate.required("model").name(), gate.required("team").name());
+  }
+
+  static PolicyDefinition parsePolicy(Element policy) {
+    policy.allowing(
+        "name", "checks", "results_valid_for", "holdout", "run_by", "callers", "retired");
+    return policy.optional("retired").map(Element::flag).orElse(false)
+        ? PolicyDefinition.retired(policy.required("name").name())
+        : settings(policy, "name");
+  }
+
+  /** All that a gate has in common with a policy. */
+  private static PolicyDefinition settings(Element gate, String nameKey) {
     Element declared =
         gate.required("checks")
             .allowing(
@@ -55,11 +70,10 @@ final class GateParser {
               }
             });
     if (checks.isEmpty()) {
-      throw declared.error("a gate needs at least one check");
+      throw declared.error("a gate needs at least one check, and so does a policy");
     }
-    return new GateDefinition(
-        gate.required("model").name(),
-        gate.required("team").name(),
+    return new PolicyDefinition(
+        gate.required(nameKey).name(),
         List.copyOf(checks.values()),
         gate.optional("results_valid_for")
             .map(Element::positiveDuration)

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a gate run is about, all as it stood at one instant.
+ * What a run is about for one gate or policy, all as it stood at one instant.
  *
  * @param champion null if no version is
  */
@@ -59,14 +59,22 @@ record Contest(
             .collect(Collectors.toSet());
   }
 
-  TableSchema holdoutSchema() {
+  /** The columns that all of these need, which are contests of one version. */
+  static TableSchema holdoutSchema(List<Contest> contests) {
+    Contest any = contests.getFirst();
+    return Holdout.schema(
+        any.catalog.entityOf(any.candidate.spec().refs()),
+        contests.stream().flatMap(contest -> contest.inputs().stream()).toList(),
+        contests.stream().flatMap(contest -> contest.gate.definition().checks().stream()).toList());
+  }
+
+  private List<Field> inputs() {
     List<Field> inputs = new ArrayList<>(Plan.compile(catalog, candidate.spec().refs()).inputs());
     if (champion != null
         && checks().stream()
             .anyMatch(check -> check instanceof Check.Quality && check.comparesWithChampion())) {
       inputs.addAll(Plan.compile(catalog, champion.spec().refs()).inputs());
     }
-    return Holdout.schema(
-        catalog.entityOf(candidate.spec().refs()), inputs, gate.definition().checks());
+    return inputs;
   }
 }

@@ -11,9 +11,11 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Field;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
+import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Command.RecordGateRun.Finding;
+import dev.furrow.registry.GateRunners;
 import dev.furrow.registry.GateVerdict;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
@@ -24,14 +26,20 @@ import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.training.Labels;
 import dev.furrow.timeline.Timeline;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Runs a gate's measured checks, and records every result, passed or not. */
+/**
+ * Runs the measured checks of a model's gate and of the policies, and records every result, passed
+ * or not.
+ */
 public final class GateRoutes implements RouteGroup {
 
   /** A holdout is JSON rows, or a {@link RowBatch} with the fields of {@link Columns}. */
@@ -85,7 +93,7 @@ public final class GateRoutes implements RouteGroup {
   }
 
   private Columns columns(Request request) {
-    TableSchema schema = contest(request).holdoutSchema();
+    TableSchema schema = Contest.holdoutSchema(contests(request));
     return new Columns(schema.entityColumn(), schema.fields());
   }
 
@@ -95,16 +103,14 @@ public final class GateRoutes implements RouteGroup {
 
   /** It ends, with nothing recorded, if its caller goes while it is being measured. */
   private Run measure(Request request) {
-    Contest contest = contest(request);
-    Holdout holdout = holdout(largeBodies.parse(request, Order.class), contest);
-    var gathered = new Evidence.Gathered(contest, holdout, scorer, shadow, request.ticket());
-    List<Finding> findings =
-        contest.checks().stream()
-            .map(check -> judge(check, new Evidence(gathered, check)))
-            .toList();
+    List<Contest> contests = contests(request);
+    Contest contest = contests.getFirst();
+    TableSchema schema = Contest.holdoutSchema(contests);
+    RowBatch rows = rows(largeBodies.parse(request, Order.class), schema);
+    Command command = command(contests, one -> findings(one, schema, rows, request.ticket()));
     // No idempotency key: a retry measures again, and latencies never repeat.
     Result.Recorded recorded =
-        Futures.await(timeline.submit(request.actor(), null, command(contest, findings)))
+        Futures.await(timeline.submit(request.actor(), null, command))
             .result(Result.Recorded.class);
     GateVerdict verdict =
         GateVerdict.of(timeline.catalog(), contest.candidate(), recorded.acceptedAt());
@@ -116,6 +122,18 @@ public final class GateRoutes implements RouteGroup {
         verdict.passed().containsAll(recorded.results()),
         recorded.results(),
         verdict.objections());
+  }
+
+  private List<Finding> findings(
+      Contest contest, TableSchema schema, @Nullable RowBatch rows, Ticket ticket) {
+    Holdout holdout =
+        rows == null
+            ? null
+            : new Holdout(schema, rows, Contest.holdoutSchema(List.of(contest)).fields());
+    var gathered = new Evidence.Gathered(contest, holdout, scorer, shadow, ticket);
+    return contest.checks().stream()
+        .map(check -> judge(check, new Evidence(gathered, check)))
+        .toList();
   }
 
   /**
@@ -150,7 +168,7 @@ public final class GateRoutes implements RouteGroup {
   }
 
   /** Refuses before any work what the registry would refuse after it. */
-  private Contest contest(Request request) {
+  private List<Contest> contests(Request request) {
     long snapshot = Futures.await(timeline.barrier());
     Catalog catalog = timeline.catalog();
     Model model = catalog.model(request.parameter("name"));
@@ -166,28 +184,39 @@ public final class GateRoutes implements RouteGroup {
     Registry.preview(catalog, timeline.now(), request.actor(), nothing)
         .result(Result.Recorded.class);
     changes.requireRoom(request.actor(), nothing);
-    return new Contest(
-        catalog,
-        snapshot,
-        Objects.requireNonNull(gate),
-        candidate,
-        model.resolve(Alias.CHAMPION, snapshot));
+    ModelVersion champion = model.resolve(Alias.CHAMPION, snapshot);
+    return GateRunners.gatesFor(catalog, model, request.actor()).stream()
+        .map(one -> new Contest(catalog, snapshot, one, candidate, champion))
+        .toList();
   }
 
-  private static Command command(Contest contest, List<Finding> findings) {
+  private static Command command(List<Contest> contests, Function<Contest, List<Finding>> measure) {
+    List<Finding> own = new ArrayList<>();
+    List<Command.RecordGateRun.OfPolicy> policies = new ArrayList<>();
+    for (Contest contest : contests) {
+      List<Finding> findings = measure.apply(contest);
+      if (contest.gate().policy() instanceof String policy) {
+        policies.add(
+            new Command.RecordGateRun.OfPolicy(policy, contest.gate().version(), findings));
+      } else {
+        own.addAll(findings);
+      }
+    }
+    Contest any = contests.getFirst();
+    Gate gate = Objects.requireNonNull(any.catalog().findGate(any.model()));
     return new Command.RecordGateRun(
-        contest.model(),
-        contest.candidate().version(),
-        contest.gate().version(),
-        contest.championVersion(),
-        findings);
+        any.model(),
+        any.candidate().version(),
+        gate.version(),
+        any.championVersion(),
+        own,
+        policies);
   }
 
-  private static @Nullable Holdout holdout(Order order, Contest contest) {
+  private static @Nullable RowBatch rows(Order order, TableSchema schema) {
     if (order.encodedHoldout() == null && (order.holdout() == null || order.holdout().isNull())) {
       return null;
     }
-    TableSchema schema = contest.holdoutSchema();
-    return new Holdout(schema, Labels.read(schema, order.holdout(), order.encodedHoldout()));
+    return Labels.read(schema, order.holdout(), order.encodedHoldout());
   }
 }

@@ -33,7 +33,10 @@ final class Holdout {
   private final String digest;
   private final String description;
 
-  Holdout(TableSchema schema, RowBatch rows) {
+  /**
+   * @param digested the fields of one gate, whose pinned digest must not depend on another's
+   */
+  Holdout(TableSchema schema, RowBatch rows, List<Field> digested) {
     if (rows.size() > MAX_ROWS) {
       throw new FurrowException(
           ErrorCode.TOO_LARGE, "a holdout may have " + MAX_ROWS + " rows; take a sample");
@@ -52,7 +55,7 @@ final class Holdout {
             throw RowChecks.inField(LABEL, "every row of a holdout needs one");
           }
         });
-    digest = digestOf(schema, rows);
+    digest = digestOf(schema, rows, digested);
     LongSummaryStatistics times =
         IntStream.range(0, rows.size()).mapToLong(rows::eventTime).summaryStatistics();
     description =
@@ -66,8 +69,8 @@ final class Holdout {
   }
 
   /** Of the values alone, since gates pin it: neither a file's format nor a release changes it. */
-  private static String digestOf(TableSchema schema, RowBatch rows) {
-    List<String> names = schema.fields().stream().map(Field::name).sorted().toList();
+  private static String digestOf(TableSchema schema, RowBatch rows, List<Field> digested) {
+    List<String> names = digested.stream().map(Field::name).sorted().toList();
     int[] fields = names.stream().mapToInt(schema::indexOf).toArray();
     Bytes.Writer out = new Bytes.Writer();
     names.forEach(out::string);

@@ -28,7 +28,7 @@ public final class Tokens {
     private final String hash;
 
     private Unknown(String hash) {
-      super(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+      super(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked, or has expired");
       this.hash = hash;
     }
   }
@@ -62,7 +62,7 @@ public final class Tokens {
     if (proofAgeNanos() > TRUSTED_FOR.toNanos()) {
       throw FurrowException.unavailable("this node is not in touch with the registry; try another");
     }
-    if (timeline.catalog().authenticate(hash) instanceof Actor actor) {
+    if (timeline.catalog().authenticate(hash, timeline.time()) instanceof Actor actor) {
       return actor;
     }
     throw new Unknown(hash);
@@ -77,7 +77,7 @@ public final class Tokens {
     return hasEveryToken()
         .thenApply(
             isSure ->
-                isSure && timeline.catalog().authenticate(refusal.hash) == null
+                isSure && timeline.catalog().authenticate(refusal.hash, timeline.time()) == null
                     ? refusal
                     : FurrowException.unavailable(
                         "this node did not know the token, but was behind the registry; try another"));

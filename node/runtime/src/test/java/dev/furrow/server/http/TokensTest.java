@@ -40,7 +40,8 @@ class TokensTest {
   @Test
   void aTokenThatComesWithThatProofIsNotCalledWrong() {
     CompletableFuture<ErrorCode> refusal = refusal(400);
-    Token token = new Token(new Actor("new", "cards", Set.of()), HASH, "admin", 0, Times.NEVER);
+    Token token =
+        new Token(new Actor("new", "cards", Set.of()), HASH, "admin", 0, Times.NEVER, Times.NEVER);
     catalog = catalog.with(List.of(new Change.PutToken(token)));
     nextProof.complete(0L);
 

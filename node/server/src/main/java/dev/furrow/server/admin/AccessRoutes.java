@@ -16,6 +16,7 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.timeline.Timeline;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,10 @@ public final class AccessRoutes implements RouteGroup {
   private static final int DEFAULT_AUDIT_ENTRIES = 1_000;
 
   private record NewToken(
-      @Nullable String name, @Nullable String team, @Nullable List<Role> roles) {}
+      @Nullable String name,
+      @Nullable String team,
+      @Nullable List<Role> roles,
+      @Nullable Duration expires) {}
 
   private record Issued(String name, String token) {}
 
@@ -38,7 +42,8 @@ public final class AccessRoutes implements RouteGroup {
       Set<Role> roles,
       String createdBy,
       @Micros long createdAt,
-      @Micros long revokedAt) {}
+      @Micros long revokedAt,
+      @Micros long expiresAt) {}
 
   private final LocalNode self;
   private final Timeline timeline;
@@ -83,7 +88,8 @@ public final class AccessRoutes implements RouteGroup {
         required(body.roles(), "roles").stream().map(role -> required(role, "roles")).toList();
     changes.submit(
         request,
-        new Command.CreateToken(name, required(body.team(), "team"), roles, Token.hashOf(secret)),
+        new Command.CreateToken(
+            name, required(body.team(), "team"), roles, Token.hashOf(secret), body.expires()),
         Result.Done.class);
     return new Issued(name, secret);
   }
@@ -101,7 +107,8 @@ public final class AccessRoutes implements RouteGroup {
         holder.roles(),
         token.createdBy(),
         token.createdAt(),
-        token.revokedAt());
+        token.revokedAt(),
+        token.expiresAt());
   }
 
   private Map<String, List<AuditEntry>> audit(Request request) {

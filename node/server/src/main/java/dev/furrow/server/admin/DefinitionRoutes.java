@@ -8,6 +8,7 @@ import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
+import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.tables.Table;
@@ -50,7 +51,8 @@ public final class DefinitionRoutes implements RouteGroup {
 
   private record Stop(boolean force, @Nullable String reason) {}
 
-  private record Listing(List<Table> tables, List<View> views, List<Gate> gates) {}
+  private record Listing(
+      List<Table> tables, List<View> views, List<Gate> gates, List<Policy> policies) {}
 
   private final Timeline timeline;
   private final Changes changes;
@@ -164,7 +166,7 @@ public final class DefinitionRoutes implements RouteGroup {
 
   private Listing list() {
     Catalog catalog = timeline.catalog();
-    return new Listing(catalog.tables(), catalog.views(), catalog.gates());
+    return new Listing(catalog.tables(), catalog.views(), catalog.gates(), catalog.policies());
   }
 
   private Object stop(Request request) {
