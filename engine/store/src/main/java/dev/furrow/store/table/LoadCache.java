@@ -20,7 +20,7 @@ public final class LoadCache {
     if (previous.isOf(loads)) {
       return previous;
     }
-    LoadIndex built = new LoadIndex(loads);
+    LoadIndex built = recent.next(loads);
     older = recent;
     newer = built;
     return built;

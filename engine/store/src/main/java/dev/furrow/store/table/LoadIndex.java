@@ -1,5 +1,8 @@
 package dev.furrow.store.table;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Objects;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -15,7 +18,7 @@ public final class LoadIndex {
   public static final LoadIndex EMPTY = new LoadIndex(List.of());
 
   private final List<LoadState> source;
-  private final Long2ObjectOpenHashMap<LoadState> byId = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<LoadState> byId;
 
   private final List<LoadState> imports;
   private final Owners ownersEver;
@@ -33,6 +36,7 @@ public final class LoadIndex {
             .max()
             .orElse(Times.BEGINNING);
     source = loads;
+    byId = new Long2ObjectOpenHashMap<>(loads.size());
     loads.forEach(load -> byId.put(load.id(), load));
     List<LoadState> owners =
         loads.stream().filter(load -> load.ownsRange() && isPublished(load)).toList();
@@ -42,6 +46,64 @@ public final class LoadIndex {
     hasPatches = loads.stream().anyMatch(load -> !load.ownsRange() && isPublished(load));
     withoutOwners = owners.isEmpty() ? null : only(load -> !load.ownsRange());
     sealedOwnersNow = sealedOwnersAmong(loads, Times.NEVER - 1);
+  }
+
+  /** Shares what the steps leave alone. See {@link #next}. */
+  private LoadIndex(LoadIndex before, List<LoadState> loads, List<LoadState> stepped) {
+    source = loads;
+    byId = before.byId.clone();
+    stepped.forEach(load -> byId.put(load.id(), load));
+    List<LoadState> published =
+        stepped.stream().filter(LoadIndex::isPublished).toList();
+    lastChange = published.isEmpty() ? before.lastChange : published.getLast().publishedAt();
+    List<Owners.Claim> claims = published.stream().map(Owners.Claim::whole).toList();
+    ownersEver = before.ownersEver.followedBy(claims);
+    ownersNow = before.ownersNow.followedBy(claims);
+    imports = before.imports;
+    hasPatches = before.hasPatches;
+    withoutOwners = before.withoutOwners;
+    Stream<LoadState> unmoved = before.sealedOwnersNow.stream().filter(load -> load.equals(byId.get(load.id())));
+    sealedOwnersNow = sealedOwnersAmong(Stream.concat(unmoved, stepped.stream()).sorted(Comparator.comparingLong(LoadState::id)).toList(), Times.NEVER - 1);
+  }
+
+  /**
+   * The index of another list. It is made from this one if they differ only as they do night after
+   * night: by loads that begin, are sealed, or are published past the ranges of all others.
+   */
+  LoadIndex next(List<LoadState> loads) {
+    if (withoutOwners == null || loads.size() < source.size()) {
+      return new LoadIndex(loads);
+    }
+    List<LoadState> stepped = new ArrayList<>(loads.subList(source.size(), loads.size()));
+    for (int i = 0; i < source.size(); i++) {
+      LoadState was = source.get(i);
+      LoadState load = loads.get(i);
+      if (!Objects.equals(was, load)) {
+        if (was.id() != load.id() || isPublished(was)) {
+          return new LoadIndex(loads);
+        }
+        stepped.add(load);
+      }
+    }
+    stepped.sort(Comparator.comparingLong(LoadState::publishedAt));
+    return onlyExtend(stepped) ? new LoadIndex(this, loads, stepped) : new LoadIndex(loads);
+  }
+
+  private boolean onlyExtend(List<LoadState> stepped) {
+    long end = ownersEver.end();
+    for (LoadState load : stepped) {
+      if (load.kind() != LoadState.Kind.LOAD || load.revertedAt() != Times.NEVER) {
+        return false;
+      }
+      if (isPublished(load)) {
+        TimeRange range = load.range();
+        if (load.publishedAt() <= lastChange || range.from() < end || range.to() <= range.from()) {
+          return false;
+        }
+        end = range.to();
+      }
+    }
+    return true;
   }
 
   private static List<LoadState> sealedOwnersAmong(List<LoadState> loads, long at) {

@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import java.util.Arrays;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
@@ -10,7 +11,11 @@ import java.util.TreeMap;
 
 /** Ranges of event time that loads own, by their start and then from the newest. */
 final class Owners {
-  record Claim(long from, long to, LoadState load) {}
+  record Claim(long from, long to, LoadState load) {
+    static Claim whole(LoadState load) {
+      return new Claim(load.range().from(), load.range().to(), load);
+    }
+  }
 
   private final Claim[] claims;
 
@@ -30,11 +35,30 @@ final class Owners {
     }
   }
 
+  private Owners(Owners earlier, List<Claim> later) {
+    int count = earlier.claims.length;
+    claims = Arrays.copyOf(earlier.claims, count + later.size());
+    reach = Arrays.copyOf(earlier.reach, claims.length);
+    for (Claim claim : later) {
+      claims[count] = claim;
+      reach[count++] = claim.to;
+    }
+  }
+
+  /** With claims that each begin at or after the {@link #end} of those before. */
+  Owners followedBy(List<Claim> later) {
+    return later.isEmpty() ? this : new Owners(this, later);
+  }
+
+  long end() {
+    return reach.length == 0 ? Long.MIN_VALUE : reach[reach.length - 1];
+  }
+
   /** The whole range of each. */
   static Owners ever(List<LoadState> published) {
     return new Owners(
         published.stream()
-            .map(load -> new Claim(load.range().from(), load.range().to(), load))
+            .map(Claim::whole)
             .toList());
   }
 
