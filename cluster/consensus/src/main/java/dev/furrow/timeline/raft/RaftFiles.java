@@ -140,6 +140,13 @@ final class RaftFiles {
     }
   }
 
+  static Path emptied(Path folder) throws IOException {
+    for (String name : namesIn(Files.createDirectories(folder))) {
+      Files.deleteIfExists(folder.resolve(name));
+    }
+    return folder;
+  }
+
   private static List<String> namesIn(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.map(file -> file.getFileName().toString()).toList();

@@ -1,5 +1,10 @@
 package dev.furrow.timeline.raft;
 
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
+import java.nio.file.StandardCopyOption;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
@@ -40,13 +45,14 @@ import org.slf4j.LoggerFactory;
 final class StateAdapter extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(StateAdapter.class);
 
-  /** A snapshot whose bytes are being made while later entries are applied. */
-  private record Unwritten(TermIndex last, CompletableFuture<byte[]> bytes) {}
+  /** A snapshot whose draft is being written while later entries are applied. */
+  private record Unwritten(TermIndex last, Path draft, CompletableFuture<MD5Hash> digest) {}
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
   private volatile RaftServer.@Nullable Division member;
   private volatile @Nullable MembershipFile members;
+  private volatile @Nullable Path drafts;
   private volatile boolean logFailed;
   private volatile boolean working;
   private volatile List<RaftPeerId> committedVoters = List.of();
@@ -102,6 +108,8 @@ final class StateAdapter extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, disk);
     storage.init(disk);
+    // Ratis replaces the snapshots' own folder when it installs one.
+    drafts = disk.getStorageDir().getRoot().toPath().resolve("drafts");
     members = new MembershipFile(disk.getStorageDir().getCurrentDir().toPath());
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
@@ -126,10 +134,8 @@ final class StateAdapter extends BaseStateMachine {
       return;
     }
     File file = snapshot.getFile().getPath().toFile();
-    try (FileChannel received = FileChannel.open(file.toPath(), WRITE)) {
-      // Ratis does not sync a snapshot that it installs, though it drops the log before it.
-      received.force(true);
-    }
+    // Ratis does not sync a snapshot that it installs, though it drops the log before it.
+    sync(file.toPath());
     if (snapshot.hasMd5()
         && !MD5FileUtil.computeMd5ForFile(file).equals(snapshot.getFile().getFileDigest())) {
       throw new DamagedLogException(file + " fails its checksum");
@@ -155,11 +161,11 @@ final class StateAdapter extends BaseStateMachine {
     try {
       Unwritten snapshot = unwritten == null ? beginSnapshot() : unwritten;
       boolean closing = member != null && !member.getInfo().isAlive();
-      unwritten = snapshot.bytes().isDone() || closing ? null : snapshot;
+      unwritten = snapshot.digest().isDone() || closing ? null : snapshot;
       if (unwritten != null) {
         return RaftLog.INVALID_LOG_INDEX;
       }
-      work(() -> writeSnapshot(snapshot.last(), snapshot.bytes().join()));
+      work(() -> putInPlace(snapshot));
       return snapshot.last().getIndex();
     } catch (RuntimeException e) {
       // After any other exception, a Ratis that is closing tries again for ever, with no pause.
@@ -172,15 +178,40 @@ final class StateAdapter extends BaseStateMachine {
     if (member instanceof RaftServer.Division running) {
       work(() -> requireNonNull(members).keep(running.getRaftConf(), last.getIndex()));
     }
-    return new Unwritten(last, Encoder.start(state.freeze()));
+    // A name of its own, since the writer of one that was given up may still be at work.
+    Path draft = RaftFiles.emptied(requireNonNull(drafts)).resolve(UUID.randomUUID().toString());
+    Supplier<byte[]> frozen = state.freeze();
+    return new Unwritten(last, draft, Encoder.start(() -> write(draft, frozen.get())));
   }
 
-  private void writeSnapshot(TermIndex last, byte[] bytes) throws IOException {
+  private static MD5Hash write(Path draft, byte[] bytes) {
+    try {
+      Files.write(draft, bytes);
+      sync(draft);
+      return MD5FileUtil.computeMd5ForFile(draft.toFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void sync(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      channel.force(true);
+    }
+  }
+
+  private void putInPlace(Unwritten snapshot) throws IOException {
+    TermIndex last = snapshot.last();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    RaftFiles.replace(file.toPath(), bytes);
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
+    try {
+      MD5Hash digest = snapshot.digest().join();
+      Files.move(snapshot.draft(), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
+      MD5FileUtil.saveMD5File(file, digest);
+      storage.updateLatestSnapshot(
+          new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
+    } finally {
+      Files.deleteIfExists(snapshot.draft());
+    }
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 public final class Encoder {
   private Encoder() {}
 
-  public static CompletableFuture<byte[]> start(Supplier<byte[]> encoding) {
+  public static <T> CompletableFuture<T> start(Supplier<T> encoding) {
     return CompletableFuture.supplyAsync(
         encoding, Thread.ofPlatform().name("registry-encoder").daemon()::start);
   }
