@@ -1,32 +1,61 @@
 package dev.furrow.catalog;
 
 import dev.furrow.catalog.access.AuditEntry;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** An immutable log that shares its older entries with the logs it grew from. */
-final class AuditLog {
-  static final AuditLog EMPTY = new AuditLog(null, List.of());
+/**
+ * Who changed what. Both lists are oldest first.
+ *
+ * @param pages where the annex has the older entries
+ * @param recent the entries after those
+ */
+public record AuditLog(ChunkedList<Page> pages, ChunkedList<AuditEntry> recent) {
+  public static final String CHANGE_MEMBERS = "change_members";
+  public static final String RESTORE = "restore";
 
-  private final @Nullable AuditLog earlier;
-  private final List<AuditEntry> entries;
+  static final AuditLog EMPTY = new AuditLog(ChunkedList.empty(), ChunkedList.empty());
 
-  private AuditLog(@Nullable AuditLog earlier, List<AuditEntry> entries) {
-    this.earlier = earlier;
-    this.entries = entries;
-  }
-
-  AuditLog plus(List<AuditEntry> added) {
-    return added.isEmpty() ? this : new AuditLog(this, List.copyOf(added));
-  }
-
-  /** Oldest first. */
-  List<AuditEntry> entries() {
-    List<AuditEntry> newestFirst = new ArrayList<>();
-    for (AuditLog log = this; log != null; log = log.earlier) {
-      newestFirst.addAll(log.entries.reversed());
+  /**
+   * What the catalog keeps of a run of entries.
+   *
+   * @param subjects their hashes, in ascending order, so that a search can pass over the page
+   * @param landmarks the entries that the registry's leader must find without any shard
+   */
+  public record Page(String digest, int size, List<Integer> subjects, List<AuditEntry> landmarks) {
+    public static Page of(String digest, List<AuditEntry> entries) {
+      return new Page(
+          digest,
+          entries.size(),
+          entries.stream().map(entry -> entry.subject().hashCode()).distinct().sorted().toList(),
+          entries.stream().filter(AuditLog::isLandmark).toList());
     }
-    return List.copyOf(newestFirst.reversed());
+
+    public boolean mayHave(String subject) {
+      return Collections.binarySearch(subjects, subject.hashCode()) >= 0;
+    }
+  }
+
+  /** Every restore and change of the registry's members, newest first. */
+  public Stream<AuditEntry> landmarks() {
+    return Stream.concat(
+        recent.reversed().stream().filter(AuditLog::isLandmark),
+        pages.reversed().stream().flatMap(page -> page.landmarks().reversed().stream()));
+  }
+
+  AuditLog plus(AuditEntry entry) {
+    return new AuditLog(pages, recent.plus(entry));
+  }
+
+  /** It stands for the oldest recent entries. In an image, the pages come before there are any. */
+  AuditLog plus(Page page) {
+    int moved = Math.min(page.size(), recent.size());
+    return new AuditLog(pages.plus(page), ChunkedList.from(recent.subList(moved, recent.size())));
+  }
+
+  private static boolean isLandmark(AuditEntry entry) {
+    return Set.of(CHANGE_MEMBERS, RESTORE).contains(entry.action());
   }
 }

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * answers for any earlier acceptance time. A catalog is immutable, and replaced only when something
  * changes: its identity is a sound cache key, and so is that of any record in it.
  *
+ * <p>What no read and no rule needs moves, once it is old, to the <em>annex</em>, a table in the
+ * shards: audit entries, and the details of loads and of gate results.
+ *
  * <p>A {@code find} method returns null where its namesake throws NOT_FOUND. Look-ups allocate
  * nothing. Lists are in order of creation.
  */
@@ -56,7 +59,7 @@ public final class Catalog {
   final Index<Integer, Partitions> partitions;
   final Index<String, TableHistory> tables;
   final Index<Integer, UnnamedFields> unnamed;
-  final Index<Long, Load> loads;
+  final LoadList loads;
   final Index<Long, Gap> gaps;
   final Index<ViewId, View> views;
   final Index<FeatureRef, Feature> features;
@@ -67,7 +70,6 @@ public final class Catalog {
   final AuditLog audit;
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
-  private final List<Load> pendingLoads;
   private final CatalogSize size;
 
   private Catalog() {
@@ -77,7 +79,7 @@ public final class Catalog {
     partitions = new Index<>();
     tables = new Index<>();
     unnamed = new Index<>();
-    loads = new Index<>();
+    loads = LoadList.EMPTY;
     gaps = new Index<>();
     views = new Index<>();
     features = new Index<>();
@@ -88,18 +90,17 @@ public final class Catalog {
     audit = AuditLog.EMPTY;
     nightlyRun = null;
     restores = Restores.NONE;
-    pendingLoads = List.of();
     size = CatalogSize.NONE;
   }
 
-  Catalog(CatalogDraft draft, AuditLog audit, Catalog base) {
+  Catalog(CatalogDraft draft, LoadList loads) {
     cluster = draft.cluster;
     nodes = draft.nodes.finish();
     placements = draft.placements.finish();
     partitions = draft.partitions.finish();
     tables = draft.tables.finish();
     unnamed = draft.unnamed.finish();
-    loads = draft.loads.finish();
+    this.loads = loads;
     gaps = draft.gaps.finish();
     views = draft.views.finish();
     features = draft.features.finish();
@@ -107,14 +108,10 @@ public final class Catalog {
     gates = draft.gates.finish();
     policies = draft.policies.finish();
     tokens = draft.tokens.finish();
-    this.audit = audit;
+    audit = draft.audit;
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
     size = draft.size.finish();
-    pendingLoads =
-        loads.equals(base.loads)
-            ? base.pendingLoads
-            : loads.values().stream().filter(Load::pending).toList();
   }
 
   /** This very catalog if there are no changes. */
@@ -152,16 +149,17 @@ public final class Catalog {
     if (!restores.all().isEmpty()) {
       all.add(new Change.PutRestores(restores));
     }
+    audit.pages().forEach(page -> all.add(new Change.AnnexAudit(page)));
     audit().forEach(entry -> all.add(new Change.AddAudit(entry)));
     return all;
   }
 
   public byte[] encode() {
-    return Changes.encode(asChanges());
+    return Image.encode(asChanges());
   }
 
   public static Catalog decode(byte[] image) {
-    return EMPTY.with(Changes.decode(image));
+    return EMPTY.with(Image.decode(image));
   }
 
   public CatalogSize size() {
@@ -295,16 +293,16 @@ public final class Catalog {
   }
 
   public List<Load> loads() {
-    return loads.values();
+    return loads.all();
   }
 
   /** The loads that are neither published nor abandoned. */
   public List<Load> pendingLoads() {
-    return pendingLoads;
+    return loads.pending();
   }
 
   public @Nullable Load findLoad(long id) {
-    return loads.get(id);
+    return loads.find(id);
   }
 
   public Load load(long id) {
@@ -486,9 +484,13 @@ public final class Catalog {
     return restores;
   }
 
-  /** A copy of the whole audit log, oldest first. */
+  /** The audit entries that have not moved to the annex, oldest first. */
   public List<AuditEntry> audit() {
-    return audit.entries();
+    return audit.recent();
+  }
+
+  public AuditLog auditLog() {
+    return audit;
   }
 
   private static <T> T found(@Nullable T value, String kind, Object name) {

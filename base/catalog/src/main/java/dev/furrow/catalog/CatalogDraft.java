@@ -1,6 +1,6 @@
 package dev.furrow.catalog;
 
-import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
@@ -30,6 +30,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,22 +38,21 @@ import org.jspecify.annotations.Nullable;
 final class CatalogDraft {
   private final Catalog base;
   private final Map<Integer, Table> changedTables = new TreeMap<>();
-  private final Map<Integer, Map<Long, Load>> changedLoads = new TreeMap<>();
+  private final Map<Long, Load> changedLoads = new TreeMap<>();
   private final Map<Integer, Map<Long, Gap>> changedGaps = new TreeMap<>();
   private final Map<String, ModelDraft> changedModels = new LinkedHashMap<>();
   private final NavigableSet<ViewId> storedViews =
       new TreeSet<>(Comparator.comparing(ViewId::name).thenComparingInt(ViewId::version));
-  private final List<AuditEntry> newAudit = new ArrayList<>();
 
   @Nullable ClusterRecord cluster;
   @Nullable NightlyRun nightlyRun;
   Restores restores;
+  AuditLog audit;
   final Index.Draft<String, NodeRecord> nodes;
   final Index.Draft<Integer, ShardPlacement> placements;
   final Index.Draft<Integer, Partitions> partitions;
   final Index.Draft<String, TableHistory> tables;
   final Index.Draft<Integer, UnnamedFields> unnamed;
-  final Index.Draft<Long, Load> loads;
   final Index.Draft<Long, Gap> gaps;
   final Index.Draft<ViewId, View> views;
   final Index.Draft<FeatureRef, Feature> features;
@@ -78,7 +78,7 @@ final class CatalogDraft {
     partitions = base.partitions.edit();
     tables = base.tables.edit();
     unnamed = base.unnamed.edit();
-    loads = base.loads.edit();
+    audit = base.audit;
     gaps = base.gaps.edit();
     views = base.views.edit();
     features = base.features.edit();
@@ -91,7 +91,7 @@ final class CatalogDraft {
 
   void apply(Change given) {
     Change change =
-        given instanceof Change.PutLoad(var load) && loads.get(load.id()) == null
+        given instanceof Change.PutLoad(var load) && findLoad(load.id()) == null
             ? new Change.PutLoad(size.admit(load))
             : given;
     weigh(change);
@@ -104,7 +104,7 @@ final class CatalogDraft {
       case Change.PutTable(var table) -> changedTables.put(table.id(), table);
       case Change.PutUnnamedFields(var fields) -> unnamed.put(fields.tableId(), fields);
       case Change.PutView(var view) -> put(view);
-      case Change.PutLoad(var load) -> put(load);
+      case Change.PutLoad(var load) -> changedLoads.put(load.id(), load);
       case Change.PutGap(var gap) -> put(gap);
       case Change.PutGate(var gate) -> gates.put(gate.definition().model(), gate);
       case Change.PutPolicy(var policy) -> policies.put(policy.definition().name(), policy);
@@ -115,7 +115,13 @@ final class CatalogDraft {
       case Change.PutToken(var token) -> tokens.put(token.hash(), token);
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.PutRestores(var all) -> restores = all;
-      case Change.AddAudit(var entry) -> newAudit.add(entry);
+      case Change.AddAudit(var entry) -> audit = audit.plus(entry);
+      case Change.AnnexAudit(var page) -> annex(page);
+      case Change.AnnexLoads(var page, var ids) ->
+          ids.forEach(
+              id -> apply(new Change.PutLoad(Objects.requireNonNull(findLoad(id)).annexed(page))));
+      case Change.AnnexResults(var page, var model, var places) ->
+          places.forEach(place -> annex(model(model).results(), place, page));
     }
   }
 
@@ -126,17 +132,34 @@ final class CatalogDraft {
       case Change.PutView(var view) ->
           size.replace(view.definition().team(), views.get(view.id()), view);
       case Change.PutLoad(var load) ->
-          size.replace(teamOf(load.tableId()), loads.get(load.id()), load);
+          size.replace(teamOf(load.tableId()), findLoad(load.id()), load);
       case Change.PutGap(var gap) -> size.replace(teamOf(gap.tableId()), gaps.get(gap.id()), gap);
       case Change.PutGate(var gate) ->
           size.replace(gate.definition().team(), gates.get(gate.definition().model()), gate);
-      case Change.AddModelVersion(var added) -> size.add(added.spec().team(), added);
+      case Change.AddModelVersion(var added) ->
+          size.add(added, model(added.spec().name()).versions());
       case Change.AddAliasMove(var move) -> size.add(teamOf(move.model()), move);
       case Change.AddGateResult(var result) -> size.add(result.team(), result);
       case Change.AddOverride(var override) -> size.add(teamOf(override.model()), override);
       case Change.AddAudit(var entry) -> size.add(entry.team(), entry);
       default -> {}
     }
+  }
+
+  private void annex(AuditLog.Page page) {
+    audit.recent().stream().limit(page.size()).forEach(old -> size.replace(old.team(), old, null));
+    size.add(Actor.CLUSTER.team(), page);
+    audit = audit.plus(page);
+  }
+
+  private void annex(List<GateResult> results, int place, String page) {
+    GateResult whole = results.get(place);
+    results.set(place, whole.annexed(page));
+    size.replace(whole.team(), whole, results.get(place));
+  }
+
+  private @Nullable Load findLoad(long id) {
+    return changedLoads.get(id) instanceof Load changed ? changed : base.findLoad(id);
   }
 
   private @Nullable Table findTable(int id) {
@@ -152,18 +175,27 @@ final class CatalogDraft {
   }
 
   Catalog finish() {
-    changedLoads.keySet().forEach(id -> changedTables.computeIfAbsent(id, base::table));
     changedGaps.keySet().forEach(id -> changedTables.computeIfAbsent(id, base::table));
     if (!levels(cluster).equals(levels(base.cluster))) {
       base.tables().forEach(table -> changedTables.putIfAbsent(table.id(), table));
     }
-    changedTables.values().forEach(table -> tables.put(table.name(), historyOf(table)));
+    List<Load> loads = List.copyOf(changedLoads.values());
+    Map<Integer, List<Load>> byTable = loads.stream().collect(Collectors.groupingBy(Load::tableId));
+    byTable.forEach(
+        (id, own) -> {
+          if (!changedTables.containsKey(id)) {
+            tables.put(base.table(id).name(), base.history(id).with(own));
+          }
+        });
+    for (Table table : changedTables.values()) {
+      tables.put(table.name(), historyOf(table, byTable.getOrDefault(table.id(), List.of())));
+    }
     changedModels.forEach(
         (name, model) ->
             models.put(
                 name,
                 new Model(model.versions(), model.moves(), model.results(), model.overrides())));
-    return new Catalog(this, base.audit.plus(newAudit), base);
+    return new Catalog(this, base.loads.with(loads));
   }
 
   private void put(View view) {
@@ -175,18 +207,14 @@ final class CatalogDraft {
     }
   }
 
-  private void put(Load load) {
-    loads.put(load.id(), load);
-    changedLoads.computeIfAbsent(load.tableId(), _ -> new TreeMap<>()).put(load.id(), load);
-  }
-
   private void put(Gap gap) {
     gaps.put(gap.id(), gap);
     changedGaps.computeIfAbsent(gap.tableId(), _ -> new TreeMap<>()).put(gap.id(), gap);
   }
 
-  private TableHistory historyOf(Table table) {
-    Map<Long, Load> allLoads = new TreeMap<>(changedLoads.getOrDefault(table.id(), Map.of()));
+  private TableHistory historyOf(Table table, List<Load> changed) {
+    Map<Long, Load> allLoads = new TreeMap<>();
+    changed.forEach(load -> allLoads.put(load.id(), load));
     Map<Long, Gap> allGaps = new TreeMap<>(changedGaps.getOrDefault(table.id(), Map.of()));
     TableHistory before = tables.get(table.name());
     if (before != null) {

@@ -1,16 +1,26 @@
 package dev.furrow.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.catalog.models.Predictor;
 import dev.furrow.catalog.tables.FileList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Json;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * How many bytes of JSON each team's records take in a catalog.
+ * How many bytes each team's records take in a catalog: as JSON, or for those that are kept
+ * compactly, on the heap.
  *
- * @param listedBytes the part of that in the long lists of files that loads have kept whole
+ * @param listedBytes the bytes of the long lists of files that loads have been let keep whole
  */
 public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
   static final CatalogSize NONE = new CatalogSize(Map.of(), 0);
@@ -20,6 +30,21 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
    * size, so a node could not hold much more than this.
    */
   private static final long ROOM_FOR_LISTS = Runtime.getRuntime().maxMemory() / 8;
+
+  /** With what a table's history and the stores' index keep of it. */
+  private static final int ANNEXED_LOAD_BYTES = 250;
+
+  private static final int ANNEXED_RESULT_BYTES = 100;
+
+  private static final JsonMapper WITHOUT_LISTS =
+      Json.MAPPER
+          .rebuild()
+          .addMixIn(ModelSpec.class, WithoutLists.class)
+          .addMixIn(Predictor.Weighted.class, WithoutLists.class)
+          .build();
+
+  @JsonIgnoreProperties({"features", "weights"})
+  private interface WithoutLists {}
 
   public long of(String team) {
     return byTeam.getOrDefault(team, 0L);
@@ -61,8 +86,23 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
       replace(team, null, record);
     }
 
-    void replace(String team, @Nullable Object before, Object after) {
+    /** A manifest shares the entries that the version before it has too. */
+    void add(ModelVersion added, List<ModelVersion> earlier) {
+      ModelSpec spec = added.spec();
+      Set<ModelSpec.Input> shared =
+          earlier.isEmpty() ? Set.of() : new HashSet<>(earlier.getLast().spec().features());
+      int eachEntry =
+          Integer.BYTES + (spec.model() instanceof Predictor.Weighted ? Double.BYTES : 0);
+      long size =
+          WITHOUT_LISTS.writeValueAsBytes(added).length
+              + (long) eachEntry * spec.features().size()
+              + bytes(spec.features().stream().filter(input -> !shared.contains(input)).toList());
+      byTeam.merge(spec.team(), size, Long::sum);
+    }
+
+    void replace(String team, @Nullable Object before, @Nullable Object after) {
       byTeam.merge(team, bytes(after) - bytes(before), Long::sum);
+      byTeam.remove(team, 0L);
     }
 
     CatalogSize finish() {
@@ -70,7 +110,13 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
     }
 
     private static long bytes(@Nullable Object record) {
-      return record == null ? 0 : Json.bytes(record).length;
+      return switch (record) {
+        case null -> 0;
+        case Load load when load.annex() != null -> ANNEXED_LOAD_BYTES;
+        case GateResult result when result.annex() != null ->
+            ANNEXED_RESULT_BYTES + result.evidence().length() + bytes(result.callers());
+        default -> Json.bytes(record).length;
+      };
     }
   }
 }

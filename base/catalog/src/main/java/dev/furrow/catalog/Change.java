@@ -17,6 +17,7 @@ import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.View;
+import java.util.List;
 
 /** One step from a catalog to the next. A put replaces the record with the same key. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -60,4 +61,13 @@ public sealed interface Change {
   record PutRestores(Restores restores) implements Change {}
 
   record AddAudit(AuditEntry entry) implements Change {}
+
+  /** The annex has the oldest of the audit log's recent entries. */
+  record AnnexAudit(AuditLog.Page page) implements Change {}
+
+  /** A page of the annex has these loads whole. */
+  record AnnexLoads(String page, List<Long> ids) implements Change {}
+
+  /** The same for the gate results at these places among a model's. */
+  record AnnexResults(String page, String model, List<Integer> places) implements Change {}
 }

@@ -12,12 +12,9 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/**
- * The stored and transmitted form of a list of changes: a format version, then JSON. It is gzipped,
- * because a starting node gets the whole catalog, with years of loads and audit, in one message.
- */
+/** The stored and transmitted form of a list of changes: a format version, then gzipped JSON. */
 public final class Changes {
-  private static final int FORMAT = 1;
+  static final int FORMAT = 1;
 
   private record Envelope(List<Change> changes) {}
 

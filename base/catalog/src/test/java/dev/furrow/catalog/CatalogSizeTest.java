@@ -26,7 +26,7 @@ class CatalogSizeTest {
             Times.NEVER,
             Times.NEVER,
             false);
-    Load load = new Load(state, 1, "olga", 1, 2, 1, files, null, null, null);
+    Load load = new Load(state, 1, "olga", 1, 2, 1, files, null);
     var size = new CatalogSize.Draft(CatalogSize.NONE, 2L * Json.bytes(files).length);
 
     assertThat(size.admit(load).files()).isEqualTo(files);

@@ -8,14 +8,19 @@ import dev.furrow.core.Json;
 import java.util.function.Supplier;
 
 /**
- * Keeps the catalog, which every node holds for good, to a part of the heap. A node asks before it
- * proposes a command, since heaps may differ and the registry's decisions must not.
+ * Keeps the catalog, which every node holds, to a part of the heap. A node asks before it proposes
+ * a command, since heaps may differ and the registry's decisions must not.
  */
 public record CatalogBudget(long bytes) {
   public static final CatalogBudget OF_THIS_NODE =
       new CatalogBudget(Runtime.getRuntime().maxMemory() / 16);
 
   private static final int LARGE_COMMAND_BYTES = 64 << 10;
+
+  /** How much of the audit log, of loads and of gate results stays out of the annex. */
+  public long recentBytes() {
+    return Math.min(4 << 20, bytes / 32);
+  }
 
   /**
    * Throws if the command is not to be proposed. A large one is tried first, so that it is judged

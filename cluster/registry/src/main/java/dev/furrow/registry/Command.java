@@ -2,7 +2,9 @@ package dev.furrow.registry;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.furrow.catalog.AnnexPage;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
@@ -210,6 +212,18 @@ public sealed interface Command {
 
   /** Forgets a node that has been drained. */
   record RemoveNode(String name) implements Command {}
+
+  /**
+   * Takes records out of the catalog that every copy of their shards has.
+   *
+   * @param auditPages how many the audit log had in the catalog that the changes were made for
+   */
+  record MoveToAnnex(int auditPages, List<Change> changes) implements Internal {
+    public static MoveToAnnex of(Catalog catalog, List<AnnexPage.Move> moves) {
+      return new MoveToAnnex(
+          catalog.auditLog().pages().size(), moves.stream().map(AnnexPage.Move::change).toList());
+    }
+  }
 
   /** Audits an act outside the registry, which the caller has authorized. */
   record Note(String action, String subject, String detail, @Nullable String reason)

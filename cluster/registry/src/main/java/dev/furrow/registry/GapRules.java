@@ -124,12 +124,7 @@ final class GapRules {
         || !decision.since(Level.V0_2_LATE)) {
       return;
     }
-    Coverage known = Coverage.NONE;
-    for (Load load : history.loads()) {
-      LoadState state = (load.id() == changed.id() ? changed : load).state();
-      known =
-          state.ownsRange() && state.visibleAt(decision.time) ? known.plus(state.range()) : known;
-    }
+    Coverage known = history.with(List.of(changed)).standing();
     // In training, imported rows count from long before they were published.
     boolean isOld = changed.state().kind() == LoadState.Kind.IMPORT;
     openHoles(decision, history, known, nextId(decision), isOld, "found with load " + changed.id());

@@ -255,7 +255,8 @@ final class GateRules {
               finding.holdout(),
               finding.callers(),
               decision.time,
-              expiresAt);
+              expiresAt,
+              /* annex= */ null);
       results.add(result);
       decision.change(new Change.AddGateResult(result));
       decision.audit(

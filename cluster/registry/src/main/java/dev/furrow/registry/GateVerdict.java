@@ -148,8 +148,9 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
           .formatted(result.gateVersion(), gate.version());
     }
     if (!result.passed()) {
-      return "failed, as recorded by %s%s%.300s"
-          .formatted(result.author(), result.evidence().isEmpty() ? "" : ": ", result.evidence());
+      return "failed, as recorded by %s%s%s"
+          .formatted(
+              result.author(), result.evidence().isEmpty() ? "" : ": ", result.quotedEvidence());
     }
     if (result.expiresAt() <= time) {
       return "has a result that expired at " + Times.format(result.expiresAt());
@@ -193,7 +194,7 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
   }
 
   static String describe(GateResult failure) {
-    return "version %d failed %s at %s, as recorded by %s of team %s%s%.300s"
+    return "version %d failed %s at %s, as recorded by %s of team %s%s%s"
         .formatted(
             failure.version(),
             failure.check(),
@@ -201,7 +202,7 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
             failure.author(),
             failure.team(),
             failure.evidence().isEmpty() ? "" : ": ",
-            failure.evidence());
+            failure.quotedEvidence());
   }
 
   private static String remedy(Check check, Gate gate, ModelVersion version) {

@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
@@ -73,9 +74,7 @@ final class LoadRules {
             decision.time + LIFETIME,
             table.schema().fields().size(),
             command.files(),
-            command.options(),
-            null,
-            null);
+            command.options());
     save(decision, load, "begin_load", "", command.reason());
     return new Result.LoadChanged(id, decision.time);
   }
@@ -178,11 +177,13 @@ final class LoadRules {
 
   /** Whether the comparison saw all of the load, and every other batch that it will meet. */
   private static boolean comparisonHolds(Decision decision, Load load, long comparedAt) {
+    TableHistory history = decision.catalog.history(load.tableId());
     return comparedAt >= load.state().sealedAt()
         && comparedAt < decision.time
-        && decision.catalog.loadStates(load.tableId()).stream()
-            .filter(other -> other.range().overlaps(load.state().range()))
-            .allMatch(other -> other.visibleAt(comparedAt) == other.visibleAt(decision.time));
+        && (!history.mayHaveChangedAfter(comparedAt)
+            || history.loadStates().stream()
+                .filter(other -> other.range().overlaps(load.state().range()))
+                .allMatch(other -> other.visibleAt(comparedAt) == other.visibleAt(decision.time)));
   }
 
   private static List<String> objections(Command.PublishLoad command) {

@@ -1,5 +1,6 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.ClusterRecord;
@@ -77,7 +78,7 @@ final class RestoreRules {
       openGaps(decision, cluster, backupTime, command.thorough());
     }
     decision.audit(
-        "restore",
+        AuditLog.RESTORE,
         create.id(),
         "from cluster %s as of %s; %d unfinished loads abandoned"
             .formatted(command.origin().id(), backupTime, decision.catalog.pendingLoads().size()),

@@ -61,6 +61,14 @@ final class Rules {
     return LoadRules.expire(decision);
   }
 
+  /** Moving a load or a result again does no harm, but an audit page would take other entries. */
+  private static Result moveToAnnex(Decision decision, Command.MoveToAnnex move) {
+    if (move.auditPages() == decision.catalog.auditLog().pages().size()) {
+      move.changes().forEach(decision::change);
+    }
+    return decision.done();
+  }
+
   private static Result dispatch(
       Decision decision, CutLedger ledger, RememberedResults remembered, Command command) {
     return switch (command) {
@@ -77,6 +85,7 @@ final class Rules {
       case Command.DrainNode drain -> ClusterRules.drain(decision, drain);
       case Command.RemoveNode remove -> ClusterRules.remove(decision, remove);
       case Command.RecordNightlyRun run -> ClusterRules.recordNightlyRun(decision, run);
+      case Command.MoveToAnnex move -> moveToAnnex(decision, move);
       case Command.RecordTimeAhead ahead -> ClusterRules.recordTimeAhead(decision, ahead);
       case Command.ConfirmTime confirm -> ClusterRules.confirmTime(decision, confirm);
       case Command.Place place -> PlacementRules.place(decision, ledger, place);

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.gates;
 
+import dev.furrow.catalog.Shared;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Micros;
 import java.util.Collections;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param limits the check as it then stood; null if recorded by hand, or by release 0.2.0
  * @param holdout the digest of the rows that it was measured on, if there were enough of them
  * @param callers the tokens whose live requests it was measured on, with how many of each
+ * @param annex the page of the annex that has its evidence, metrics and charts, once they have
+ *     moved
  */
 public record GateResult(
     String model,
@@ -38,11 +41,56 @@ public record GateResult(
     @Nullable String holdout,
     Map<String, Integer> callers,
     @Micros long recordedAt,
-    @Micros long expiresAt) {
+    @Micros long expiresAt,
+    @Nullable String annex) {
+  private static final int QUOTED_CHARS = 300;
+
   public GateResult {
-    metrics = Collections.unmodifiableMap(new TreeMap<>(metrics));
+    model = Shared.of(model);
+    digest = Shared.of(digest);
+    policy = policy == null ? null : Shared.of(policy);
+    check = Shared.of(check);
+    author = Shared.of(author);
+    team = Shared.of(team);
+    metrics = sorted(metrics);
     charts = charts == null ? List.of() : List.copyOf(charts);
-    callers = callers == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(callers));
+    limits = limits == null ? null : Shared.of(limits);
+    holdout = holdout == null ? null : Shared.of(holdout);
+    callers = callers == null ? Map.of() : sorted(callers);
+    annex = annex == null ? null : Shared.of(annex);
+  }
+
+  /** As much of a failure's evidence as a refusal gives. That much stays in the catalog. */
+  public String quotedEvidence() {
+    return evidence.substring(0, Math.min(evidence.length(), QUOTED_CHARS));
+  }
+
+  /** All that the registry's rules read. */
+  public GateResult annexed(String page) {
+    return new GateResult(
+        model,
+        version,
+        digest,
+        check,
+        policy,
+        gateVersion,
+        champion,
+        passed,
+        author,
+        team,
+        passed ? "" : quotedEvidence(),
+        Map.of(),
+        List.of(),
+        limits,
+        holdout,
+        callers,
+        recordedAt,
+        expiresAt,
+        page);
+  }
+
+  private static <V> Map<String, V> sorted(Map<String, V> map) {
+    return map.size() < 2 ? Map.copyOf(map) : Collections.unmodifiableMap(new TreeMap<>(map));
   }
 
   public boolean isOf(Gate gate, String name) {

@@ -1,6 +1,7 @@
 package dev.furrow.catalog.models;
 
 import dev.furrow.catalog.Sha256;
+import dev.furrow.catalog.Shared;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Json;
 import java.time.Duration;
@@ -50,7 +51,7 @@ public record ModelSpec(
   }
 
   public ModelSpec {
-    features = List.copyOf(features);
+    features = Shared.of(features.stream().map(Shared::of).toList());
     tags = Collections.unmodifiableMap(new TreeMap<>(tags));
   }
 

@@ -21,11 +21,19 @@ public sealed interface Predictor {
 
   /** The weighted sum itself. */
   @JsonTypeName("linear")
-  record Linear(double bias, List<Double> weights, double missing) implements Weighted {}
+  record Linear(double bias, List<Double> weights, double missing) implements Weighted {
+    public Linear {
+      weights = Weights.packed(weights);
+    }
+  }
 
   /** The logistic function of the weighted sum. */
   @JsonTypeName("logistic")
-  record Logistic(double bias, List<Double> weights, double missing) implements Weighted {}
+  record Logistic(double bias, List<Double> weights, double missing) implements Weighted {
+    public Logistic {
+      weights = Weights.packed(weights);
+    }
+  }
 
   /**
    * An ONNX graph, to which a null value is NaN.

@@ -1,8 +1,10 @@
 package dev.furrow.catalog.tables;
 
+import dev.furrow.catalog.Shared;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param options what the loader needs to resume it, which means nothing to the cluster
  * @param count the loader's latest word on what it has sent
  * @param report how it differed from the rows before it; present once it is published
+ * @param annex the page of the annex that has its files, options and report, once they have moved
  */
 public record Load(
     LoadState state,
@@ -25,7 +28,10 @@ public record Load(
     List<File> files,
     @Nullable String options,
     @Nullable Count count,
-    @Nullable LoadReport report) {
+    @Nullable LoadReport report,
+    @Nullable String annex) {
+
+  public static final Comparator<Load> BY_ID = Comparator.comparingLong(Load::id);
 
   /**
    * How many rows a loader has sent in all, with each chunk counted once.
@@ -48,6 +54,21 @@ public record Load(
 
   public Load {
     files = FileList.whole(files);
+    author = Shared.of(author);
+    annex = annex == null ? null : Shared.of(annex);
+  }
+
+  /** One that has just begun. */
+  public Load(
+      LoadState state,
+      int tableId,
+      String author,
+      long begunAt,
+      long expiresAt,
+      int fieldCount,
+      List<File> files,
+      @Nullable String options) {
+    this(state, tableId, author, begunAt, expiresAt, fieldCount, files, options, null, null, null);
   }
 
   public long id() {
@@ -81,12 +102,22 @@ public record Load(
 
   public Load renewed(long until) {
     return new Load(
-        state, tableId, author, begunAt, until, fieldCount, files, options, count, report);
+        state, tableId, author, begunAt, until, fieldCount, files, options, count, report, annex);
   }
 
   public Load withCount(@Nullable Count count) {
     return new Load(
-        state, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
+        state,
+        tableId,
+        author,
+        begunAt,
+        expiresAt,
+        fieldCount,
+        files,
+        options,
+        count,
+        report,
+        annex);
   }
 
   public Load withFilesAbridged() {
@@ -100,7 +131,28 @@ public record Load(
         FileList.abridged(files),
         options,
         count,
-        report);
+        report,
+        annex);
+  }
+
+  /** It keeps its report's counts if it met a stream, since gates add those up. */
+  public Load annexed(String page) {
+    LoadReport counts =
+        report != null && report.streamed() + report.streamMismatches() > 0
+            ? report.withFields(List.of())
+            : null;
+    return new Load(
+        state,
+        tableId,
+        author,
+        begunAt,
+        expiresAt,
+        fieldCount,
+        List.of(),
+        null,
+        count,
+        counts,
+        page);
   }
 
   public Load sealed(long time) {
@@ -136,6 +188,16 @@ public record Load(
             revertedAt,
             abandoned);
     return new Load(
-        next, tableId, author, begunAt, expiresAt, fieldCount, files, options, count, report);
+        next,
+        tableId,
+        author,
+        begunAt,
+        expiresAt,
+        fieldCount,
+        files,
+        options,
+        count,
+        report,
+        annex);
   }
 }

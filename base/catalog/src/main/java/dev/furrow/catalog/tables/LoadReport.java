@@ -46,6 +46,19 @@ public record LoadReport(
     fields = List.copyOf(fields);
   }
 
+  public LoadReport withFields(List<FieldDifference> others) {
+    return new LoadReport(
+        added,
+        changed,
+        removed,
+        unchanged,
+        hiddenPatches,
+        streamed,
+        streamMismatches,
+        others,
+        conflictingDuplicates);
+  }
+
   /** The share of the rows that were visible before which the load removes. */
   public double removedShare() {
     return removed == 0 ? 0 : (double) removed / (removed + changed + unchanged);

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.tables;
 
+import dev.furrow.catalog.ChunkedList;
 import dev.furrow.catalog.Levels;
 import dev.furrow.catalog.SortedTimes;
 import dev.furrow.catalog.tables.Extent.Batches;
@@ -8,6 +9,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +29,19 @@ public final class TableHistory {
   /** The field to ask about when a feature reads none. */
   public static final int NO_FIELD = -1;
 
+  private static final Comparator<Load> BY_PUBLICATION =
+      Comparator.comparingLong((Load load) -> load.state().publishedAt()).thenComparing(Load.BY_ID);
+
   private final Table table;
-  private final List<Load> loads;
-  private final List<Load> published;
-  private final List<LoadState> states;
+  private final ChunkedList<Load> loads;
+  private final ChunkedList<Load> published;
+  private final ChunkedList<LoadState> states;
+  private final Coverage standing;
   private final List<Gap> gaps;
   private final boolean hasUpgradeGap;
 
   /** How many fields the table had when one or another load began. */
-  private final BitSet fieldCounts = new BitSet();
+  private final BitSet fieldCounts;
 
   /**
    * When the rules, the table, a load or a gap changed. Between two of these, an era, nothing does.
@@ -63,14 +69,14 @@ public final class TableHistory {
     this.table = table;
     this.gaps = List.copyOf(gaps);
     hasUpgradeGap = gaps.stream().anyMatch(gap -> gap.cause() == Gap.Cause.UPGRADE);
-    this.loads = List.copyOf(loads);
+    this.loads = ChunkedList.from(loads);
     published =
-        loads.stream()
-            .filter(load -> load.state().publishedAt() != Times.NEVER)
-            .sorted(Comparator.comparingLong(load -> load.state().publishedAt()))
-            .toList();
+        ChunkedList.from(
+            loads.stream().filter(TableHistory::wasPublished).sorted(BY_PUBLICATION).toList());
+    standing = standingAmong(published);
+    fieldCounts = new BitSet();
     loads.forEach(load -> fieldCounts.set(load.fieldCount()));
-    states = loads.stream().map(Load::state).toList();
+    states = ChunkedList.from(loads.stream().map(Load::state).toList());
     eraStarts =
         Stream.of(
                 LongStream.of(table.createdAt()),
@@ -89,6 +95,71 @@ public final class TableHistory {
             .distinct()
             .toArray();
     served = new AtomicReferenceArray<>(eraStarts.length + 1);
+  }
+
+  /** Shares all that one load's step leaves alone. */
+  private TableHistory(TableHistory before, Load load) {
+    LoadState state = load.state();
+    table = before.table;
+    gaps = before.gaps;
+    hasUpgradeGap = before.hasUpgradeGap;
+    levels = before.levels;
+    inheritedStart = before.inheritedStart;
+    loads = before.loads.put(load, Load.BY_ID);
+    published = wasPublished(load) ? before.published.put(load, BY_PUBLICATION) : before.published;
+    int place = Collections.binarySearch(before.loads, load, Load.BY_ID);
+    boolean sameState = place >= 0 && before.states.get(place).equals(state);
+    states =
+        sameState
+            ? before.states
+            : before.states.put(state, Comparator.comparingLong(LoadState::id));
+    if (sameState || !state.ownsRange() || !wasPublished(load)) {
+      standing = before.standing;
+    } else {
+      standing =
+          state.revertedAt() == Times.NEVER
+              ? before.standing.plus(state.range())
+              : standingAmong(published);
+    }
+    fieldCounts = (BitSet) before.fieldCounts.clone();
+    fieldCounts.set(load.fieldCount());
+    eraStarts =
+        SortedTimes.plus(
+            SortedTimes.plus(before.eraStarts, state.publishedAt()), state.revertedAt());
+    served =
+        eraStarts.length == before.eraStarts.length
+                && fieldCounts.equals(before.fieldCounts)
+                && (sameState || !wasPublished(load))
+            ? before.served
+            : new AtomicReferenceArray<>(eraStarts.length + 1);
+  }
+
+  /** With loads that are new, or have taken a step. */
+  public TableHistory with(List<Load> changed) {
+    TableHistory history = this;
+    for (Load load : changed) {
+      history = new TableHistory(history, load);
+    }
+    return history;
+  }
+
+  private static boolean wasPublished(Load load) {
+    return load.state().publishedAt() != Times.NEVER;
+  }
+
+  private static Coverage standingAmong(List<Load> published) {
+    return Batches.rangesOf(
+        published.stream().filter(load -> load.status() == Load.Status.PUBLISHED).toList());
+  }
+
+  /** The event times that the loads and imports own which are published, and not reverted. */
+  public Coverage standing() {
+    return standing;
+  }
+
+  /** False if no load was published or reverted after an acceptance time. */
+  public boolean mayHaveChangedAfter(long time) {
+    return eraIndex(time) < eraStarts.length;
   }
 
   public Table table() {

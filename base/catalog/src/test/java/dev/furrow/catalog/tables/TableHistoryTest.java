@@ -54,7 +54,7 @@ class TableHistoryTest {
             publishedAt,
             NEVER,
             false);
-    return new Load(state, 16, "author", 0, NEVER, fields, List.of(), null, null, null);
+    return new Load(state, 16, "author", 0, NEVER, fields, List.of(), null);
   }
 
   @Test

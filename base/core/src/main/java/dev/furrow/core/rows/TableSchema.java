@@ -36,6 +36,8 @@ public record TableSchema(
   public static final int ARTIFACTS_ID = 3;
   public static final int REPLAYED_ID = 4;
   public static final int REJECT_MARKS_ID = 5;
+  public static final int ANNEX_ID = 8;
+  public static final int LOAD_EXAMPLES_ID = 9;
 
   public TableSchema {
     fields = List.copyOf(fields);

@@ -1,10 +1,5 @@
 package dev.furrow.timeline.raft;
 
-import java.nio.file.Path;
-import java.util.UUID;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
-import java.nio.file.StandardCopyOption;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
@@ -13,11 +8,16 @@ import dev.furrow.timeline.gate.LogPosition;
 import dev.furrow.timeline.threads.Encoder;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;

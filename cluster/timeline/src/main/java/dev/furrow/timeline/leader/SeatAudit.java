@@ -1,5 +1,6 @@
 package dev.furrow.timeline.leader;
 
+import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.registry.Command;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the audit log's list of members current, also where an earlier leader could not. */
 final class SeatAudit {
-  private static final String ACTION = "change_members";
 
   private final Proposer proposer;
   private @Nullable List<Voter> audited;
@@ -35,16 +35,18 @@ final class SeatAudit {
   void record(List<Voter> voters) {
     List<Voter> before = Objects.requireNonNull(audited);
     if (noting.isDone() && !Set.copyOf(before).equals(Set.copyOf(voters))) {
-      var note = new Command.Note(ACTION, "registry", before + " to " + voters, null);
+      var note =
+          new Command.Note(AuditLog.CHANGE_MEMBERS, "registry", before + " to " + voters, null);
       noting = proposer.propose(note).thenRun(() -> audited = voters);
     }
   }
 
   /** What comes before a restore is about another cluster's members. */
   private static Optional<List<Voter>> lastAudited(Catalog catalog) {
-    return catalog.audit().reversed().stream()
-        .takeWhile(entry -> !entry.action().equals("restore"))
-        .filter(entry -> entry.action().equals(ACTION))
+    return catalog
+        .auditLog()
+        .landmarks()
+        .takeWhile(entry -> !entry.action().equals(AuditLog.RESTORE))
         .findFirst()
         .map(AuditEntry::detail)
         .map(detail -> detail.substring(detail.lastIndexOf('[') + 1, detail.length() - 1))

@@ -1,13 +1,13 @@
 package dev.furrow.store.table;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Objects;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,8 +53,7 @@ public final class LoadIndex {
     source = loads;
     byId = before.byId.clone();
     stepped.forEach(load -> byId.put(load.id(), load));
-    List<LoadState> published =
-        stepped.stream().filter(LoadIndex::isPublished).toList();
+    List<LoadState> published = stepped.stream().filter(LoadIndex::isPublished).toList();
     lastChange = published.isEmpty() ? before.lastChange : published.getLast().publishedAt();
     List<Owners.Claim> claims = published.stream().map(Owners.Claim::whole).toList();
     ownersEver = before.ownersEver.followedBy(claims);
@@ -62,8 +61,14 @@ public final class LoadIndex {
     imports = before.imports;
     hasPatches = before.hasPatches;
     withoutOwners = before.withoutOwners;
-    Stream<LoadState> unmoved = before.sealedOwnersNow.stream().filter(load -> load.equals(byId.get(load.id())));
-    sealedOwnersNow = sealedOwnersAmong(Stream.concat(unmoved, stepped.stream()).sorted(Comparator.comparingLong(LoadState::id)).toList(), Times.NEVER - 1);
+    Stream<LoadState> unmoved =
+        before.sealedOwnersNow.stream().filter(load -> load.equals(byId.get(load.id())));
+    sealedOwnersNow =
+        sealedOwnersAmong(
+            Stream.concat(unmoved, stepped.stream())
+                .sorted(Comparator.comparingLong(LoadState::id))
+                .toList(),
+            Times.NEVER - 1);
   }
 
   /**

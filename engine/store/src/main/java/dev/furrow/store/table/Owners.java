@@ -1,9 +1,9 @@
 package dev.furrow.store.table;
 
-import java.util.Arrays;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -56,10 +56,7 @@ final class Owners {
 
   /** The whole range of each. */
   static Owners ever(List<LoadState> published) {
-    return new Owners(
-        published.stream()
-            .map(Claim::whole)
-            .toList());
+    return new Owners(published.stream().map(Claim::whole).toList());
   }
 
   /** Only the newest that stands at each time, so a range loaded often costs what one load does. */

@@ -1,13 +1,14 @@
 package dev.furrow.store.table;
 
-import java.util.Optional;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.furrow.core.Times.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,8 @@ class LoadIndexTest {
 
         if (random.nextBoolean()) {
           index = index.next(List.copyOf(loads));
-          assertThat(answers(index, loads.size())).as("seed %d at %d", seed, time)
+          assertThat(answers(index, loads.size()))
+              .as("seed %d at %d", seed, time)
               .isEqualTo(answers(new LoadIndex(loads), loads.size()));
         }
       }
@@ -47,7 +49,11 @@ class LoadIndexTest {
   private static LoadState stepped(LoadState load, long time, boolean undo) {
     boolean published = LoadIndex.isPublished(load);
     boolean abandoned = load.abandoned() || (undo && !published);
-    return new LoadState(load.id(), load.kind(), load.range(), null,
+    return new LoadState(
+        load.id(),
+        load.kind(),
+        load.range(),
+        null,
         Math.min(load.sealedAt(), time),
         abandoned || load.sealedAt() == NEVER ? NEVER : Math.min(load.publishedAt(), time),
         published && undo ? Math.min(load.revertedAt(), time) : load.revertedAt(),
@@ -58,10 +64,14 @@ class LoadIndexTest {
     List<Object> answers = new ArrayList<>(List.of(index.lastChange(), index.hasPatches()));
     answers.add(index.sealedOwnersAt(NEVER - 1));
     answers.add(Optional.ofNullable(index.reimported(0, NEVER, 75, 150)));
-    answers.add(LongStream.rangeClosed(1, loads).mapToObj(id -> Optional.ofNullable(index.find(id))).toList());
+    answers.add(
+        LongStream.rangeClosed(1, loads)
+            .mapToObj(id -> Optional.ofNullable(index.find(id)))
+            .toList());
     for (Owners owners : List.of(index.ownersFor(0), index.ownersFor(NEVER))) {
       answers.add(Arrays.asList(owners.claims()));
-      answers.add(LongStream.rangeClosed(0, loads).mapToObj(id -> owners.firstPast(10 * id)).toList());
+      answers.add(
+          LongStream.rangeClosed(0, loads).mapToObj(id -> owners.firstPast(10 * id)).toList());
     }
     if (index.withoutOwners() instanceof LoadIndex patches) {
       answers.add(answers(patches, loads));
