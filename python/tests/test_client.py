@@ -242,3 +242,19 @@ def test_a_job_can_say_that_it_is_no_live_traffic(client: furrow.Client, rows: p
     ids = [client.score("job", 7, durable=True, batch=batch).decision_id for batch in (False, True)]
 
     assert [client.get(f"/v1/decisions/{one}")["decision"]["live"] for one in ids] == [True, False]
+
+
+def test_a_restricted_read_is_listed(client: furrow.Client) -> None:
+    view = {"name": "ids", "version": 1, "team": "kyc", "entity": "person", "time": "at", "readers": []}
+    client.apply({"views": [view | {"features": {"ssn": "string"}}]})
+    labels = pd.DataFrame({"person": range(2_500), "event_time": pd.Timestamp("2020-01-01", tz="UTC")})
+    client.import_history(
+        "ids@v1",
+        labels.rename(columns={"event_time": "at"}).assign(ssn="x"),
+        "2019-01-01T00:00:00Z",
+        "2021-01-01T00:00:00Z",
+        available_after="0s",
+    )
+    client.training_set(labels, ["ids@v1:ssn"])
+    listed = [entry["entity"] for entry in client.disclosures(target="ids@v1")]
+    assert sorted(map(int, listed)) == list(range(2_500))

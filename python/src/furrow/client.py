@@ -365,6 +365,26 @@ class Client:
         wait = _DURABLE_WAIT if durable else _LOOKUP_WAIT
         return parse(Score, self._cluster.look_up(path("models", model, "score"), body, wait=wait))
 
+    def disclosures(
+        self,
+        *,
+        target: str | None = None,
+        entity: int | str | None = None,
+        team: str | None = None,
+        caller: str | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+    ) -> Iterator[Json]:
+        """Who was given values that `readers` restricts, newest first."""
+        key = None if entity is None else intact_key(entity)
+        search = {"target": target, "entity": key, "team": team, "caller": caller, "from": start, "to": end}
+        cursor = None
+        while True:
+            page = self.post(path("disclosures", "search"), search | {"limit": 1_000, "cursor": cursor})
+            yield from page["disclosures"]
+            if not (cursor := page.get("next")):
+                return
+
     def finish_upgrade(self) -> int:
         """Raises the cluster's level once every node runs the new release, and returns it."""
         return int(self.post("/v1/upgrade/finish", {})["level"])

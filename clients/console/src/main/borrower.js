@@ -104,7 +104,7 @@ export async function borrowerPage({ state }) {
 /** @param {{entity: string, entity_type?: string, target?: string, from?: string, as_of?: string}} query */
 async function historyOf(query) {
   /** @type {History} */
-  const { rows, truncated, as_of } = await post(
+  const { rows, truncated, withheld, as_of } = await post(
     "/v1/history",
     { ...query, limit: MOST_ROWS },
     { exact: true },
@@ -118,6 +118,7 @@ async function historyOf(query) {
     limit: MOST_DECISIONS,
   });
   return [
+    withheld && notice("warn", "Left out, as your team may not read them:", withheld),
     truncated &&
       notice(
         "warn",

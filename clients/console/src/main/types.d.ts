@@ -228,6 +228,7 @@ export interface History {
   as_of: string;
   rows: Row[];
   truncated: boolean;
+  withheld?: string[];
 }
 export interface Value {
   value: Cell;

@@ -33,6 +33,52 @@ paths:
                   decisions: {type: array, items: {$ref: '#/components/schemas/Decision'}}
                   next: {type: string, description: The cursor for older ones.}
                   entity_column: {type: string}
+                  withheld: {type: array, items: {type: string}, description: 'The models whose decisions were left out, since their inputs are restricted.'}
+  /v1/disclosures/search:
+    post:
+      operationId: searchDisclosures
+      tags: [Access]
+      summary: List who was given restricted values
+      description: Without the role approver, name a target of your own team.
+      security: [{token: [approver]}, {token: [reader]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                target: {type: string, description: A source or view@vN.}
+                entity: {$ref: '#/components/schemas/Entity'}
+                team: {type: string}
+                caller: {type: string}
+                from: {$ref: '#/components/schemas/Time'}
+                to: {$ref: '#/components/schemas/Time'}
+                limit: {type: integer, description: 'Default 100, at most 10,000.'}
+                cursor: {type: string}
+      responses:
+        '200':
+          description: The newest first. A page may be short.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [disclosures]
+                properties:
+                  next: {type: string, description: The cursor for older ones.}
+                  disclosures:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, entity, time, caller, team, way, targets, as_of]
+                      properties:
+                        id: {type: string}
+                        entity: {type: string}
+                        time: {$ref: '#/components/schemas/Time'}
+                        caller: {type: string}
+                        team: {type: string}
+                        way: {enum: [read, score, history, explanation, decision, training_set, load_report, reject]}
+                        targets: {type: array, items: {type: string}}
+                        as_of: {$ref: '#/components/schemas/Time'}
   /v1/decisions/{id}:
     get:
       operationId: explainDecision

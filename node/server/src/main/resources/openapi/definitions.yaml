@@ -53,6 +53,10 @@ paths:
                   views: {type: array, items: {$ref: '#/components/schemas/View'}}
                   gates: {type: array, items: {$ref: '#/components/schemas/Gate'}}
                   policies: {type: array, items: {$ref: '#/components/schemas/Policy'}}
+                  readers:
+                    type: object
+                    description: By restricted source or view, the teams that may read it besides its own.
+                    additionalProperties: {type: array, items: {type: string}}
   /v1/tables/{target}:
     get:
       operationId: getTable

@@ -133,6 +133,7 @@ paths:
                   as_of: {$ref: '#/components/schemas/Time'}
                   rows: {type: array, items: {$ref: '#/components/schemas/RowVersion'}}
                   truncated: {type: boolean}
+                  withheld: {type: array, items: {type: string}, description: The tables that the token's team may not read.}
   /v1/training-sets:
     post:
       operationId: outlineTrainingSet

@@ -2,6 +2,7 @@ package dev.furrow.catalog;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.StreamSettings;
@@ -70,6 +71,7 @@ public final class Catalog {
   final AuditLog audit;
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
+  private final Readers readers;
   private final CatalogSize size;
 
   private Catalog() {
@@ -90,6 +92,7 @@ public final class Catalog {
     audit = AuditLog.EMPTY;
     nightlyRun = null;
     restores = Restores.NONE;
+    readers = Readers.NONE;
     size = CatalogSize.NONE;
   }
 
@@ -111,6 +114,7 @@ public final class Catalog {
     audit = draft.audit;
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
+    readers = draft.readers;
     size = draft.size.finish();
   }
 
@@ -145,6 +149,9 @@ public final class Catalog {
       model.overrides().forEach(override -> all.add(new Change.AddOverride(override)));
     }
     tokens().forEach(token -> all.add(new Change.PutToken(token)));
+    if (!readers.equals(Readers.NONE)) {
+      all.add(new Change.PutReaders(readers));
+    }
     Stream.ofNullable(nightlyRun).map(Change.PutNightlyRun::new).forEach(all::add);
     if (!restores.all().isEmpty()) {
       all.add(new Change.PutRestores(restores));
@@ -474,6 +481,10 @@ public final class Catalog {
           .forbidden(
               "may have been revoked after the backup that this cluster was restored from, so it only reads and scores until `furrow confirm-restore`; use the administrator's token that came with the restore, or one created since");
     }
+  }
+
+  public Readers readers() {
+    return readers;
   }
 
   public @Nullable NightlyRun lastNightlyRun() {

@@ -1,6 +1,7 @@
 package dev.furrow.catalog;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
@@ -48,6 +49,7 @@ final class CatalogDraft {
   @Nullable NightlyRun nightlyRun;
   Restores restores;
   AuditLog audit;
+  Readers readers;
   final Index.Draft<String, NodeRecord> nodes;
   final Index.Draft<Integer, ShardPlacement> placements;
   final Index.Draft<Integer, Partitions> partitions;
@@ -73,6 +75,7 @@ final class CatalogDraft {
     cluster = base.cluster;
     nightlyRun = base.lastNightlyRun();
     restores = base.restores();
+    readers = base.readers();
     nodes = base.nodes.edit();
     placements = base.placements.edit();
     partitions = base.partitions.edit();
@@ -113,6 +116,7 @@ final class CatalogDraft {
       case Change.AddGateResult(var result) -> model(result.model()).results().add(result);
       case Change.AddOverride(var override) -> model(override.model()).overrides().add(override);
       case Change.PutToken(var token) -> tokens.put(token.hash(), token);
+      case Change.PutReaders(var all) -> readers = all;
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.PutRestores(var all) -> restores = all;
       case Change.AddAudit(var entry) -> audit = audit.plus(entry);

@@ -2,6 +2,7 @@ package dev.furrow.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
@@ -55,6 +56,8 @@ public sealed interface Change {
   record AddOverride(LagOverride override) implements Change {}
 
   record PutToken(Token token) implements Change {}
+
+  record PutReaders(Readers readers) implements Change {}
 
   record PutNightlyRun(NightlyRun run) implements Change {}
 

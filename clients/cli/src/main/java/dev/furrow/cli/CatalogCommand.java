@@ -1,6 +1,7 @@
 package dev.furrow.cli;
 
 import dev.furrow.core.FurrowException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -37,6 +38,11 @@ final class CatalogCommand extends Subcommand implements Runnable {
       shown
           .putArray("policies")
           .addAll(catalog.path("policies").valueStream().map(CatalogCommand::gate).toList());
+    }
+    for (Map.Entry<String, JsonNode> rule : catalog.path("readers").properties()) {
+      shown
+          .withArrayProperty("restricted")
+          .add(object("target", rule.getKey(), "readers", rule.getValue()));
     }
     output().result(catalog, Layout.of(shown));
   }

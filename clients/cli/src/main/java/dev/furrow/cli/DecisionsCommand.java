@@ -168,6 +168,12 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
                     cursor));
     page.withArrayProperty("decisions").removeIf(kept.negate());
     count += page.path("decisions").size();
+    if (page.has("withheld")) {
+      output()
+          .note(
+              "Left out, as your team may not read their inputs: "
+                  + Layout.of(page.get("withheld")));
+    }
     cursor = page.path("next").stringValue(null);
     finished = cursor == null || count >= most;
     return page;

@@ -83,7 +83,7 @@ final class ExplainCommand extends Subcommand implements Runnable {
     String verdict = result.path("passed").asBoolean() ? "passed " : "FAILED ";
     return object(
         "step",
-        verdict + result.path("check").asString() + GateCommand.limits(result),
+        verdict + GateCommand.title(result) + GateCommand.limits(result),
         "by",
         result.get("author"),
         "at",

@@ -61,6 +61,10 @@ final class HistoryCommand extends Subcommand implements Runnable {
             limit);
     JsonNode history = client().post("/v1/history", body);
     output().result(history, Layout.table(history.path("rows")));
+    if (history.has("withheld")) {
+      output()
+          .note("Left out, as your team may not read them: " + Layout.of(history.get("withheld")));
+    }
     if (history.path("truncated").asBoolean()) {
       output().note("There are more rows. Narrow them with --from and --to, or raise --limit.");
     }

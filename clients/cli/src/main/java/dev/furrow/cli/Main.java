@@ -69,6 +69,7 @@ public final class Main {
           ExplainCommand.class,
           TokensCommand.class,
           AuditCommand.class,
+          DisclosuresCommand.class,
           BackupCommand.class,
           InitCommand.class,
           NodeCommand.class,

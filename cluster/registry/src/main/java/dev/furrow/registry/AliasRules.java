@@ -2,6 +2,7 @@ package dev.furrow.registry;
 
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Names;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
@@ -31,6 +32,8 @@ final class AliasRules {
 
     List<String> objections = new ArrayList<>(unexpectedHolder(command.expect(), holder));
     objections.addAll(verdict.objections());
+    objections.addAll(
+        Restrictions.on(decision.catalog, version.spec().refs()).objectionsTo(model.team()));
     FeatureHealth health = new FeatureHealth(decision.catalog, decision.time);
     List<String> unfit = new ArrayList<>(health.objections(version.spec(), command.watermarks()));
     unfit.addAll(unloadedArtifact(version, command.artifact()));

@@ -26,6 +26,7 @@ final class ApplyRules {
     TableChanges tables = new TableChanges(plan, command.newestEvents());
     definitions.sources().forEach(tables::define);
     new ViewChanges(plan, tables).defineAll();
+    ReaderRules.define(plan);
     Forbiddance names = new Forbiddance(decision.catalog);
     for (GateDefinition gate : definitions.gates()) {
       String change = GateRules.define(decision, gate, names);
@@ -41,6 +42,7 @@ final class ApplyRules {
     if (decision.since(Level.V0_2_LATE)) {
       requireKnownNames(decision, definitions, after);
     }
+    ReaderRules.check(decision, after);
     List<ViewId> backfilling =
         definitions.views().stream()
             .map(ViewDefinition::id)

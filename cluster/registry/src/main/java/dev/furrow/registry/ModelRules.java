@@ -3,6 +3,7 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.LostNumbers;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
@@ -29,6 +30,11 @@ final class ModelRules {
         ErrorCode.BAD_INPUT,
         "model " + spec.name() + " was not registered",
         manifestProblems(decision.catalog, spec));
+    ReaderRules.requireRight(
+        decision,
+        Restrictions.on(decision.catalog, spec.refs()),
+        spec.team(),
+        "model " + spec.name() + " was not registered");
     int number = nextNumber(decision.catalog, spec.name());
     ModelVersion version =
         new ModelVersion(spec, number, spec.digest(), decision.actor.name(), decision.time);

@@ -14,12 +14,15 @@ import dev.furrow.server.admin.Metrics;
 import dev.furrow.server.admin.UpgradeRoutes;
 import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.audit.DecisionSearch;
+import dev.furrow.server.audit.DisclosureRoutes;
 import dev.furrow.server.audit.Explainer;
-import dev.furrow.server.decisions.DecisionLog;
+import dev.furrow.server.decisions.DisclosureLog;
+import dev.furrow.server.decisions.RequestLogs;
 import dev.furrow.server.gates.GateRoutes;
 import dev.furrow.server.gates.HoldoutScorer;
 import dev.furrow.server.gates.ShadowReplay;
 import dev.furrow.server.http.Changes;
+import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.HttpServer;
 import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.RouteGroup;
@@ -172,21 +175,32 @@ final class Node implements AutoCloseable {
   private void addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
     Models models = own(new Models(transport, timeline, shards, calls, workers, metrics));
-    DecisionLog log = own(new DecisionLog(self, dataFolder, timeline, shards, metrics));
+    RequestLogs logs = own(new RequestLogs(self, dataFolder, timeline, shards, metrics));
+    Disclosures disclosures = new DisclosureLog(timeline, logs.disclosures());
     Scoring scoring =
         serve(
             new Scoring(
-                timeline, shards, calls, workers, accounts, metrics, models, evaluators, log));
-    Reading reading = serve(new Reading(timeline, calls, evaluators));
-    serve(new History(timeline, calls, workers));
+                timeline,
+                shards,
+                calls,
+                workers,
+                accounts,
+                metrics,
+                models,
+                evaluators,
+                logs.decisions(),
+                disclosures));
+    Reading reading = serve(new Reading(timeline, calls, evaluators, disclosures));
+    serve(new History(timeline, calls, workers, disclosures));
     Training training = new Training(timeline, calls, workers, evaluators);
-    serve(new TrainingRoutes(timeline, largeBodies, workers, training));
+    serve(new TrainingRoutes(timeline, largeBodies, workers, training, disclosures));
     DecisionSearch decisions = new DecisionSearch(timeline, calls, workers);
     Explainer explainer = new Explainer(timeline, calls, workers, models, evaluators);
-    serve(new DecisionRoutes(timeline, decisions, explainer));
+    serve(new DecisionRoutes(timeline, decisions, explainer, disclosures));
+    serve(new DisclosureRoutes(timeline, calls, workers));
     serve(new FeastRoutes(timeline, workers, reading, scoring));
 
-    KafkaIngest kafka = addIngest(daily, evaluators::hasServed);
+    KafkaIngest kafka = addIngest(daily, disclosures, evaluators::hasServed);
 
     Rehearsals rehearsals =
         own(
@@ -211,13 +225,22 @@ final class Node implements AutoCloseable {
     addAdministration(rehearsals, own(new WarmUp(timeline, shards, models, evaluators)));
   }
 
-  private KafkaIngest addIngest(DailyUpkeep daily, BooleanSupplier hasServed) {
+  private KafkaIngest addIngest(
+      DailyUpkeep daily, Disclosures disclosures, BooleanSupplier hasServed) {
     Visibility visibility = new Visibility(transport, timeline, shards);
     KafkaIngest kafka =
         own(
             serve(
                 new KafkaIngest(
-                    self, dataFolder, transport, timeline, shards, calls, metrics, visibility)));
+                    self,
+                    dataFolder,
+                    transport,
+                    timeline,
+                    shards,
+                    calls,
+                    metrics,
+                    visibility,
+                    disclosures)));
     IngestRoutes ingest =
         serve(
             new IngestRoutes(
@@ -241,6 +264,7 @@ final class Node implements AutoCloseable {
             workers,
             metrics,
             visibility,
+            disclosures,
             foresight::prepareFor,
             hasServed));
     serve(new TableRoutes(timeline, calls, kafka::report));

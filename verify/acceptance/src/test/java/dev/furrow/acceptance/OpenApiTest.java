@@ -46,7 +46,7 @@ class OpenApiTest {
         - {name: spend, version: 1, team: cards, source: events,
            features: {total: {agg: sum, of: amount, where: "amount > 0", window: 1d}}}
         - {name: bureau, version: 1, team: cards, entity: borrower, time: event_time,
-           features: {score: long}, ttl: 7d, feed: batch, max_lag: 36h}
+           features: {score: long}, ttl: 7d, readers: [risk], feed: batch, max_lag: 36h}
         - {name: profile, version: 1, team: cards, entity: borrower, time: event_time,
            features: {age: long}, feed: stream, watermark: event_time}
         - {name: ratios, version: 1, team: cards, uses: {spent: "spend@v1:total"},
@@ -271,6 +271,7 @@ class OpenApiTest {
             snapshot,
             "labels",
             List.of(Map.of("borrower", 1, "event_time", written))));
+    poll("POST /v1/disclosures/search", answer -> !answer.get("disclosures").isEmpty());
     api.expectFailure(413, "POST " + MODEL + "/score", Map.of("entity", "x".repeat(32 << 10)));
   }
 

@@ -13,6 +13,7 @@ import java.util.TreeMap;
  *
  * @param policies written only if there are any, so that earlier releases' requests keep their
  *     fingerprints
+ * @param readers of the sources and views that declare them; written likewise
  * @param locations file and line by subject: a source's name, {@code source.field}, {@code
  *     view@vN}, {@code view@vN:feature}, {@code gate MODEL} or {@code policy NAME}
  */
@@ -21,12 +22,14 @@ public record Definitions(
     List<ViewDefinition> views,
     List<GateDefinition> gates,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PolicyDefinition> policies,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> readers,
     Map<String, String> locations) {
   public Definitions {
     sources = List.copyOf(sources);
     views = List.copyOf(views);
     gates = List.copyOf(gates);
     policies = policies == null ? List.of() : List.copyOf(policies);
+    readers = readers == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(readers));
     locations = Collections.unmodifiableMap(new TreeMap<>(locations));
   }
 
@@ -35,7 +38,7 @@ public record Definitions(
       List<ViewDefinition> views,
       List<GateDefinition> gates,
       Map<String, String> locations) {
-    this(sources, views, gates, List.of(), locations);
+    this(sources, views, gates, List.of(), Map.of(), locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

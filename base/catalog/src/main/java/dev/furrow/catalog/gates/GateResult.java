@@ -1,6 +1,9 @@
 package dev.furrow.catalog.gates;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Shared;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Micros;
 import java.util.Collections;
@@ -95,5 +98,44 @@ public record GateResult(
 
   public boolean isOf(Gate gate, String name) {
     return check.equals(name) && Objects.equals(policy, gate.policy());
+  }
+
+  /** The charts of drift have the features' deciles, which are values. */
+  public static List<GateResult> shownTo(Actor actor, Catalog catalog, List<GateResult> results) {
+    return results.stream()
+        .map(
+            one ->
+                one.check.equals("drift")
+                        && !Restrictions.on(
+                                catalog,
+                                catalog.model(one.model).version(one.version).spec().refs())
+                            .admit(actor)
+                    ? one.withoutCharts()
+                    : one)
+        .toList();
+  }
+
+  /** Nor does it say where the annex has them. */
+  private GateResult withoutCharts() {
+    return new GateResult(
+        model,
+        version,
+        digest,
+        check,
+        policy,
+        gateVersion,
+        champion,
+        passed,
+        author,
+        team,
+        evidence,
+        metrics,
+        List.of(),
+        limits,
+        holdout,
+        callers,
+        recordedAt,
+        expiresAt,
+        null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.catalog.parse;
 
 import dev.furrow.catalog.Names;
+import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Definitions;
@@ -38,12 +39,15 @@ public final class DefinitionParser {
   /** The most sources, views and gates of one apply. Each has an entry in the audit log. */
   private static final int MAX_DEFINITIONS = 5_000;
 
+  private static final int MAX_READERS = 200;
+
   private static final Pattern VARIABLE = Pattern.compile("[A-Za-z_]\\w{0,127}");
 
   private final List<SourceDefinition> sources = new ArrayList<>();
   private final List<ViewDefinition> views = new ArrayList<>();
   private final List<GateDefinition> gates = new ArrayList<>();
   private final List<PolicyDefinition> policies = new ArrayList<>();
+  private final Map<String, List<String>> readers = new HashMap<>();
   private final Map<String, String> locations = new HashMap<>();
 
   private DefinitionParser() {}
@@ -60,7 +64,12 @@ public final class DefinitionParser {
         .flatMap(file -> ElementReader.read(file, onValues).stream())
         .forEach(parser::document);
     return new Definitions(
-        parser.sources, parser.views, parser.gates, parser.policies, parser.locations);
+        parser.sources,
+        parser.views,
+        parser.gates,
+        parser.policies,
+        parser.readers,
+        parser.locations);
   }
 
   private void document(Element document) {
@@ -87,9 +96,11 @@ public final class DefinitionParser {
   }
 
   private SourceDefinition source(Element source) {
-    source.allowing(TableParser.keys("name", "team", "id", "fields", "origin", "feed", "max_lag"));
+    source.allowing(
+        TableParser.keys("name", "team", "readers", "id", "fields", "origin", "feed", "max_lag"));
     String name = source.required("name").name();
     declare(name, source);
+    declareReaders(name, source);
     source
         .entriesOf("fields")
         .forEach((field, type) -> locations.putIfAbsent(name + "." + field, type.location()));
@@ -127,16 +138,19 @@ public final class DefinitionParser {
     Set<String> keys = view.entries().keySet();
     boolean stored = keys.contains("entity") || keys.contains("time");
     if (keys.contains("source")) {
-      view.allowing("name", "version", "team", "source", "features");
+      view.allowing("name", "version", "team", "readers", "source", "features");
     } else if (stored) {
       view.allowing(
-          TableParser.keys("name", "version", "team", "features", "ttl", "feed", "max_lag"));
+          TableParser.keys(
+              "name", "version", "team", "readers", "features", "ttl", "feed", "max_lag"));
     } else {
-      view.allowing("name", "version", "team", "features", "source", "entity", "uses", "inputs");
+      view.allowing(
+          "name", "version", "team", "readers", "features", "source", "entity", "uses", "inputs");
     }
     ViewId id = new ViewId(view.required("name").name(), view.required("version").integer(1));
     String team = view.required("team").name();
     declare(id.toString(), view);
+    declareReaders(id.toString(), view);
     Map<String, Element> features = view.required("features").entries();
     if (features.isEmpty() || features.size() > MAX_COLUMNS) {
       throw view.required("features").error("a view has 1 to " + MAX_COLUMNS + " features");
@@ -224,6 +238,22 @@ public final class DefinitionParser {
       Element table, String name, @Nullable String idColumn, Map<String, Element> fields) {
     table.optional("max_future").ifPresent(limit -> declare(name + " max_future", limit));
     return TableParser.schema(table, name, idColumn, fields);
+  }
+
+  /** An empty key is refused: it may be a list whose last team was struck out. */
+  private void declareReaders(String target, Element definition) {
+    if (!(definition.entries().get("readers") instanceof Element teams)) {
+      return;
+    }
+    if (teams.isList()) {
+      readers.put(
+          target,
+          teams.items(MAX_READERS).stream().map(Element::name).distinct().sorted().toList());
+    } else if (teams.isText() && Readers.EVERYONE.contains(teams.text())) {
+      readers.put(target, Readers.EVERYONE);
+    } else {
+      throw teams.error("expected a list of teams, [] for none but its own, or \"*\" for all");
+    }
   }
 
   private void declare(String subject, Element element) {

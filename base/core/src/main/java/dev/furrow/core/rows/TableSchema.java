@@ -38,6 +38,7 @@ public record TableSchema(
   public static final int REJECT_MARKS_ID = 5;
   public static final int ANNEX_ID = 8;
   public static final int LOAD_EXAMPLES_ID = 9;
+  public static final int DISCLOSURES_ID = 10;
 
   public TableSchema {
     fields = List.copyOf(fields);
@@ -103,5 +104,10 @@ public record TableSchema(
       }
     }
     return -1;
+  }
+
+  /** Whether it is one of the logs that requests write, and that no request reads. */
+  public static boolean isLog(int id) {
+    return id == DECISIONS_ID || id == DISCLOSURES_ID;
   }
 }

@@ -36,7 +36,7 @@ final class Planner {
     for (Part part : table.parts()) {
       if (part instanceof Run run) {
         byId.put(run.info().id(), run);
-        add(run, table.id() == TableSchema.DECISIONS_ID);
+        add(run, TableSchema.isLog(table.id()));
       } else {
         unfinishedLoads.add(part.loadIds()[0]);
       }

@@ -150,7 +150,7 @@ public final class Segments {
             uid -> folder.segment(table.id(), uid),
             health);
     // No request reads the decision log, so it is not worth any look-ups.
-    boolean settles = isStreamed && table.id() != TableSchema.DECISIONS_ID;
+    boolean settles = isStreamed && !TableSchema.isLog(table.id());
     long start = parts.stream().mapToLong(Part::minAccepted).min().orElseThrow();
     Predicate<Part> isEarlier =
         part -> settles && part instanceof Run && part.isStreamed() && part.maxAccepted() < start;

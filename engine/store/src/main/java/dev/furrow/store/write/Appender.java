@@ -29,7 +29,7 @@ final class Appender {
   record Target(Table table, long loadId) {
     /** Whether requests read its rows as they arrive. */
     boolean isReadOften() {
-      return loadId == LoadState.STREAMED && table.id() != TableSchema.DECISIONS_ID;
+      return loadId == LoadState.STREAMED && !TableSchema.isLog(table.id());
     }
   }
 

@@ -2,11 +2,13 @@ package dev.furrow.server.loads;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.FileList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
@@ -18,6 +20,9 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
 import dev.furrow.server.http.Changes;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
@@ -78,6 +83,7 @@ public final class LoadRoutes implements RouteGroup {
   private final Stager stager;
   private final Publisher publisher;
   private final Visibility visibility;
+  private final Disclosures disclosures;
 
   /**
    * @param hasServed whether the node has evaluated a request since it was last asked
@@ -90,11 +96,13 @@ public final class LoadRoutes implements RouteGroup {
       Workers workers,
       MeterRegistry metrics,
       Visibility visibility,
+      Disclosures disclosures,
       LongConsumer prepareCopies,
       BooleanSupplier hasServed) {
     this.timeline = timeline;
     this.changes = changes;
     this.visibility = visibility;
+    this.disclosures = disclosures;
     stager =
         new Stager(
             timeline, shards, changes, workers, metrics, new Pace(new ThisMachine(hasServed)));
@@ -108,10 +116,7 @@ public final class LoadRoutes implements RouteGroup {
     routes
         .post("/v1/loads/{id}/rows", writer, request -> stager.stage(request, owned(request)))
         .bodyLimit(Bodies.ROWS_LIMIT);
-    routes.post(
-        "/v1/loads/{id}/publish",
-        writer,
-        request -> publisher.publish(request, () -> owned(request)));
+    routes.post("/v1/loads/{id}/publish", writer, this::publish);
     routes.post("/v1/loads/{id}/abandon", writer, this::abandon);
     routes.post("/v1/loads/{id}/revert", writer, this::revert);
     routes.get("/v1/loads", Access.ANY_TOKEN, this::list).takes("target", "limit");
@@ -148,6 +153,25 @@ public final class LoadRoutes implements RouteGroup {
     return describe(timeline.catalog().load(id).asBegun(), null, null);
   }
 
+  private Publisher.Reply publish(Request request) {
+    Publisher.Reply reply = publisher.publish(request, () -> owned(request));
+    disclose(request.actor(), timeline.catalog().load(reply.id()), reply.report());
+    return reply;
+  }
+
+  private void disclose(Actor actor, Load load, LoadReport report) {
+    Grant grant = new Grant(actor, Way.LOAD_REPORT, restrictionsOn(load), timeline.time());
+    disclosures.recordAll(
+        grant,
+        report.fields().stream()
+            .flatMap(field -> field.examples().stream())
+            .map(example -> EntityKey.of(example.entity())));
+  }
+
+  private Restrictions restrictionsOn(Load load) {
+    return Restrictions.on(timeline.catalog(), tableOf(load));
+  }
+
   private Result.LoadChanged abandon(Request request) {
     var abandon = new Command.AbandonLoad(request.intParameter("id"));
     return changes.submit(request, new Command.Answering(abandon), Result.LoadChanged.class);
@@ -181,9 +205,13 @@ public final class LoadRoutes implements RouteGroup {
     Load load = timeline.currentCatalog().load(request.intParameter("id"));
     Actor actor = request.actor();
     boolean maySee =
-        actor.has(Role.READER)
+        (actor.has(Role.READER) && restrictionsOn(load).admit(actor))
             || (actor.has(Role.WRITER) && actor.team().equals(tableOf(load).team()));
-    return describe(load, load.files(), maySee ? load.report() : null);
+    LoadReport report = maySee ? load.report() : null;
+    if (report != null) {
+      disclose(actor, load, report);
+    }
+    return describe(load, load.files(), report);
   }
 
   private Load owned(Request request) {

@@ -11,6 +11,7 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.Heartbeat;
@@ -72,7 +73,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
       Shards shards,
       ShardCalls calls,
       MeterRegistry metrics,
-      Visibility visibility) {
+      Visibility visibility,
+      Disclosures disclosures) {
     this.self = self;
     this.dataFolder = dataFolder;
     this.transport = transport;
@@ -84,7 +86,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     marks = new RejectMarks(timeline, shards, calls);
     oldRejects = new OldRejects(dataFolder, timeline, quarantine, marks);
     rejectRoutes =
-        new RejectRoutes(dataFolder, timeline, shards, calls, quarantine, marks, visibility);
+        new RejectRoutes(
+            dataFolder, timeline, shards, calls, quarantine, marks, visibility, disclosures);
     transport.on(RELAY, (_, body) -> relayHere(Json.read(body, Relay.class)));
     transport.on(REPORT, (_, body) -> reportHere(Json.read(body, Integer.class)));
     supervisor.scheduleWithFixedDelay(this::supervise, 0, CHECK_MILLIS, TimeUnit.MILLISECONDS);

@@ -3,6 +3,7 @@ package dev.furrow.server.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
@@ -11,6 +12,9 @@ import dev.furrow.core.Micros;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
@@ -55,6 +59,7 @@ final class RejectRoutes implements RouteGroup {
   private final Timeline timeline;
   private final Quarantine quarantine;
   private final Visibility visibility;
+  private final Disclosures disclosures;
   private final RejectReplay replay;
   private final RejectDiscard discard;
 
@@ -65,7 +70,9 @@ final class RejectRoutes implements RouteGroup {
       ShardCalls calls,
       Quarantine quarantine,
       RejectMarks marks,
-      Visibility visibility) {
+      Visibility visibility,
+      Disclosures disclosures) {
+    this.disclosures = disclosures;
     this.dataFolder = dataFolder;
     this.timeline = timeline;
     this.quarantine = quarantine;
@@ -110,6 +117,14 @@ final class RejectRoutes implements RouteGroup {
         page.rejects().forEach(reject -> found.merge(reject, reject, Reject::alsoFiledAs));
         more |= page.more();
       }
+      disclosures.recordAll(
+          new Grant(request.actor(), Way.REJECT, Restrictions.on(catalog, table), time),
+          found.values().stream()
+              .map(
+                  reject ->
+                      reject.entity() instanceof String key
+                          ? EntityKey.of(key)
+                          : Disclosures.NOBODY));
       found.values().forEach(reject -> listed.add(listed(table, reject)));
     }
     List<Listed> oldest =

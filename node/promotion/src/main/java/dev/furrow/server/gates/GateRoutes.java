@@ -120,7 +120,7 @@ public final class GateRoutes implements RouteGroup {
         contest.champion() == null ? null : contest.championVersion(),
         contest.snapshot(),
         verdict.passed().containsAll(recorded.results()),
-        recorded.results(),
+        GateResult.shownTo(request.actor(), timeline.catalog(), recorded.results()),
         verdict.objections());
   }
 

@@ -18,8 +18,8 @@ import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Values;
 import dev.furrow.server.audit.DecisionFilter;
-import dev.furrow.server.audit.DecisionPage;
 import dev.furrow.server.audit.DecisionSearch;
+import dev.furrow.server.audit.LogPage;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.models.LoadedModel;
@@ -141,8 +141,8 @@ public final class ShadowReplay {
     List<Decision> requests = new ArrayList<>();
     DecisionId cursor = null;
     do {
-      DecisionPage page = log.find(live, cursor, wanted - requests.size());
-      page.decisions().stream().filter(decision -> !decision.wasMalformed()).forEach(requests::add);
+      LogPage<Decision> page = log.find(live, cursor, wanted - requests.size());
+      page.entries().stream().filter(decision -> !decision.wasMalformed()).forEach(requests::add);
       cursor = page.next();
     } while (cursor != null && requests.size() < wanted);
     return requests;

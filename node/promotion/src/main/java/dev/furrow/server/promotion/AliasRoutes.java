@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,12 +81,12 @@ public final class AliasRoutes implements RouteGroup {
 
   private record Move(
       @JsonUnwrapped AliasMove move, List<GateResult> results, List<GateResult> earlierFailures) {
-    static Move of(AliasMove move, GateHistory history) {
+    static Move of(AliasMove move, GateHistory history, UnaryOperator<List<GateResult>> shown) {
       return new Move(
           move,
-          history.reliedOnBy(move),
+          shown.apply(history.reliedOnBy(move)),
           move.kind() == AliasMove.Kind.PROMOTE
-              ? history.failuresBefore(move.version(), move.acceptedAt())
+              ? shown.apply(history.failuresBefore(move.version(), move.acceptedAt()))
               : List.of());
     }
   }
@@ -160,7 +161,12 @@ public final class AliasRoutes implements RouteGroup {
         "moves",
         model.moves().stream()
             .filter(move -> move.acceptedAt() <= asOf)
-            .map(move -> Move.of(move, results))
+            .map(
+                move ->
+                    Move.of(
+                        move,
+                        results,
+                        all -> GateResult.shownTo(request.actor(), timeline.catalog(), all)))
             .toList());
   }
 

@@ -172,8 +172,11 @@ public final class ModelRoutes implements RouteGroup {
     GateVerdict verdict = GateVerdict.of(catalog, version, timeline.time());
     return new Standing(
         verdict.objections(),
-        verdict.passed(),
-        new GateHistory(catalog.model(version.spec().name())).of(version.version()));
+        GateResult.shownTo(request.actor(), catalog, verdict.passed()),
+        GateResult.shownTo(
+            request.actor(),
+            catalog,
+            new GateHistory(catalog.model(version.spec().name())).of(version.version())));
   }
 
   private Detail detail(Request request) {
@@ -185,7 +188,7 @@ public final class ModelRoutes implements RouteGroup {
         holders(model),
         model.versions(),
         catalog.findGate(model.name()),
-        model.results(),
+        GateResult.shownTo(request.actor(), catalog, model.results()),
         model.overrides(),
         rehearsals.complete(
             model.aliases().keySet().stream()

@@ -52,7 +52,11 @@ public final class DefinitionRoutes implements RouteGroup {
   private record Stop(boolean force, @Nullable String reason) {}
 
   private record Listing(
-      List<Table> tables, List<View> views, List<Gate> gates, List<Policy> policies) {}
+      List<Table> tables,
+      List<View> views,
+      List<Gate> gates,
+      List<Policy> policies,
+      Map<String, List<String>> readers) {}
 
   private final Timeline timeline;
   private final Changes changes;
@@ -166,7 +170,12 @@ public final class DefinitionRoutes implements RouteGroup {
 
   private Listing list() {
     Catalog catalog = timeline.catalog();
-    return new Listing(catalog.tables(), catalog.views(), catalog.gates(), catalog.policies());
+    return new Listing(
+        catalog.tables(),
+        catalog.views(),
+        catalog.gates(),
+        catalog.policies(),
+        catalog.readers().teams());
   }
 
   private Object stop(Request request) {

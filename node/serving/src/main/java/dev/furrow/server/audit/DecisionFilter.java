@@ -1,9 +1,11 @@
 package dev.furrow.server.audit;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.server.decisions.Decision;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +22,16 @@ public record DecisionFilter(
     @Nullable String reference,
     Set<Decision.Outcome> outcomes,
     TimeRange times,
-    @Nullable Set<String> liveCallers) {
+    @Nullable Set<String> liveCallers)
+    implements LogSearch.Filter<Decision> {
 
-  /** Leaves the entity and the times to the scan. */
-  boolean matches(Decision decision, Subjects subjects) {
+  @Override
+  public Predicate<Decision> matcher(Catalog catalog) {
+    Subjects subjects = new Subjects(catalog);
+    return decision -> matches(decision, subjects);
+  }
+
+  private boolean matches(Decision decision, Subjects subjects) {
     return outcomes.contains(decision.outcome())
         && (liveCallers == null || (decision.live() && liveCallers.contains(decision.caller())))
         && (model == null || model.equals(decision.model()))

@@ -1,15 +1,20 @@
 package dev.furrow.server.audit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.models.Model;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
-import dev.furrow.core.TimeRange;
-import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.http.Access;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
@@ -20,14 +25,14 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Searching the decision log, and explaining one decision. */
 public final class DecisionRoutes implements RouteGroup {
-  private static final int DEFAULT_DECISIONS = 100;
-  private static final int MAX_DECISIONS = 10_000;
+
   private static final int DEFAULT_EVENTS = 50;
   private static final int MAX_EVENTS = 10_000;
 
@@ -42,32 +47,36 @@ public final class DecisionRoutes implements RouteGroup {
       @Nullable Integer limit,
       @Nullable DecisionId cursor) {
     DecisionFilter filter() {
-      long start = from == Times.NEVER ? Times.BEGINNING : from;
-      if (start > to) {
-        throw FurrowException.badInput("from is after to");
-      }
+
       return new DecisionFilter(
           model,
           entity,
           entityType,
           reference,
           outcomes == null || outcomes.isEmpty() ? EnumSet.allOf(Decision.Outcome.class) : outcomes,
-          new TimeRange(start, to),
+          LogSearch.times(from, to),
           null);
     }
   }
 
   /**
    * @param entityColumn what a labels file for the model calls the entity
+   * @param withheld the models whose decisions were left out, since their inputs are restricted
    */
   private record Found(
-      List<Decision> decisions, @Nullable DecisionId next, @Nullable String entityColumn) {}
+      List<Decision> decisions,
+      @Nullable DecisionId next,
+      @Nullable String entityColumn,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> withheld) {}
 
   private final Timeline timeline;
   private final DecisionSearch log;
   private final Explainer explainer;
+  private final Disclosures disclosures;
 
-  public DecisionRoutes(Timeline timeline, DecisionSearch log, Explainer explainer) {
+  public DecisionRoutes(
+      Timeline timeline, DecisionSearch log, Explainer explainer, Disclosures disclosures) {
+    this.disclosures = disclosures;
     this.timeline = timeline;
     this.log = log;
     this.explainer = explainer;
@@ -82,19 +91,19 @@ public final class DecisionRoutes implements RouteGroup {
 
   private Found search(Request request) {
     Search search = request.json(Search.class);
-    int limit = Objects.requireNonNullElse(search.limit(), DEFAULT_DECISIONS);
-    if (limit < 1 || limit > MAX_DECISIONS) {
-      throw FurrowException.badInput("limit must be from 1 to " + MAX_DECISIONS);
-    }
+    int limit = LogSearch.limit(search.limit());
     Catalog catalog = timeline.catalog();
     String entityColumn =
         search.model() == null
             ? null
             : catalog.entityOf(catalog.model(search.model()).latest().spec().refs());
+    if (search.model() != null) {
+      Restrictions.onInputs(catalog, catalog.model(search.model())).require(request.actor());
+    }
     if (search.entityType() != null) {
       EntityTypes.requireKnown(catalog, search.entityType());
     }
-    DecisionPage page = log.find(search.filter(), search.cursor(), limit);
+    LogPage<Decision> page = log.find(search.filter(), search.cursor(), limit);
     if (search.entity() != null
         && search.entityType() == null
         && EntityTypes.all(catalog).size() > 1) {
@@ -102,10 +111,37 @@ public final class DecisionRoutes implements RouteGroup {
       Set<String> types =
           new HashSet<>(search.model() == null ? log.typesHolding(search.entity()) : List.of());
       Subjects subjects = new Subjects(timeline.catalog());
-      page.decisions().forEach(decision -> subjects.of(decision).ifPresent(types::add));
+      page.entries().forEach(decision -> subjects.of(decision).ifPresent(types::add));
       EntityTypes.requireOne(types);
     }
-    return new Found(page.decisions(), page.next(), entityColumn);
+    Set<String> withheld = discloseInputs(request.actor(), page.entries());
+    List<Decision> shown =
+        page.entries().stream().filter(decision -> !withheld.contains(decision.model())).toList();
+    return new Found(shown, page.next(), entityColumn, withheld);
+  }
+
+  /**
+   * A decision's only values are its inputs. Returns the models whose inputs are not for the actor.
+   */
+  private Set<String> discloseInputs(Actor actor, List<Decision> decisions) {
+    Catalog catalog = timeline.catalog();
+    Set<String> withheld = new TreeSet<>();
+    decisions.stream()
+        .filter(
+            decision -> decision.inputs() != null && catalog.findModel(decision.model()) != null)
+        .collect(Collectors.groupingBy(Decision::model))
+        .forEach(
+            (model, ofModel) -> {
+              Restrictions restrictions = Restrictions.onInputs(catalog, catalog.model(model));
+              if (restrictions.admit(actor)) {
+                disclosures.recordAll(
+                    new Grant(actor, Way.DECISION, restrictions, timeline.time()),
+                    ofModel.stream().map(Decision::entity));
+              } else {
+                withheld.add(model);
+              }
+            });
+    return withheld;
   }
 
   private Response explain(Request request) {
@@ -114,8 +150,21 @@ public final class DecisionRoutes implements RouteGroup {
       throw FurrowException.badInput("events may be at most " + MAX_EVENTS);
     }
     Decision decision = log.get(DecisionId.parse(request.parameter("id")));
-    return decision.outcome() == Decision.Outcome.REFUSED
-        ? Response.json(Map.of("decision", decision))
-        : Response.of(Response.JSON, explainer.explain(decision, events));
+    Catalog catalog = timeline.catalog();
+    boolean refused = decision.outcome() == Decision.Outcome.REFUSED;
+    Restrictions restrictions =
+        refused
+            ? Restrictions.NONE
+            : Restrictions.on(catalog, Explainer.versionToReplay(catalog, decision).spec().refs());
+    if (decision.inputs() != null && catalog.findModel(decision.model()) instanceof Model model) {
+      restrictions = restrictions.and(Restrictions.onInputs(catalog, model));
+    }
+    Grant grant = new Grant(request.actor(), Way.EXPLANATION, restrictions, decision.asOf());
+    Response answer =
+        refused
+            ? Response.json(Map.of("decision", decision))
+            : Response.of(Response.JSON, explainer.explain(decision, events));
+    disclosures.record(grant, decision.entity());
+    return answer;
   }
 }

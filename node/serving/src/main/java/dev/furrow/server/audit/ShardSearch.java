@@ -2,8 +2,8 @@ package dev.furrow.server.audit;
 
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
+import dev.furrow.server.decisions.Logged;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,11 +12,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds one shard's newest matching decisions. The log is sorted by entity, not by time, so this
- * scans windows of time backwards, each sized by what the last one held. The store skips the
- * segments outside a window, so recent decisions cost the same however long the log is.
+ * Finds one shard's newest matching entries. A log is sorted by entity, not by time, so this scans
+ * windows of time backwards, each sized by what the last one held. The store skips the segments
+ * outside a window, so recent decisions cost the same however long the log is.
  */
-final class ShardSearch {
+final class ShardSearch<T extends Logged> {
   private static final long FIRST_WINDOW = Times.SECOND;
   private static final int WINDOW_FACTOR = 8;
 
@@ -25,40 +25,35 @@ final class ShardSearch {
 
   /** Visits the log's rows in a window, in any order, until the visitor returns false. */
   @FunctionalInterface
-  interface Log {
-    void scan(TimeRange window, Predicate<Decision> visitor);
+  interface Log<T> {
+    void scan(TimeRange window, Predicate<T> visitor);
   }
 
-  private final Log log;
-  private final DecisionFilter filter;
-  private final Subjects subjects;
+  private final Log<T> log;
+  private final long from;
+  private final Predicate<T> wanted;
   private final DecisionId before;
   private final int limit;
   private final long maxBytes;
-  private final NavigableMap<DecisionId, Decision> newest = new TreeMap<>();
+  private final NavigableMap<DecisionId, T> newest = new TreeMap<>();
   private long bytes;
   private @Nullable DecisionId newestDropped;
   private int windowRows;
 
   ShardSearch(
-      Log log,
-      DecisionFilter filter,
-      Subjects subjects,
-      DecisionId before,
-      int limit,
-      long maxBytes) {
+      Log<T> log, long from, Predicate<T> wanted, DecisionId before, int limit, long maxBytes) {
     this.log = log;
-    this.filter = filter;
-    this.subjects = subjects;
+    this.from = from;
+    this.wanted = wanted;
     this.before = before;
     this.limit = limit;
     this.maxBytes = maxBytes;
   }
 
   /** Stops early once the time is spent, but always gets further than {@code before}. */
-  DecisionPage run(Duration budget) {
+  LogPage<T> run(Duration budget) {
     long deadline = System.nanoTime() + budget.toNanos();
-    long oldest = Math.max(0, filter.times().from());
+    long oldest = Math.max(0, from);
     long searchedFrom = before.time() + 1;
     long width = FIRST_WINDOW;
     while (searchedFrom > oldest) {
@@ -89,8 +84,8 @@ final class ShardSearch {
     windowRows = 0;
     log.scan(
         window,
-        decision -> {
-          offer(decision);
+        entry -> {
+          offer(entry);
           return ++windowRows <= allowed;
         });
     if (windowRows <= allowed) {
@@ -103,27 +98,27 @@ final class ShardSearch {
     return false;
   }
 
-  private void offer(Decision decision) {
-    DecisionId id = decision.id();
+  private void offer(T entry) {
+    DecisionId id = entry.id();
     if (id.compareTo(before) >= 0
         || (newestDropped != null && id.compareTo(newestDropped) < 0)
-        || !filter.matches(decision, subjects)) {
+        || !wanted.test(entry)) {
       return;
     }
-    newest.put(id, decision);
-    bytes += decision.weight();
+    newest.put(id, entry);
+    bytes += entry.weight();
     while (newest.size() > limit || (bytes > maxBytes && newest.size() > 1)) {
       newestDropped = dropOldest();
     }
   }
 
   private DecisionId dropOldest() {
-    Decision oldest = newest.pollFirstEntry().getValue();
+    T oldest = newest.pollFirstEntry().getValue();
     bytes -= oldest.weight();
     return oldest.id();
   }
 
-  private DecisionPage page(@Nullable DecisionId next) {
-    return new DecisionPage(List.copyOf(newest.descendingMap().values()), next);
+  private LogPage<T> page(@Nullable DecisionId next) {
+    return new LogPage<>(List.copyOf(newest.descendingMap().values()), next);
   }
 }

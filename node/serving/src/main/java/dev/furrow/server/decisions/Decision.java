@@ -47,7 +47,8 @@ public record Decision(
     @Nullable Map<String, FloatType> floatTypes,
     @Nullable String refusal,
     boolean live,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unknownEntity) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unknownEntity)
+    implements Logged {
 
   /** What the caller got. Stored by name. */
   public enum Outcome {
@@ -87,7 +88,7 @@ public record Decision(
     return refusal != null && refusal.startsWith(ErrorCode.BAD_INPUT.code() + ":");
   }
 
-  /** Roughly its size in JSON. */
+  @Override
   public long weight() {
     return 512L
         + (inputs == null ? 0 : inputs.toString().length())
@@ -95,7 +96,8 @@ public record Decision(
         + (refusal == null ? 0 : refusal.length());
   }
 
-  Row writeTo(Row row) {
+  @Override
+  public Row writeTo(Row row) {
     row.clear().entity(entity).time(asOf).id(id.serial());
     row.setString(0, outcome.name()).setString(1, model).setString(2, alias);
     if (version != null) {
@@ -119,8 +121,7 @@ public record Decision(
   public static Decision of(RowVersion row) {
     Outcome outcome = Outcome.valueOf(text(row, 0));
     return new Decision(
-        new DecisionId(
-            row.entity().hash(), row.eventTime(), (Long) Objects.requireNonNull(row.id())),
+        DecisionId.of(row),
         row.entity(),
         row.eventTime(),
         outcome,
@@ -139,7 +140,7 @@ public record Decision(
         row.value(12) != null);
   }
 
-  private static String text(RowVersion row, int field) {
+  static String text(RowVersion row, int field) {
     return (String) Objects.requireNonNull(row.value(field));
   }
 }

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.store.RowVersion;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 
@@ -36,6 +38,11 @@ public record DecisionId(long entityHash, long time, long serial)
   public static DecisionId next(EntityKey entity, long time) {
     long serial = ThreadLocalRandom.current().nextLong() >>> 16;
     return new DecisionId(entity.hash(), time, time >>> TIME_BITS == 0 ? serial | CHECKED : serial);
+  }
+
+  static DecisionId of(RowVersion row) {
+    return new DecisionId(
+        row.entity().hash(), row.eventTime(), (Long) Objects.requireNonNull(row.id()));
   }
 
   /** Whether a node made it. One in 4,095 mistyped ids passes too. */

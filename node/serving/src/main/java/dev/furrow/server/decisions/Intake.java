@@ -2,6 +2,7 @@ package dev.furrow.server.decisions;
 
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a thread puts its decisions, of whatever shard. Threads that share a batch spend most of
+ * Where a thread puts its entries, of whatever shard. Threads that share a batch spend most of
  * their time passing its cache lines back and forth.
  */
 final class Intake {
@@ -25,22 +26,25 @@ final class Intake {
   record Bundle(RowBatch rows, long bytes, Map<Integer, CompletableFuture<Void>> stored) {}
 
   private final ShardBudget unstored;
-  private final Row row = new Row(Decision.TABLE.fields().size());
+  private final TableSchema table;
+  private final Row row;
   private List<Bundle> bundles = new ArrayList<>();
   private RowBatch.@Nullable Builder rows;
   private Map<Integer, CompletableFuture<Void>> stored = new HashMap<>();
   private int lastSize;
 
-  Intake(ShardBudget unstored) {
+  Intake(TableSchema table, ShardBudget unstored) {
+    this.table = table;
+    row = new Row(table.fields().size());
     this.unstored = unstored;
   }
 
-  synchronized CompletableFuture<Void> add(Decision decision, int shard) {
+  synchronized CompletableFuture<Void> add(Logged entry, int shard) {
     if (rows == null) {
-      rows = new RowBatch.Builder(Decision.TABLE.types(), lastSize + lastSize / 4);
+      rows = new RowBatch.Builder(table.types(), lastSize + lastSize / 4);
     }
     CompletableFuture<Void> done = stored.computeIfAbsent(shard, _ -> new CompletableFuture<>());
-    if (rows.add(decision.writeTo(row)).bytes() > BUNDLE_BYTES) {
+    if (rows.add(entry.writeTo(row)).bytes() > BUNDLE_BYTES) {
       bundle();
     }
     return done;

@@ -10,7 +10,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The decisions that a stopping node could not store, kept on its disk for its next start. */
+/** The entries that a stopping node could not store, kept on its disk for its next start. */
 final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
 
@@ -25,8 +25,8 @@ final class Leftovers {
 
   private final CheckedFile<Saved> file;
 
-  Leftovers(Path dataFolder) {
-    file = new CheckedFile<>(dataFolder.resolve("unstored-decisions"), Saved.class);
+  Leftovers(Path path) {
+    file = new CheckedFile<>(path, Saved.class);
   }
 
   List<Write> read() {
@@ -45,12 +45,11 @@ final class Leftovers {
         Files.deleteIfExists(file.path());
       } else {
         file.write(new Saved(writes));
-        LOG.warn(
-            "Some decisions are not stored yet, and wait in {} for the next start", file.path());
+        LOG.warn("Some entries are not stored yet, and wait in {} for the next start", file.path());
       }
       return true;
     } catch (IOException e) {
-      LOG.error("Can't keep {} batches of decisions in {}", writes.size(), file.path(), e);
+      LOG.error("Can't keep {} batches in {}", writes.size(), file.path(), e);
       return false;
     }
   }

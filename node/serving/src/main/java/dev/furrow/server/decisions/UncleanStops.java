@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the audit log when a node has stopped with decisions that may have been only in its memory.
- * A file is in the data folder from the log's start until all that it took is safe.
+ * Tells the audit log when a node has stopped with log entries that may have been only in its
+ * memory. A file is in the data folder from the log's start until all that it took is safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed report is retried.
 final class UncleanStops {

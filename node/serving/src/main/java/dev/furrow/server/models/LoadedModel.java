@@ -27,6 +27,7 @@ public record LoadedModel(
     @Nullable Scorer scorer,
     @Nullable FairPool threads,
     Feeds feeds,
+    ManifestRestrictions restrictions,
     FeatureNames names,
     List<SerializableString> labels)
     implements AutoCloseable {
@@ -42,6 +43,7 @@ public record LoadedModel(
         scorer,
         scorer != null && scorer.waits() ? Workers.apart("model-" + spec.name(), 2) : null,
         Feeds.of(catalog, plan),
+        new ManifestRestrictions(spec.refs()),
         FeatureNames.of(names),
         names.stream().<SerializableString>map(SerializedString::new).toList());
   }

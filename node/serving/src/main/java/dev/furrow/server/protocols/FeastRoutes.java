@@ -4,6 +4,7 @@ import static dev.furrow.server.http.Bodies.required;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
@@ -77,12 +78,13 @@ public final class FeastRoutes implements RouteGroup {
     Map<String, List<JsonNode>> given = required(lookup.entities(), "entities");
     List<ObjectNode> rows = ColumnBodies.toRows(given, Columns.MAX_LOOKUPS);
     return lookup.featureService() == null
-        ? read(features, lookup.fullFeatureNames(), rows)
-        : score(lookup.featureService(), request.actor().name(), given.keySet(), rows);
+        ? read(request.actor(), features, lookup.fullFeatureNames(), rows)
+        : score(lookup.featureService(), request.actor(), given.keySet(), rows);
   }
 
   /** It refuses the lag that a model would by default. */
-  private Response read(List<String> features, boolean fullNames, List<ObjectNode> rows) {
+  private Response read(
+      Actor caller, List<String> features, boolean fullNames, List<ObjectNode> rows) {
     List<FeatureRef> asked =
         features.stream().map(feature -> refOf(required(feature, "features"))).toList();
     List<FeatureRef> refs = asked.stream().filter(ref -> !isMark(ref)).toList();
@@ -101,6 +103,7 @@ public final class FeastRoutes implements RouteGroup {
         asked.size(),
         row ->
             reading.readFresh(
+                caller,
                 new Reading.Query(
                     keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row, null, null)),
         readings ->
@@ -114,7 +117,7 @@ public final class FeastRoutes implements RouteGroup {
   }
 
   /** A feature service is a model's champion, with its bound on staleness and its decision log. */
-  private Response score(String model, String caller, Set<String> columns, List<ObjectNode> rows) {
+  private Response score(String model, Actor caller, Set<String> columns, List<ObjectNode> rows) {
     Catalog catalog = timeline.catalog();
     Model named = catalog.model(model);
     ModelVersion version =

@@ -212,7 +212,7 @@ public final class InferenceRoutes implements RouteGroup {
                   asked.asOf(),
                   asked.durable());
           return scoring.score(
-              model.name(), request.actor().name(), one.heldAs(floatTypes).among(rows.size()));
+              model.name(), request.actor(), one.heldAs(floatTypes).among(rows.size()));
         },
         answers -> combine(request, inference.id(), outputs, answers));
   }

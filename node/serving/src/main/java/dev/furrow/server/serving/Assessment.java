@@ -1,6 +1,8 @@
 package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.GapStanding;
@@ -13,6 +15,8 @@ import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Values;
 import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.node.CatalogFreshness;
@@ -30,7 +34,7 @@ public record Assessment(
     ModelVersion version,
     LoadedModel model,
     Feeds.Lag feeds) {
-  public record Answer(Decision decision, byte[] body) {}
+  public record Answer(Decision decision, byte[] body, @Nullable Grant grant) {}
 
   /** The refusal for a feature that lacks history, which says nothing of the version itself. */
   public static final class NotAvailable extends FurrowException {
@@ -68,7 +72,19 @@ public record Assessment(
     evaluator.prefetch(model.plan(), catalog, store, question.request().entity(), asOf, asOf);
   }
 
+  /** Null unless the answer has restricted values. Throws if they are not for its caller. */
+  private @Nullable Grant grant() {
+    if (!question.request().includeFeatures() && model.scorer() != null) {
+      return null;
+    }
+    Restrictions restrictions = model.restrictions().in(catalog);
+    return !restrictions.isEmpty() && question.recipient() instanceof Actor recipient
+        ? new Grant(recipient, Way.SCORE, restrictions, asOf)
+        : null;
+  }
+
   public Answer make(Evaluator evaluator) {
+    Grant grant = grant();
     ScoreRequest request = question.request();
     Inputs inputs =
         Inputs.parse(model.plan(), request.inputs(), request.floatTypes(), request.isReplay());
@@ -88,7 +104,8 @@ public record Assessment(
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
     Decision decision =
         question.answered(asOf, outcome, version, score, lag / Times.MILLISECOND, !known);
-    return new Answer(decision, ScoreWriter.write(question, decision, degraded, model, values));
+    return new Answer(
+        decision, ScoreWriter.write(question, decision, degraded, model, values), grant);
   }
 
   /** Throws if the version would refuse this key even with no lag and no gap. */

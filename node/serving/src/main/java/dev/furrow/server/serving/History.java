@@ -2,6 +2,8 @@ package dev.furrow.server.serving;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
@@ -14,6 +16,9 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
@@ -26,6 +31,7 @@ import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.timeline.Timeline;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -136,10 +142,14 @@ public final class History implements RouteGroup {
     }
   }
 
+  private record Order(Actor recipient, Query query) {}
+
   private final Timeline timeline;
+  private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
 
-  public History(Timeline timeline, ShardCalls calls, Workers workers) {
+  public History(Timeline timeline, ShardCalls calls, Workers workers, Disclosures disclosures) {
+    this.disclosures = disclosures;
     this.timeline = timeline;
     onAnyCopy =
         calls.cancellable(
@@ -162,7 +172,9 @@ public final class History implements RouteGroup {
           Query query = request.json(Query.class);
           int shard = query.entity().shard(timeline.shardCount());
           return Instants.unlessUncommitted(
-                  timeline, query.asOf(), time -> onAnyCopy.on(shard, time, request.body()))
+                  timeline,
+                  query.asOf(),
+                  time -> onAnyCopy.on(shard, time, Json.bytes(new Order(request.actor(), query))))
               .thenApply(answer -> Response.of(Response.JSON, answer));
         });
   }
@@ -188,10 +200,21 @@ public final class History implements RouteGroup {
   }
 
   private byte[] answer(ShardStore store, byte[] body, Ticket ticket, boolean mayBeHeavy) {
-    Query query = Bodies.read(body, Query.class);
+    Order order = Json.read(body, Order.class);
+    Query query = order.query();
     long asOf = Instants.toRead(timeline, store, query.asOf());
     Catalog catalog = timeline.catalog();
-    List<Table> tables = tablesOf(query, catalog, store, asOf);
+    List<Table> tables = new ArrayList<>();
+    List<String> withheld = new ArrayList<>();
+    for (Table table : tablesOf(query, catalog, store, asOf)) {
+      if (query.target() != null || Restrictions.on(catalog, table).admit(order.recipient())) {
+        tables.add(table);
+      } else {
+        withheld.add(table.name());
+      }
+    }
+    Grant grant =
+        new Grant(order.recipient(), Way.HISTORY, Restrictions.onRows(catalog, tables), asOf);
     ByteArrayBuilder bytes = new ByteArrayBuilder();
     try (JsonGenerator out = Json.MAPPER.createGenerator(bytes)) {
       out.writeStartObject().writeStringProperty("as_of", Times.format(asOf));
@@ -209,8 +232,12 @@ public final class History implements RouteGroup {
               return page.add(table, standings.mend(row));
             });
       }
-      out.writeEndArray().writeBooleanProperty("truncated", page.truncated).writeEndObject();
-      out.flush();
+      out.writeEndArray().writeBooleanProperty("truncated", page.truncated);
+      if (!withheld.isEmpty()) {
+        out.writePOJOProperty("withheld", withheld);
+      }
+      out.writeEndObject().flush();
+      disclosures.record(grant, query.entity());
       return bytes.toByteArray();
     }
   }

@@ -26,6 +26,7 @@ public final class Instants {
    */
   static <T> CompletableFuture<T> unlessUncommitted(
       Timeline timeline, long asked, LongFunction<CompletableFuture<T>> read) {
+
     if (asked == Times.NEVER) {
       return read.apply(0);
     }
@@ -33,7 +34,9 @@ public final class Instants {
       throw FurrowException.badInput("as_of must be an instant");
     }
     if (asked <= timeline.now() + FURTHEST_AHEAD || !CatalogFreshness.isInTouch(timeline)) {
-      return read.apply(asked);
+
+      // A copy that has lost touch with the registry must not answer by former `readers`.
+      return read.apply(Math.max(asked, timeline.catalog().readers().changedAt()));
     }
     // A node that has just woken takes an old update for the present, so it asks before it refuses.
     return timeline

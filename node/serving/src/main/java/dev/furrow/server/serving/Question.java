@@ -1,6 +1,7 @@
 package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -8,9 +9,27 @@ import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import org.jspecify.annotations.Nullable;
 
-/** A scoring request with the model, token and Accept header that it came with. */
-public record Question(String model, String caller, ScoreRequest request, @Nullable String accept) {
+/**
+ * A scoring request with the model, token and Accept header that it came with.
+ *
+ * @param recipient the token's holder; null if the answer goes nowhere
+ */
+public record Question(
+    String model,
+    String caller,
+    ScoreRequest request,
+    @Nullable String accept,
+    @Nullable Actor recipient) {
   private static final int MAX_REFUSAL_LENGTH = 1_000;
+
+  Question(String model, Actor recipient, ScoreRequest request, @Nullable String accept) {
+    this(model, recipient.name(), request, accept, recipient);
+  }
+
+  /** One whose answer goes nowhere. */
+  public Question(String model, String caller, ScoreRequest request, @Nullable String accept) {
+    this(model, caller, request, accept, null);
+  }
 
   ModelVersion resolve(Catalog catalog, long asOf) {
     ModelVersion version = catalog.model(model).resolve(request.alias(), asOf);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -20,6 +22,9 @@ import dev.furrow.features.Status;
 import dev.furrow.features.Values;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
@@ -79,13 +84,18 @@ public final class Reading implements RouteGroup {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded,
       List<Value> values) {}
 
+  private record Order(Actor recipient, Query query) {}
+
   private final Timeline timeline;
+  private final Disclosures disclosures;
   private final ShardCalls calls;
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final ShardCall<byte[], byte[]> onAnyFreshCopy;
   private final Cache<List<String>, Plan> plans = PlanCaches.create(plan -> plan);
 
-  public Reading(Timeline timeline, ShardCalls calls, Evaluators evaluators) {
+  public Reading(
+      Timeline timeline, ShardCalls calls, Evaluators evaluators, Disclosures disclosures) {
+    this.disclosures = disclosures;
     this.timeline = timeline;
     this.calls = calls;
     onAnyCopy = call("read", evaluators, false);
@@ -98,7 +108,7 @@ public final class Reading implements RouteGroup {
         "/v1/read",
         Access.role(Role.READER),
         request ->
-            read(request.json(Query.class), onAnyCopy)
+            read(request.actor(), request.json(Query.class), onAnyCopy)
                 .thenApply(answer -> Response.of(Response.JSON, answer)));
   }
 
@@ -111,22 +121,27 @@ public final class Reading implements RouteGroup {
                 ticket,
                 evaluator ->
                     Json.bytes(
-                        answer(evaluator, store, Json.read(body, Query.class), refusesLag))));
+                        answer(evaluator, store, Json.read(body, Order.class), refusesLag))));
   }
 
   /**
    * Completes with the answer in JSON, or refuses the lag that a model would by default. Never
    * blocks.
    */
-  public CompletableFuture<byte[]> readFresh(Query query) {
-    return read(query, onAnyFreshCopy);
+  public CompletableFuture<byte[]> readFresh(Actor recipient, Query query) {
+    return read(recipient, query, onAnyFreshCopy);
   }
 
-  private CompletableFuture<byte[]> read(Query query, ShardCall<byte[], byte[]> call) {
+  private CompletableFuture<byte[]> read(
+      Actor recipient, Query query, ShardCall<byte[], byte[]> call) {
     return Instants.unlessUncommitted(
         timeline,
         query.asOf(),
-        time -> call.on(query.entity().shard(timeline.shardCount()), time, Json.bytes(query)));
+        time ->
+            call.on(
+                query.entity().shard(timeline.shardCount()),
+                time,
+                Json.bytes(new Order(recipient, query))));
   }
 
   /** A time that is far from the clocks must not pass for now. */
@@ -158,7 +173,8 @@ public final class Reading implements RouteGroup {
         : new FurrowException(ErrorCode.STALE, "this copy is not known to be current" + advice);
   }
 
-  private Answer answer(Evaluator evaluator, ShardStore store, Query query, boolean refusesLag) {
+  private Answer answer(Evaluator evaluator, ShardStore store, Order order, boolean refusesLag) {
+    Query query = order.query();
     long asOf = Instants.toRead(timeline, store, query.asOf());
     long eventTime = query.eventTime() == Times.NEVER ? asOf : query.eventTime();
     if (query.eventTime() == Times.NEVER && query.asOf() == Times.NEVER) {
@@ -170,12 +186,16 @@ public final class Reading implements RouteGroup {
             features ->
                 Plan.compileWithTimes(
                     timeline.catalog(), features.stream().map(FeatureRef::parse).toList()));
+    Grant grant =
+        new Grant(
+            order.recipient(), Way.READ, Restrictions.on(timeline.catalog(), plan.refs()), asOf);
     Inputs inputs =
         Inputs.parse(plan, query.inputs(), query.floatTypes(), query.asOf() != Times.NEVER);
     Values values =
         evaluator.read(plan, timeline.catalog(), store, query.entity(), eventTime, asOf, inputs);
     Long lag =
         query.asOf() == Times.NEVER ? lag(plan, store, query, eventTime, asOf, refusesLag) : null;
+    disclosures.record(grant, query.entity());
     return new Answer(
         eventTime,
         asOf,

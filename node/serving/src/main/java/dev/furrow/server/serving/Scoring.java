@@ -1,6 +1,7 @@
 package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
@@ -8,8 +9,10 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.replication.Shards;
-import dev.furrow.server.decisions.DecisionLog;
+import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.decisions.ShardedLog;
 import dev.furrow.server.http.Access;
+import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
@@ -47,7 +50,8 @@ public final class Scoring implements RouteGroup {
   private final Accounts accounts;
   private final Models models;
   private final Evaluators evaluators;
-  private final DecisionLog log;
+  private final ShardedLog<Decision> log;
+  private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final RecentCalls recentCalls = new RecentCalls();
   private final AtomicInteger forwarded = new AtomicInteger();
@@ -62,7 +66,8 @@ public final class Scoring implements RouteGroup {
       MeterRegistry metrics,
       Models models,
       Evaluators evaluators,
-      DecisionLog log) {
+      ShardedLog<Decision> log,
+      Disclosures disclosures) {
     this.timeline = timeline;
     this.shards = shards;
     this.workers = workers;
@@ -70,6 +75,7 @@ public final class Scoring implements RouteGroup {
     this.models = models;
     this.evaluators = evaluators;
     this.log = log;
+    this.disclosures = disclosures;
     forwardedInAll = metrics.counter("furrow.forwarded.scores");
     onAnyCopy = calls.cancellable("score", ShardCalls.Pace.INTERACTIVE, this::answerForwarded);
   }
@@ -82,7 +88,7 @@ public final class Scoring implements RouteGroup {
   }
 
   /** Completes with the answer in JSON. Never blocks. */
-  public CompletableFuture<byte[]> score(String model, String caller, ScoreRequest request) {
+  public CompletableFuture<byte[]> score(String model, Actor caller, ScoreRequest request) {
     return score(new Question(model, caller, request, null));
   }
 
@@ -93,7 +99,7 @@ public final class Scoring implements RouteGroup {
   private CompletableFuture<Response> respond(Request request) {
     String accept = request.header("accept");
     ScoreRequest body = ScoreRequest.read(request.body());
-    return score(new Question(request.parameter("name"), request.actor().name(), body, accept))
+    return score(new Question(request.parameter("name"), request.actor(), body, accept))
         .thenApply(answer -> Response.of(ScoreWriter.mediaTypeOf(answer), answer));
   }
 
@@ -184,6 +190,9 @@ public final class Scoring implements RouteGroup {
   }
 
   private CompletableFuture<byte[]> logged(Assessment assessment, Assessment.Answer answer) {
+    if (answer.grant() instanceof Disclosures.Grant grant) {
+      disclosures.record(grant, answer.decision().entity());
+    }
     CompletableFuture<Void> stored = log.record(answer.decision());
     recentCalls.noteAnswered(assessment.question(), answer.decision().asOf());
     if (!assessment.question().request().durable()) {

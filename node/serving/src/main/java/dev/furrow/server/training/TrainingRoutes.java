@@ -2,6 +2,7 @@ package dev.furrow.server.training;
 
 import static dev.furrow.server.http.Bodies.required;
 
+import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -15,6 +16,9 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
@@ -67,6 +71,7 @@ public final class TrainingRoutes implements RouteGroup {
   private final LargeBodies largeBodies;
   private final Workers workers;
   private final Training training;
+  private final Disclosures disclosures;
 
   /** A quarter more than the largest calls take, so that a small one never waits for them. */
   private final Room memory =
@@ -76,7 +81,12 @@ public final class TrainingRoutes implements RouteGroup {
   private final Map<Account, Semaphore> turns = new ConcurrentHashMap<>();
 
   public TrainingRoutes(
-      Timeline timeline, LargeBodies largeBodies, Workers workers, Training training) {
+      Timeline timeline,
+      LargeBodies largeBodies,
+      Workers workers,
+      Training training,
+      Disclosures disclosures) {
+    this.disclosures = disclosures;
     this.timeline = timeline;
     this.largeBodies = largeBodies;
     this.workers = workers;
@@ -99,6 +109,7 @@ public final class TrainingRoutes implements RouteGroup {
             order,
             order.snapshot() == Times.NEVER ? Futures.await(timeline.barrier()) : order.snapshot());
     Plan plan = training.plan(recipe);
+    Restrictions.on(timeline.catalog(), recipe.refs()).require(request.actor());
     List<Column> columns =
         IntStream.range(0, plan.size())
             .mapToObj(
@@ -129,11 +140,18 @@ public final class TrainingRoutes implements RouteGroup {
       }
       Recipe recipe = recipe(order, order.snapshot());
       RowBatch labels = labels(order, recipe);
+      Grant grant =
+          new Grant(
+              request.actor(),
+              Way.TRAINING_SET,
+              Restrictions.on(timeline.catalog(), recipe.refs()),
+              recipe.snapshot());
       try (var _ = memory.take(bytesFor(recipe, labels.size()), Ticket.FOREVER)) {
         TrainingRows rows = training.evaluate(recipe, labels);
         byte[] stream =
             Futures.await(
                 workers.background().run(request.ticket(), () -> ArrowRows.encode(recipe, rows)));
+        disclosures.recordAll(grant, IntStream.range(0, labels.size()).mapToObj(labels::entity));
         return Response.of(ArrowRows.MEDIA_TYPE, stream);
       }
     } finally {

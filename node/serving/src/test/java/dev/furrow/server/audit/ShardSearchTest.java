@@ -38,29 +38,29 @@ class ShardSearchTest {
     List<Decision> expected =
         shards.stream()
             .flatMap(List::stream)
-            .filter(decision -> WANTED.matches(decision, new Subjects(Catalog.EMPTY)))
+            .filter(WANTED.matcher(Catalog.EMPTY))
             .sorted(Comparator.comparing(Decision::id).reversed())
             .toList();
 
     List<Decision> found = new ArrayList<>();
     for (DecisionId next = DecisionId.firstAt(NOW); next != null; ) {
       DecisionId before = next;
-      DecisionPage page =
-          DecisionSearch.merge(
+      LogPage<Decision> page =
+          LogSearch.merge(
               shards.stream()
                   .map(
                       rows ->
-                          new ShardSearch(
+                          new ShardSearch<>(
                                   log(rows),
-                                  WANTED,
-                                  new Subjects(Catalog.EMPTY),
+                                  0,
+                                  WANTED.matcher(Catalog.EMPTY),
                                   before,
                                   1 + random.nextInt(9),
                                   4 << 20)
                               .run(Duration.ofHours(random.nextInt(2))))
                   .toList(),
               10);
-      found.addAll(page.decisions());
+      found.addAll(page.entries());
       next = page.next();
     }
 
@@ -72,15 +72,15 @@ class ShardSearchTest {
     List<Decision> month = decisions(100_000, () -> NOW - random.nextLong(1, 30 * Times.DAY), 1);
 
     assertThat(
-            new ShardSearch(
+            new ShardSearch<>(
                     log(month),
-                    WANTED,
-                    new Subjects(Catalog.EMPTY),
+                    0,
+                    WANTED.matcher(Catalog.EMPTY),
                     DecisionId.firstAt(NOW),
                     20,
                     4 << 20)
                 .run(Duration.ofHours(1))
-                .decisions())
+                .entries())
         .hasSize(20);
     assertThat(visited).isLessThan(500);
   }
@@ -90,26 +90,26 @@ class ShardSearchTest {
     List<Decision> burst =
         decisions(250_000, () -> NOW - Times.DAY - random.nextLong(Times.MINUTE), 5_000);
 
-    DecisionPage page =
-        new ShardSearch(
+    LogPage<Decision> page =
+        new ShardSearch<>(
                 log(burst),
-                WANTED,
-                new Subjects(Catalog.EMPTY),
+                0,
+                WANTED.matcher(Catalog.EMPTY),
                 DecisionId.firstAt(NOW),
                 1_000,
                 4 << 20)
             .run(Duration.ofHours(1));
 
-    assertThat(page.decisions())
+    assertThat(page.entries())
         .isEqualTo(
             burst.stream()
-                .filter(decision -> WANTED.matches(decision, new Subjects(Catalog.EMPTY)))
+                .filter(WANTED.matcher(Catalog.EMPTY))
                 .sorted(Comparator.comparing(Decision::id).reversed())
                 .toList());
     assertThat(page.next()).isNull();
   }
 
-  private ShardSearch.Log log(List<Decision> rows) {
+  private ShardSearch.Log<Decision> log(List<Decision> rows) {
     return (window, visitor) -> {
       for (Decision row : rows) {
         if (window.contains(row.asOf())) {

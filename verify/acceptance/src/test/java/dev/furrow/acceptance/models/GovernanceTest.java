@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Cli;
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Promotion;
+import dev.furrow.client.Request;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import java.time.Duration;
@@ -20,6 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** What a compliance team relies on. */
 class GovernanceTest extends ModelFixture {
+  private static final String SECRET = "078051120";
+
   private static String token(String name, String team, String... roles) {
     return owner
         .client()
@@ -108,5 +112,142 @@ class GovernanceTest extends ModelFixture {
         .atMost(Duration.ofMinutes(1))
         .until(() -> expiring.run("tokens", "whoami").err().contains("expired"));
     assertThat(cli.with("FURROW_TOKEN", lasting).text("tokens", "whoami")).contains("lasting");
+  }
+
+  private static JsonNode loadApplicants(FurrowClient client, String ssn) {
+    Object range =
+        Map.of(
+            "target",
+            "applicants@v1",
+            "from",
+            "2020-01-01T00:00:00Z",
+            "to",
+            "2020-01-02T00:00:00Z");
+    String load = "/v1/loads/" + client.post("/v1/loads", range).get("id");
+    client.post(
+        load + "/rows",
+        IntStream.range(0, 100)
+            .mapToObj(
+                i ->
+                    Map.of(
+                        "borrower",
+                        i,
+                        "at",
+                        "2020-01-01T00:00:00Z",
+                        "ssn",
+                        ssn,
+                        "income",
+                        7_000 + i))
+            .toList());
+    return client.post(load + "/publish", Map.of("rows", 100));
+  }
+
+  @Test
+  void restrictedValuesGoOnlyToTheirReadersAndAreLogged() {
+    String applicants =
+        "views: [{name: applicants, version: 1, team: kyc, entity: borrower, time: at, features: {ssn: string, income: long}, max_lag: 36500d, readers: %s}]";
+    owner.apply(applicants.formatted("[cards, ads]"));
+    owner.apply(
+        """
+        views:
+          - {name: means, version: 1, team: cards, uses: {income: "applicants@v1:income"}, features: {twice: {expr: "income * 2"}}}
+          - {name: form, version: 1, team: cards, readers: [], inputs: {debts: long}, features: {owed: {expr: debts}}}
+        """);
+    FurrowClient admin = owner.client();
+    loadApplicants(admin, SECRET);
+    JsonNode load = loadApplicants(admin, "retracted");
+    owner.promote("means", model("means@v1:twice"));
+    owner.promote("outside", "features: ['means@v1:twice']\nmodel: {kind: external}");
+    owner.promote("form", model("form@v1:owed"));
+    Object form = Map.of("entity", 7, "durable", true, "inputs", Map.of("debts", 1));
+    admin.post("/v1/models/form/score", form);
+    JsonNode decision = admin.post("/v1/models/means/score", Map.of("entity", 7, "durable", true));
+    JsonNode then = decision.get("as_of");
+    List<String> twice = List.of("means@v1:twice");
+    Object keys = Map.of("borrower", List.of(7));
+    Object labels = List.of(Map.of("borrower", 7, "event_time", then));
+    List<Request> calls =
+        List.of(
+            post("/v1/read", Map.of("entity", 7, "features", twice, "as_of", then)),
+            post("/get-online-features", Map.of("entities", keys, "features", twice)),
+            post("/v1/models/means/score", Map.of("entity", 7, "include_features", true)),
+            post("/v1/models/outside/score", Map.of("entity", 7)),
+            post("/get-online-features", Map.of("entities", keys, "feature_service", "means")),
+            post("/v1/history", Map.of("entity", 7, "target", "applicants@v1")),
+            post("/v1/decisions/search", Map.of("model", "form")),
+            post(
+                "/v1/training-sets/rows",
+                Map.of("features", twice, "snapshot", then, "labels", labels)),
+            Request.get("/v1/decisions/" + decision.get("decision_id").asString()));
+
+    assertFails(
+        ErrorCode.REFUSED, "team cards must stay", () -> owner.apply(applicants.formatted("[]")));
+    owner.apply(applicants.formatted("[cards]"));
+    try (FurrowClient ads = connect(token("campaigns", "ads", "reader", "scorer"));
+        FurrowClient cards = connect(token("analyst", "cards", "reader", "scorer"))) {
+      for (Request call : calls) {
+        assertFails(ErrorCode.FORBIDDEN, "may not read", () -> ads.send(call).orThrow());
+        cards.send(call).orThrow();
+      }
+      for (int key = 0; key < 100; key++) {
+        assertThat(
+                ads.post("/v1/models/means/score", Map.of("entity", key, "durable", true))
+                    .get("score")
+                    .asInt())
+            .isEqualTo(14_000 + 2 * key);
+      }
+      JsonNode history = ads.post("/v1/history", Map.of("entity", 7));
+      assertThat(history.toString())
+          .doesNotContain(SECRET)
+          .contains("\"withheld\":[\"applicants@v1\"]");
+      assertThat(ads.post("/v1/decisions/search", Map.of("entity", 7)).toString())
+          .doesNotContain("debts")
+          .contains("means", "\"withheld\":[\"form\"]");
+      assertThat(admin.get("/v1/loads/" + load.get("id")).toString()).contains(SECRET);
+      assertThat(ads.get("/v1/loads/" + load.get("id")).toString()).doesNotContain(SECRET);
+      onlyReadersSeeDeciles(ads, cards, then);
+
+      Object search = Map.of("entity", 7, "caller", "analyst");
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(admin.post("/v1/disclosures/search", search).findValuesAsString("way"))
+                      .containsExactlyInAnyOrder(
+                          "read",
+                          "read",
+                          "score",
+                          "score",
+                          "score",
+                          "history",
+                          "decision",
+                          "training_set",
+                          "explanation"));
+      assertThat(admin.post("/v1/disclosures/search", Map.of("team", "ads")).get("disclosures"))
+          .isEmpty();
+      assertThat(cli.text("disclosures", "--target", "applicants@v1", "--caller", "admin"))
+          .contains("load_report");
+      assertThat(
+              cards.post("/v1/disclosures/search", Map.of("target", "form@v1")).get("disclosures"))
+          .hasSize(1);
+      assertFails(
+          ErrorCode.FORBIDDEN, "its own team", () -> cards.post("/v1/disclosures/search", search));
+    }
+  }
+
+  private static void onlyReadersSeeDeciles(FurrowClient ads, FurrowClient cards, JsonNode then) {
+    owner.apply("gates: [{model: means, team: cards, checks: {drift: {max_psi: 1}}}]");
+    Object holdout =
+        IntStream.range(0, 100).mapToObj(i -> Map.of("borrower", i, "event_time", then)).toList();
+    owner.client().post("/v1/models/means/versions/1/gate-runs", Map.of("holdout", holdout));
+    owner.client().promote("means", Promotion.of(1).withAlias("second"));
+    for (String page : List.of("", "/history", "/versions/1/gate-results")) {
+      assertThat(cards.get("/v1/models/means" + page).findValuesAsString("title"))
+          .contains("means@v1:twice");
+      assertThat(ads.get("/v1/models/means" + page).findValuesAsString("title")).isEmpty();
+    }
+  }
+
+  private static Request post(String path, Object body) {
+    return Request.post(path, Body.json(body));
   }
 }

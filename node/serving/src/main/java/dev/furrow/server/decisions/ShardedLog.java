@@ -6,7 +6,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
-import dev.furrow.net.LocalNode;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
 import dev.furrow.timeline.Timeline;
@@ -22,15 +22,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers decisions by shard, and writes them in batches, like any rows, until they are stored. */
+/** Gathers entries by shard, and writes them in batches, like any rows, until they are stored. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write is retried.
-public final class DecisionLog implements AutoCloseable {
+public final class ShardedLog<T extends Logged> {
   public static final Duration INTERVAL = Duration.ofMillis(100);
   private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(3);
   private static final int BATCH_BYTES = 1 << 20;
@@ -44,32 +43,46 @@ public final class DecisionLog implements AutoCloseable {
   private final Shards allShards;
   private final ShardBudget unstored;
   private final Leftovers leftovers;
-  private final UncleanStops stops;
+  private final String name;
+  private final TableSchema table;
   private final Map<Long, Batch> underWay = new ConcurrentHashMap<>();
   private final Intake[] intakes = new Intake[INTAKES];
 
   /** By shard, and for the writer only. */
   private final Map<Integer, Outbox> outboxes = new HashMap<>();
 
-  private final ScheduledExecutorService writer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("decision-log").daemon().factory());
+  private final ScheduledExecutorService writer;
 
   private long lastBatch;
   private volatile boolean closed;
 
-  public DecisionLog(
-      LocalNode self, Path dataFolder, Timeline timeline, Shards allShards, MeterRegistry metrics) {
+  /**
+   * @param name of one entry, such as {@code decision}
+   * @param writer one thread
+   */
+  ShardedLog(
+      String name,
+      TableSchema table,
+      Path dataFolder,
+      ScheduledExecutorService writer,
+      Timeline timeline,
+      Shards allShards,
+      MeterRegistry metrics) {
+    this.name = name;
+    this.table = table;
+    this.writer = writer;
     this.timeline = timeline;
     this.allShards = allShards;
     unstored = new ShardBudget(Runtime.getRuntime().maxMemory() / 32, timeline::shardCount);
-    Arrays.setAll(intakes, _ -> new Intake(unstored));
-    leftovers = new Leftovers(dataFolder);
+    Arrays.setAll(intakes, _ -> new Intake(table, unstored));
+    leftovers = new Leftovers(dataFolder.resolve("unstored-" + name + "s"));
     List<Leftovers.Write> left = leftovers.read();
-    stops = new UncleanStops(self, dataFolder, timeline, writer);
+
     writer.execute(() -> resend(left));
     flushOnTheBeat();
-    Gauge.builder("furrow.decisions.unstored", unstored::used).baseUnit("bytes").register(metrics);
+    Gauge.builder("furrow." + name + "s.unstored", unstored::used)
+        .baseUnit("bytes")
+        .register(metrics);
   }
 
   public boolean hasRoom(int shard) {
@@ -77,30 +90,37 @@ public final class DecisionLog implements AutoCloseable {
   }
 
   /**
-   * Completes once the decision is synced on a majority of its shard's copies. Throws OVERLOADED if
-   * too many wait for that shard already: a decision that can't be kept is not made.
+   * Completes once the entry is synced on a majority of its shard's copies. Throws OVERLOADED if
+   * too many wait for that shard already: what can't be logged is not done.
    */
-  public CompletableFuture<Void> record(Decision decision) {
-    int shard = decision.entity().shard(timeline.shardCount());
+  public CompletableFuture<Void> record(T entry) {
+    int shard = entry.entity().shard(timeline.shardCount());
     if (!hasRoom(shard)) {
       throw new FurrowException(
           ErrorCode.OVERLOADED,
-          "the decision log is too far behind for shard "
+          "the "
+              + name
+              + " log is too far behind for shard "
               + shard
               + ", or closing; try another node");
     }
     Intake intake = intakes[(int) (Thread.currentThread().threadId() % INTAKES)];
-    return intake.add(decision, shard);
+    return intake.add(entry, shard);
   }
 
-  /** Sends what has gathered for a decision's shard without waiting for the interval. */
-  public void hurry(Decision decision) {
-    int shard = decision.entity().shard(timeline.shardCount());
+  /** Sends what has gathered for an entry's shard without waiting for the interval. */
+  public void hurry(T entry) {
+    int shard = entry.entity().shard(timeline.shardCount());
     writer.execute(
         () -> {
           collect();
           outbox(shard).flush();
         });
+  }
+
+  /** The same for every shard. */
+  void hurry() {
+    writer.execute(this::flush);
   }
 
   private void resend(List<Leftovers.Write> left) {
@@ -159,28 +179,25 @@ public final class DecisionLog implements AutoCloseable {
     return outboxes.computeIfAbsent(shard, Outbox::new);
   }
 
-  @Override
-  public void close() {
+  /** Returns whether every entry is stored, or on the disk. */
+  boolean close() {
     closed = true;
     CompletableFuture.runAsync(this::flush, writer).join();
     long deadline = System.nanoTime() + SHUTDOWN_WAIT.toNanos();
     while (unstored.used() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
     }
-    CompletableFuture.runAsync(this::keepLeftovers, writer).join();
-    writer.shutdownNow();
+    return CompletableFuture.supplyAsync(this::keepLeftovers, writer).join();
   }
 
-  private void keepLeftovers() {
+  private boolean keepLeftovers() {
     collect();
     outboxes.values().forEach(Outbox::seal);
     List<Leftovers.Write> left =
         underWay.values().stream()
             .map(batch -> new Leftovers.Write(batch.shard(), batch.write().encode()))
             .toList();
-    if (leftovers.replace(left)) {
-      stops.stoppedCleanly();
-    }
+    return leftovers.replace(left);
   }
 
   /** One shard's next write, and those that it has refused. */
@@ -225,7 +242,7 @@ public final class DecisionLog implements AutoCloseable {
       if (rows == null) {
         return;
       }
-      ShardWrite write = ShardWrite.streamed(Decision.TABLE.id(), rows.build(), List.of());
+      ShardWrite write = ShardWrite.streamed(table.id(), rows.build(), List.of());
       submit(new Batch(shard, write, stored), countedBytes);
       lastSize = rows.size();
       rows = null;

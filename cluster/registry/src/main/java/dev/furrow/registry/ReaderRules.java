@@ -1,0 +1,148 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.access.Readers;
+import dev.furrow.catalog.access.Restrictions;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.definitions.SourceDefinition;
+import dev.furrow.catalog.definitions.ViewDefinition;
+import dev.furrow.catalog.models.Model;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.views.View;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
+import dev.furrow.core.ViewId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Who may change {@code readers}, and who may build on what it restricts. */
+final class ReaderRules {
+  private ReaderRules() {}
+
+  /** Follows an apply's sources and views. What a file leaves out stays as it is. */
+  static void define(ApplyPlan plan) {
+    Decision decision = plan.decision;
+    Catalog before = decision.catalog;
+    Map<String, List<String>> teams = new HashMap<>(before.readers().teams());
+    Map<String, List<String>> declared = plan.definitions.readers();
+    if (teams.isEmpty() && declared.isEmpty()) {
+      return;
+    }
+    for (SourceDefinition source : plan.definitions.sources()) {
+      if (set(plan, teams, source.name(), declared.get(source.name()))
+          && before.findTable(source.name()) instanceof Table table) {
+        decision.actor.require(Role.WRITER, table.team(), table.name());
+      }
+    }
+    Map<String, ViewId> newest =
+        before.views().stream()
+            .map(View::id)
+            .collect(
+                Collectors.toMap(
+                    ViewId::name,
+                    id -> id,
+                    BinaryOperator.maxBy(Comparator.comparingInt(ViewId::version))));
+    for (ViewDefinition view :
+        plan.definitions.views().stream()
+            .sorted(Comparator.comparingInt(one -> one.id().version()))
+            .toList()) {
+      ViewId id = view.id();
+      List<String> wanted = declared.get(id.toString());
+      View known = before.findView(id);
+      // A new version must not open what the last one restricts, just by not saying so.
+      if (known == null && newest.put(id.name(), id) instanceof ViewId last && wanted == null) {
+        wanted = teams.get(last.toString());
+      }
+      if (set(plan, teams, id.toString(), wanted) && known != null) {
+        ViewRules.requireOwner(decision.actor, known.definition().team(), id);
+      }
+    }
+    if (!teams.equals(before.readers().teams())) {
+      decision.change(new Change.PutReaders(new Readers(teams, decision.time)));
+    }
+  }
+
+  /** Whether that changed anything. */
+  private static boolean set(
+      ApplyPlan plan,
+      Map<String, List<String>> teams,
+      String target,
+      @Nullable List<String> wanted) {
+    if (wanted == null || wanted.equals(teams.getOrDefault(target, Readers.EVERYONE))) {
+      return false;
+    }
+    if (wanted.equals(Readers.EVERYONE)) {
+      teams.remove(target);
+      plan.record(target, List.of("every team may read it"));
+    } else {
+      teams.put(target, wanted);
+      String others = wanted.isEmpty() ? "" : " and " + String.join(", ", wanted);
+      plan.record(target, List.of("only its own team%s may read it".formatted(others)));
+    }
+    return true;
+  }
+
+  /** Throws if an apply builds on what it may not read, or takes that right from a model in use. */
+  static void check(Decision decision, Catalog after) {
+    if (after.readers().teams().isEmpty()) {
+      return;
+    }
+    for (Change change : decision.changes()) {
+      if (change instanceof Change.PutView(var view)) {
+        List<FeatureRef> added =
+            view.definition().featureNames().stream()
+                .map(name -> new FeatureRef(view.id(), name))
+                .filter(ref -> decision.catalog.findFeature(ref) == null)
+                .toList();
+        // Whoever hands a view over need not stay among its own readers.
+        List<Restrictions.Rule> inherited =
+            Restrictions.on(after, added).rules().stream()
+                .filter(rule -> !rule.target().equals(view.id().toString()))
+                .toList();
+        requireRight(
+            decision,
+            new Restrictions(inherited),
+            view.definition().team(),
+            view.id() + " was not applied");
+      }
+    }
+    List<String> cutOff =
+        after.models().stream().flatMap(model -> cutOff(decision.catalog, after, model)).toList();
+    Decision.failFor(ErrorCode.REFUSED, "nothing was applied", cutOff);
+  }
+
+  private static Stream<String> cutOff(Catalog before, Catalog after, Model model) {
+    return model.aliases().values().stream()
+        .flatMap(
+            alias ->
+                Stream.concat(Stream.of(alias.version()), AliasRules.fitTargets(alias).stream()))
+        .distinct()
+        .flatMap(
+            version -> {
+              List<FeatureRef> refs = model.version(version).spec().refs();
+              List<String> lost =
+                  new ArrayList<>(Restrictions.on(after, refs).against(model.team()).targets());
+              lost.removeAll(Restrictions.on(before, refs).against(model.team()).targets());
+              return lost.stream()
+                  .map(
+                      target ->
+                          "team %s must stay in the `readers` of %s, since %s version %d pins it and is serving or a rollback target (or it runs `furrow withdraw`)"
+                              .formatted(model.team(), target, model.name(), version));
+            });
+  }
+
+  /** The actor needs the right too, or it could build under another team's name. */
+  static void requireRight(
+      Decision decision, Restrictions restrictions, String team, String summary) {
+    Decision.failFor(ErrorCode.FORBIDDEN, summary, restrictions.objectionsTo(team));
+    restrictions.require(decision.actor);
+  }
+}

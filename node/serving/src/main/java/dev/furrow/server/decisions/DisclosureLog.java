@@ -1,0 +1,82 @@
+package dev.furrow.server.decisions;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Futures;
+import dev.furrow.server.http.Disclosures;
+import dev.furrow.server.http.Disclosures.Grant;
+import dev.furrow.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Turns what calls give out into entries, one for each entity. */
+public record DisclosureLog(Timeline timeline, ShardedLog<Disclosure> log) implements Disclosures {
+  /** So many of the longest names fit one field. */
+  private static final int TARGETS_PER_ENTRY = 100;
+
+  /** What one call may have under way, so that it leaves the others room. */
+  private static final long BYTES_AT_ONCE =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // As with a decision, the answer does not wait.
+  public void record(Grant grant, EntityKey entity) {
+    if (!grant.restrictions().isEmpty()) {
+      entries(grant, grant.restrictions().targets(), entity).forEach(log::record);
+    }
+  }
+
+  @Override
+  public void recordAll(Grant grant, Stream<EntityKey> entities) {
+    if (grant.restrictions().isEmpty()) {
+      return;
+    }
+    List<String> targets = grant.restrictions().targets();
+    Set<CompletableFuture<Void>> storing = new HashSet<>();
+    long bytes = 0;
+    for (EntityKey entity : entities.distinct().toList()) {
+      for (Disclosure entry : entries(grant, targets, entity)) {
+        storing.add(log.record(entry));
+        bytes += entry.weight();
+      }
+      if (bytes > BYTES_AT_ONCE) {
+        await(storing);
+        bytes = 0;
+      }
+    }
+    await(storing);
+  }
+
+  private void await(Set<CompletableFuture<Void>> storing) {
+    log.hurry();
+    Futures.await(
+        CompletableFuture.allOf(storing.toArray(CompletableFuture[]::new))
+            .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+    storing.clear();
+  }
+
+  private List<Disclosure> entries(Grant grant, List<String> targets, EntityKey entity) {
+    long time = timeline.time();
+    List<Disclosure> entries = new ArrayList<>(1);
+    for (int from = 0; from < targets.size(); from += TARGETS_PER_ENTRY) {
+      entries.add(
+          new Disclosure(
+              DecisionId.next(entity, time),
+              entity,
+              time,
+              grant.recipient().name(),
+              grant.recipient().team(),
+              grant.way(),
+              targets.subList(from, Math.min(targets.size(), from + TARGETS_PER_ENTRY)),
+              grant.asOf()));
+    }
+    return entries;
+  }
+}
