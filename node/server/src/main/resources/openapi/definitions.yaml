@@ -280,11 +280,13 @@ components:
             required: [name, agg]
             properties:
               name: {type: string}
-              agg: {enum: [count, sum, avg, min, max, first, last, variance, stddev, count_distinct, time_since_last]}
+              agg: {enum: [count, sum, avg, min, max, first, last, variance, stddev, count_distinct, time_since_last, percentile, mode, approx_distinct, approx_percentile]}
               of: {type: string}
               where: {type: string}
               window: {$ref: '#/components/schemas/Duration'}
               hop: {$ref: '#/components/schemas/Duration'}
+              newest: {type: integer}
+              p: {type: number}
     StoredView:
       type: object
       required: [kind, id, team, schema]

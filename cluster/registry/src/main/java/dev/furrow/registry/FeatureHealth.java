@@ -77,7 +77,7 @@ final class FeatureHealth {
             .filter(one -> one.view().tableId() == table.id())
             .toList();
     return UnseenField.of(catalog, table).stream()
-        .filter(unseen -> readers.stream().anyMatch(unseen::isReadBy))
+        .filter(unseen -> readers.stream().anyMatch(one -> unseen.isReadBy(one, table.schema())))
         .map(UnseenField::problem)
         .toList();
   }

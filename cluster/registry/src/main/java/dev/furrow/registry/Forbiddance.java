@@ -119,10 +119,7 @@ final class Forbiddance {
     if (!(feature.aggregate() instanceof Aggregate aggregate)) {
       return Stream.empty();
     }
-    return namesOf(
-        catalog.table(feature.view().tableId()),
-        Stream.concat(
-            Stream.ofNullable(aggregate.of()),
-            Stream.ofNullable(aggregate.where()).flatMap(ExpressionNames::in)));
+    Table source = catalog.table(feature.view().tableId());
+    return namesOf(source, aggregate.names(source.schema()));
   }
 }

@@ -6,10 +6,10 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.core.Level;
 import dev.furrow.core.rows.Omissible;
+import dev.furrow.core.rows.TableSchema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** A field that rows may leave out, and that none has had: it may well be misspelt or nested. */
 public record UnseenField(String target, String field, String problem) {
@@ -45,12 +45,9 @@ public record UnseenField(String target, String field, String problem) {
         .toList();
   }
 
-  boolean isReadBy(Feature feature) {
+  boolean isReadBy(Feature feature, TableSchema schema) {
     return feature.aggregate() instanceof Aggregate aggregate
-        ? field.equals(aggregate.of())
-            || Stream.ofNullable(aggregate.where())
-                .flatMap(ExpressionNames::in)
-                .anyMatch(field::equals)
+        ? aggregate.names(schema).anyMatch(field::equals)
         : feature.ref().feature().equals(field);
   }
 }

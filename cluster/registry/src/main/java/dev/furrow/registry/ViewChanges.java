@@ -1,9 +1,12 @@
 package dev.furrow.registry;
 
+import static dev.furrow.catalog.definitions.ExpressionNames.EVENT_TIME;
+
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.DerivedView;
+import dev.furrow.catalog.definitions.ExpressionNames;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.catalog.tables.Table;
@@ -15,17 +18,14 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
-import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -36,10 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and extends the views of one apply. What a file leaves out stays as it is. */
 final class ViewChanges {
-
-  private static final Set<Aggregate.Agg> ARITHMETIC =
-      EnumSet.of(
-          Aggregate.Agg.SUM, Aggregate.Agg.AVG, Aggregate.Agg.VARIANCE, Aggregate.Agg.STDDEV);
   private static final int MAX_DERIVATION_DEPTH = 16;
 
   private final ApplyPlan plan;
@@ -49,12 +45,13 @@ final class ViewChanges {
   private final Map<FeatureRef, Integer> depths = new HashMap<>();
   private final Map<String, View> newestVersions = new HashMap<>();
   private final Map<ViewId, NameIndex> featureIndexes = new HashMap<>();
-  private final Map<Integer, NameIndex> fieldIndexes = new HashMap<>();
+  private final AggregateRules aggregates;
 
   ViewChanges(ApplyPlan plan, TableChanges tables) {
     this.plan = plan;
     this.tables = tables;
     this.decision = plan.decision;
+    aggregates = new AggregateRules(plan);
     for (View view : decision.catalog.views()) {
       newestVersions.merge(
           view.id().name(),
@@ -64,6 +61,13 @@ final class ViewChanges {
   }
 
   void defineAll() {
+    for (View view : decision.catalog.views()) {
+      if (view.definition() instanceof AggregatedView known
+          && tables.find(known.source()) instanceof Table source) {
+        aggregates.requireSameMeanings(
+            known, decision.catalog.table(view.tableId()).schema(), source.schema());
+      }
+    }
     Predicate<FeatureRef> exists = ref -> findFeature(ref) != null;
     for (ViewDefinition view : ViewOrder.define(plan.definitions.views(), exists, this::define)) {
       ViewOrder.uses(view).stream()
@@ -151,34 +155,10 @@ final class ViewChanges {
         before,
         index ->
             new FeatureState(
-                decision.time, Times.NEVER, lastField(id, features.get(index), source), List.of()));
-  }
-
-  /** Checks an aggregate against its source, and finds the newest field that it reads. */
-  private int lastField(ViewId view, Aggregate aggregate, Table source) {
-    FeatureRef ref = new FeatureRef(view, aggregate.name());
-    TableSchema schema = source.schema();
-    if (aggregate.window() == null && source.origin() == Times.BEGINNING) {
-      plan.invalid(
-          ref,
-          "without a window it covers all time, so source %s must declare its origin"
-              .formatted(source.name()));
-    }
-    NameIndex fields = fieldIndexes.computeIfAbsent(source.id(), _ -> NameIndex.ofFields(schema));
-    int last = aggregate.of() == null ? TableHistory.NO_FIELD : fields.of(aggregate.of());
-    if (aggregate.of() != null && last < 0) {
-      plan.invalid(ref, "source %s has no field %s".formatted(source.name(), aggregate.of()));
-    } else if (last >= 0
-        && ARITHMETIC.contains(aggregate.agg())
-        && !schema.fields().get(last).type().numeric()) {
-      plan.invalid(
-          ref,
-          "it needs a number, and %s is a %s"
-              .formatted(aggregate.of(), schema.fields().get(last).type()));
-    }
-    return aggregate.where() == null
-        ? last
-        : ExpressionNames.in(aggregate.where()).map(fields::of).reduce(last, Math::max);
+                decision.time,
+                Times.NEVER,
+                aggregates.lastField(id, features.get(index), source),
+                List.of()));
   }
 
   private View stored(StoredView declared, @Nullable View before, List<String> edits) {
@@ -230,6 +210,13 @@ final class ViewChanges {
       plan.invalid(id, "it uses features of several entity types: " + String.join(", ", entities));
     }
     DerivedView definition = new DerivedView(id, declared.team(), uses, inputs, features);
+    if (hidesTime(definition)
+        && !hidesTime(old)
+        && old.features().stream()
+            .flatMap(feature -> ExpressionNames.in(feature.expr()))
+            .anyMatch(EVENT_TIME::equals)) {
+      plan.changesMeaning(id, "what " + EVENT_TIME + " stands for");
+    }
     return build(
         definition,
         View.NO_TABLE,
@@ -247,6 +234,12 @@ final class ViewChanges {
           }
           return new FeatureState(decision.time, decision.time, TableHistory.NO_FIELD, used);
         });
+  }
+
+  /** Whether it gives the name of the time that is read to something else. */
+  private static boolean hidesTime(DerivedView view) {
+    return view.uses().containsKey(EVENT_TIME)
+        || view.inputs().stream().anyMatch(input -> input.name().equals(EVENT_TIME));
   }
 
   /** How many derivations lie between a feature with these uses and the tables. */

@@ -4,9 +4,9 @@ import dev.furrow.core.FieldType;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.aggregate.Aggregator;
 import dev.furrow.features.aggregate.Outcome;
+import dev.furrow.features.expr.Expr;
 import dev.furrow.features.fold.Fold;
 import dev.furrow.features.fold.FoldPlan;
-import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Window;
 import dev.furrow.store.Block;
 import java.math.BigInteger;
@@ -39,10 +39,14 @@ final class AggregateResults {
 
     private IntStream packed() {
       return IntStream.concat(
-          IntStream.of(index, aggregation.of().slot()),
+          IntStream.of(
+              index, aggregation.of() instanceof Expr.Variable field ? field.slot() : COMPUTED),
           IntStream.of(Arrays.copyOf(cells, Outcome.MAX_MEASURES)));
     }
   }
+
+  /** In place of a field, like the event time's slot, which is negative too. */
+  private static final int COMPUTED = -1;
 
   private static final int INDEX = 0;
   private static final int FIELD = 1;
@@ -52,6 +56,7 @@ final class AggregateResults {
   private final int[] packed;
   private final Aggregator[] aggregators;
   private final FieldType[] fieldTypes;
+  private final Expr[] columns;
 
   AggregateResults(List<Draft> drafts) {
     // Features of one aggregate lie together and share it, so that the call to it is predictable.
@@ -65,15 +70,16 @@ final class AggregateResults {
             .map(aggregator)
             .map(one -> shared.computeIfAbsent(one, _ -> one))
             .toArray(Aggregator[]::new);
-    fieldTypes =
-        sorted.stream().map(draft -> draft.aggregation().of().type()).toArray(FieldType[]::new);
+    columns = sorted.stream().map(draft -> draft.aggregation().of()).toArray(Expr[]::new);
+    fieldTypes = Arrays.stream(columns).map(Expr::type).toArray(FieldType[]::new);
   }
 
   /** Sets the values whose places are wanted. */
   void write(Fold fold, long time, IntPredicate wanted, Values values) {
-    Cursor cursor = new Cursor(fold, time, values);
+    Cursor cursor = new Cursor(fold, packed, time, values);
     for (int result = 0; result < aggregators.length; result++) {
       cursor.result = result;
+      cursor.firstMeasure = result * STRIDE + CELLS;
       if (wanted.test(cursor.index())) {
         aggregators[result].finish(cursor);
       }
@@ -86,7 +92,12 @@ final class AggregateResults {
     private final Values values;
     private int result;
 
-    Cursor(Fold fold, long time, Values values) {
+    // Where the cells of its measures are listed.
+    private final int[] cells;
+    private int firstMeasure;
+
+    Cursor(Fold fold, int[] cells, long time, Values values) {
+      this.cells = cells;
       this.fold = fold;
       this.time = time;
       this.values = values;
@@ -103,7 +114,19 @@ final class AggregateResults {
 
     @Override
     public int cell(int measure) {
-      return packed[result * STRIDE + CELLS + measure];
+      return cells[firstMeasure + measure];
+    }
+
+    @Override
+    public Outcome measuredBy(Fold other, int[] otherCells) {
+      Cursor same = new Cursor(other, otherCells, time, values);
+      same.result = result;
+      return same;
+    }
+
+    @Override
+    public void setText(String text) {
+      values.setText(index(), text);
     }
 
     @Override
@@ -134,8 +157,8 @@ final class AggregateResults {
     @Override
     public void setFrom(Block block, int row) {
       int field = packed[result * STRIDE + FIELD];
-      if (field == Measure.EVENT_TIME.slot()) {
-        set(firstCell(0));
+      if (field < 0) {
+        values.compute(index(), columns[result], new RowFrame(block, row));
       } else {
         values.setFrom(index(), block, field, row);
       }

@@ -7,10 +7,8 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.FieldType;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
-import dev.furrow.features.expr.Frame;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Effort;
 import dev.furrow.features.fold.Fold;
@@ -150,7 +148,7 @@ public final class Evaluator {
       markRejects(
           availability, catalog, new RejectEffect(reader, store, entity, eventTime), asOf, asOf);
     }
-    return markIfRestored(derive(plan), catalog, asOf, asOf);
+    return markIfRestored(derive(plan, eventTime), catalog, asOf, asOf);
   }
 
   /** Optional: fetches what a {@link #read} of the same entity and times will need. */
@@ -248,7 +246,7 @@ public final class Evaluator {
       markRejects(
           availability, catalog, new RejectEffect(reader, store, entity, time), time, snapshot);
     }
-    return markIfRestored(derive(plan), catalog, time, snapshot);
+    return markIfRestored(derive(plan, time), catalog, time, snapshot);
   }
 
   /**
@@ -606,7 +604,10 @@ public final class Evaluator {
     }
   }
 
-  private Values derive(Plan plan) {
+  private Values derive(Plan plan, long time) {
+    if (plan.timeIndex != Plan.NO_INDEX) {
+      values.set(plan.timeIndex, time);
+    }
     for (Plan.Derivation derivation : plan.derivations) {
       int index = derivation.index();
       for (int used : derivation.uses()) {
@@ -623,15 +624,7 @@ public final class Evaluator {
 
   private void compute(Plan.Derivation derivation) {
     int index = derivation.index();
-    Frame frame = values.frame();
-    if (values.type(index).kind() == FieldType.Kind.STRING) {
-      values.setText(index, derivation.expr().text(frame));
-    } else {
-      values.set(index, derivation.expr().bits(frame));
-    }
-    if (frame.takeNull()) {
-      values.setNull(index, Status.MISSING);
-    }
+    values.compute(index, derivation.expr(), values.frame());
     for (int used : derivation.uses()) {
       values.inherit(index, used);
     }

@@ -25,6 +25,8 @@ public final class Plan {
   /** The most characters in the filters and expressions of those features. */
   public static final int MAX_CHARACTERS = 1_000_000;
 
+  static final int NO_INDEX = -1;
+
   // Each is more than was measured.
   private static final int BYTES_PER_FEATURE = 1024;
   private static final int BYTES_PER_CHARACTER = 64;
@@ -83,6 +85,10 @@ public final class Plan {
   final double[] units;
 
   final boolean hasTimes;
+
+  /** The place among the values of the time that is read, if an expression names it. */
+  final int timeIndex;
+
   final int[] inputIndexes;
   final Inputs.Readers inputReaders;
 
@@ -104,6 +110,7 @@ public final class Plan {
     hasTimes = compiled.hasTimes();
     sourceIds = Arrays.stream(scans).mapToInt(Scan::tableId).toArray();
     inputs = compiled.inputs();
+    timeIndex = compiled.timeIndex();
     inputIndexes = compiled.inputIndexes();
     inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
@@ -126,7 +133,7 @@ public final class Plan {
 
   /** The tables that it reads. */
   public IntStream tableIds() {
-    return IntStream.concat(Arrays.stream(sourceIds), Arrays.stream(storedTableIds));
+    return IntStream.concat(Arrays.stream(sourceIds).distinct(), Arrays.stream(storedTableIds));
   }
 
   public int size() {

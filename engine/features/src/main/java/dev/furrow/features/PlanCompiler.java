@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.DerivedView;
+import dev.furrow.catalog.definitions.ExpressionNames;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
@@ -45,6 +46,9 @@ final class PlanCompiler {
 
   private record StoredDraft(long ttl, List<StoredField> fields) {}
 
+  /** Aggregates that may have to read every event share a scan of their own. */
+  private record ScanKey(int tableId, boolean outgrowsPages) {}
+
   private final Catalog catalog;
   private final Detail detail;
   private final List<FieldType> types;
@@ -52,10 +56,11 @@ final class PlanCompiler {
   private final Set<FeatureRef> asked = new HashSet<>();
   private final Map<Field, Integer> inputs = new LinkedHashMap<>();
   private final Map<Integer, StoredDraft> stored = new LinkedHashMap<>();
-  private final Map<Integer, List<Division.Member>> scans = new LinkedHashMap<>();
+  private final Map<ScanKey, List<Division.Member>> scans = new LinkedHashMap<>();
   private final List<Plan.Derivation> derivations = new ArrayList<>();
   private final List<Availability.Subject> subjects = new ArrayList<>();
   private String entity = "";
+  private int timeIndex = Plan.NO_INDEX;
   private int characters;
   private int limitedCharacters;
 
@@ -97,10 +102,15 @@ final class PlanCompiler {
     Table source = catalog.table(feature.view().tableId());
     Aggregate aggregate = view.features().get(feature.index());
     count(feature, Objects.requireNonNullElse(aggregate.where(), ""));
+    if (aggregate.of() != null && aggregate.computes(source.schema())) {
+      count(feature, aggregate.of());
+    }
     Aggregation aggregation = Aggregation.of(aggregate, source.schema());
     Window window = Window.of(aggregate, source.origin());
     scans
-        .computeIfAbsent(source.id(), _ -> new ArrayList<>())
+        .computeIfAbsent(
+            new ScanKey(source.id(), aggregation.aggregator().outgrowsPages()),
+            _ -> new ArrayList<>())
         .add(new Division.Member(index, aggregation, window));
     subjects.add(new Availability.Subject(index, feature.ref(), window));
     return aggregation.type();
@@ -132,7 +142,23 @@ final class PlanCompiler {
 
   private int placeOf(DerivedView view, String name) {
     FeatureRef used = view.uses().get(name);
-    return used != null ? placeOf(used) : placeOfInput(view, name);
+    if (used != null) {
+      return placeOf(used);
+    }
+    return name.equals(ExpressionNames.EVENT_TIME) && findInput(view, name).isEmpty()
+        ? placeOfTime()
+        : placeOfInput(view, name);
+  }
+
+  private int placeOfTime() {
+    if (timeIndex == Plan.NO_INDEX) {
+      timeIndex = newIndex(FieldType.TIMESTAMP);
+    }
+    return timeIndex;
+  }
+
+  int timeIndex() {
+    return timeIndex;
   }
 
   private static Optional<Field> findInput(DerivedView view, String name) {
@@ -225,13 +251,13 @@ final class PlanCompiler {
 
   Plan.Scan[] scans() {
     return scans.entrySet().stream()
-        .map(table -> scan(table.getKey(), table.getValue(), detail))
+        .map(table -> scan(table.getKey().tableId(), table.getValue(), detail))
         .toArray(Plan.Scan[]::new);
   }
 
   List<Division<Plan.Scan>> divisions() {
     return scans.entrySet().stream()
-        .map(table -> division(table.getKey(), table.getValue()))
+        .map(table -> division(table.getKey().tableId(), table.getValue()))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Numbers;
 import dev.furrow.core.Times;
 import dev.furrow.features.exact.Rounding;
+import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.Frame;
 import dev.furrow.features.expr.Types;
 import dev.furrow.store.Block;
@@ -269,6 +270,17 @@ public final class Values implements Numbers {
       if (types[indexes[i]].kind() == FieldType.Kind.STRING) {
         setFrom(indexes[i], block, lookup.fields()[i], row);
       }
+    }
+  }
+
+  void compute(int index, Expr expr, Frame variables) {
+    if (types[index].kind() == FieldType.Kind.STRING) {
+      setText(index, expr.text(variables));
+    } else {
+      set(index, expr.bits(variables));
+    }
+    if (variables.takeNull()) {
+      setNull(index, Status.MISSING);
     }
   }
 

@@ -194,9 +194,7 @@ class EvaluatorModelTest {
     for (int i = 0; i < refs.size(); i++) {
       NaiveAggregate aggregate = aggregates.get(i);
       assertThat(row.isSimulated(i)).isEqualTo(publishedAt.get(i) > label);
-      assertThat(NaiveAggregate.normal(row.boxed(i)))
-          .as(aggregate::yaml)
-          .isEqualTo(aggregate.value(aggregate.rows(visible, end), end));
+      aggregate.check(row.boxed(i), visible, end);
     }
   }
 
@@ -448,9 +446,7 @@ class EvaluatorModelTest {
         continue;
       }
       List<Event> rows = aggregate.rows(visible, end);
-      assertThat(NaiveAggregate.normal(values.boxed(i)))
-          .as(aggregate::yaml)
-          .isEqualTo(aggregate.value(rows, end));
+      aggregate.check(values.boxed(i), visible, end);
       assertThat(values.eventTime(i))
           .isEqualTo(rows.stream().mapToLong(Event::time).max().orElse(Times.NEVER));
       assertThat(values.acceptedAt(i))

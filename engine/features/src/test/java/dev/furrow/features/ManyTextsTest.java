@@ -44,11 +44,12 @@ class ManyTextsTest {
             source: events
             features:
               kinds: {agg: count_distinct, of: type, window: 30d}
+              usual: {agg: mode, of: type, where: "type >= 'shop1100'", window: 30d}
               one: {agg: count, where: "type == 'shop1100'", window: 30d}
               listed: {agg: count, where: "type in [%s]", window: 30d}
         """
             .formatted(LISTED.stream().map("'shop%d'"::formatted).collect(joining(", "))));
-    plan = shard.plan("shops@v1:kinds", "shops@v1:one", "shops@v1:listed");
+    plan = shard.plan("shops@v1:kinds", "shops@v1:usual", "shops@v1:one", "shops@v1:listed");
   }
 
   @Test
@@ -137,6 +138,7 @@ class ManyTextsTest {
     assertThat(Shard.shown(shard.read(plan, 1, shard.now(), shard.now())))
         .containsExactly(
             "" + Set.copyOf(streamed).size(),
+            "shop1100",
             "" + streamed.stream().filter(shop -> shop == 1100).count(),
             "" + streamed.stream().filter(LISTED::contains).count());
   }

@@ -1,16 +1,24 @@
 package dev.furrow.features;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
 import dev.furrow.core.Times;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** An aggregate as the manual defines it, computed the slow way. */
-record NaiveAggregate(String agg, String of, Filter where, long window, long hop) {
+record NaiveAggregate(
+    String agg, Operand of, Filter where, long window, long hop, int newest, BigDecimal p) {
   private static final MathContext AMPLE = new MathContext(200);
 
   /** An id is a Long or a String. A field is absent if it is null. */
@@ -24,23 +32,35 @@ record NaiveAggregate(String agg, String of, Filter where, long window, long hop
 
   record Filter(String text, Predicate<Event> test) {}
 
-  /** A window of 0 is all time, and a hop of 0 is none. */
+  /** A field or an expression, and its value in an event, or null. */
+  record Operand(String text, Function<Event, Object> value) {}
+
+  /** A window of 0 is all time, and a hop or a newest of 0 is none. */
   String yaml() {
-    return "{agg: %s%s, where: \"%s\"%s%s}"
+    return "{agg: %s%s, where: \"%s\"%s%s%s%s}"
         .formatted(
             agg,
-            of == null ? "" : ", of: " + of,
+            of == null ? "" : ", of: \"" + of.text() + "\"",
             where.text(),
             window == 0 ? "" : ", window: " + window / Times.MINUTE + "m",
-            hop == 0 ? "" : ", hop: " + hop / Times.MINUTE + "m");
+            hop == 0 ? "" : ", hop: " + hop / Times.MINUTE + "m",
+            newest == 0 ? "" : ", newest: " + newest,
+            p == null ? "" : ", p: " + p);
   }
 
-  /** The events that count, out of an entity's visible ones in order. */
+  /** The events that match, out of an entity's visible ones in order. */
   List<Event> rows(List<Event> visible, long time) {
+    return withValues(passing(visible, time));
+  }
+
+  private List<Event> withValues(List<Event> events) {
+    return events.stream().filter(event -> of == null || of.value().apply(event) != null).toList();
+  }
+
+  private List<Event> passing(List<Event> visible, long time) {
     return visible.stream()
         .filter(event -> event.time() <= time && isAfterStart(event.time(), time))
         .filter(where.test())
-        .filter(event -> of == null || event.fields().containsKey(of))
         .toList();
   }
 
@@ -51,18 +71,37 @@ record NaiveAggregate(String agg, String of, Filter where, long window, long hop
     return window == 0 || eventTime > time - window;
   }
 
-  /** The value in the form of {@link #normal}, or null. */
-  Object value(List<Event> rows, long time) {
-    List<Object> values = rows.stream().map(e -> of == null ? 1L : e.fields().get(of)).toList();
+  /** Fails unless that is the value at a time, or as near as an approximate one must be. */
+  void check(Object actual, List<Event> visible, long time) {
+    List<Event> events = passing(visible, time);
+    int first = newest == 0 ? 0 : Math.max(0, events.size() - newest);
+    Object expected = value(withValues(events.subList(first, events.size())), time);
+    if (expected instanceof BigDecimal number
+        && (agg.equals("approx_percentile")
+            || (agg.equals("approx_distinct") && number.intValue() > 100))) {
+      assertThat(exact(actual)).as(this::yaml).isCloseTo(number, withinPercentage(2));
+    } else {
+      assertThat(normal(actual)).as(this::yaml).isEqualTo(expected);
+    }
+  }
+
+  /** The exact value in the form of {@link #normal}, or null. */
+  private Object value(List<Event> rows, long time) {
+    List<Object> values = rows.stream().map(e -> of == null ? 1L : of.value().apply(e)).toList();
     BigDecimal count = BigDecimal.valueOf(values.size());
-    if (values.isEmpty() && !List.of("count", "count_distinct", "sum").contains(agg)) {
+    if (values.isEmpty()
+        && !List.of("count", "count_distinct", "approx_distinct", "sum").contains(agg)) {
       return null;
     }
     return normal(
         switch (agg) {
           case "count" -> count;
-          case "count_distinct" -> values.stream().map(NaiveAggregate::normal).distinct().count();
-          case "sum" -> of.equals("ratio") ? (Object) sum(values).doubleValue() : sum(values);
+          case "count_distinct", "approx_distinct" ->
+              values.stream().map(NaiveAggregate::normal).distinct().count();
+          case "sum" ->
+              values.stream().anyMatch(Double.class::isInstance)
+                  ? (Object) sum(values).doubleValue()
+                  : sum(values);
           case "avg" -> sum(values).divide(count, AMPLE).doubleValue();
           case "min" -> numbers(values).min(Comparator.naturalOrder()).orElseThrow();
           case "max" -> numbers(values).max(Comparator.naturalOrder()).orElseThrow();
@@ -72,8 +111,33 @@ record NaiveAggregate(String agg, String of, Filter where, long window, long hop
           case "stddev" -> values.size() < 2 ? null : variance(values).sqrt(AMPLE).doubleValue();
           case "time_since_last" ->
               BigDecimal.valueOf(time - rows.getLast().time(), 6).doubleValue();
+          case "percentile", "approx_percentile" -> percentile(sorted(values));
+          case "mode" -> mode(sorted(values));
           default -> throw new IllegalArgumentException(agg);
         });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static List<Object> sorted(List<Object> values) {
+    return values.stream()
+        .map(NaiveAggregate::normal)
+        .sorted((a, b) -> ((Comparable<Object>) a).compareTo(b))
+        .toList();
+  }
+
+  private Object percentile(List<Object> sorted) {
+    BigDecimal needed = p.multiply(BigDecimal.valueOf(sorted.size()));
+    int atOrBelow = 1;
+    while (BigDecimal.valueOf(atOrBelow).compareTo(needed) < 0) {
+      atOrBelow++;
+    }
+    return sorted.get(atOrBelow - 1);
+  }
+
+  private static Object mode(List<Object> sorted) {
+    Map<Object, Long> counts = sorted.stream().collect(groupingBy(value -> value, counting()));
+    long most = Collections.max(counts.values());
+    return sorted.stream().filter(value -> counts.get(value) == most).findFirst().orElseThrow();
   }
 
   /** Makes equal numbers equal objects, without losing a digit. */

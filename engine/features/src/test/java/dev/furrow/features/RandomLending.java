@@ -3,8 +3,13 @@ package dev.furrow.features;
 import dev.furrow.core.Times;
 import dev.furrow.features.NaiveAggregate.Event;
 import dev.furrow.features.NaiveAggregate.Filter;
+import dev.furrow.features.NaiveAggregate.Operand;
 import dev.furrow.store.Block;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +18,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Random events and aggregates, rich in ties, nulls, extremes and values that filters name. */
 final class RandomLending {
@@ -38,6 +44,28 @@ final class RandomLending {
       List.of("purchase", "payment", "fee", "refund", "p".repeat(70), "q".repeat(70));
 
   private static final List<String> NUMBERS = List.of("amount", "days", "ratio");
+  private static final List<Integer> PERCENTS = List.of(0, 7, 50, 90, 99, 100);
+
+  private static final Operand HOUR =
+      new Operand("event_time.getHours('-03:30')", e -> (long) local(e, "-03:30").getHour());
+
+  private static final List<Operand> COMPUTED_NUMBERS =
+      List.of(
+          HOUR,
+          new Operand("amount - days", RandomLending::amountLessDays),
+          new Operand("coalesce(days, 7)", e -> e.fields().getOrDefault("days", 7L)),
+          new Operand("time.getDayOfWeek()", e -> local(e, "Z").getDayOfWeek().getValue() % 7L),
+          new Operand(
+              "-ratio / 3",
+              e -> e.fields().get("ratio") instanceof Double ratio ? -ratio / 3 : null));
+
+  private static final List<Operand> COMPUTED_OTHERS =
+      List.of(
+          new Operand("days > 5", e -> e.fields().get("days") instanceof Long days && days > 5),
+          new Operand(
+              "online ? 'fee' : type",
+              e ->
+                  Objects.equals(e.fields().get("online"), true) ? "fee" : e.fields().get("type")));
 
   private final Random random;
   private boolean narrow;
@@ -92,31 +120,44 @@ final class RandomLending {
                 "max",
                 "variance",
                 "stddev",
-                "time_since_last"));
-    String anyField = oneOf(List.of("type", "amount", "days", "ratio", "online"));
-    String of =
+                "time_since_last",
+                "percentile",
+                "mode",
+                "approx_distinct",
+                "approx_percentile"));
+    boolean computes = random.nextInt(4) == 0;
+    Operand number = computes ? oneOf(COMPUTED_NUMBERS) : stored(oneOf(NUMBERS));
+    Operand other =
+        computes ? oneOf(COMPUTED_OTHERS) : stored(oneOf(List.of("type", "type", "online")));
+    Operand anyField = random.nextBoolean() ? number : other;
+    Operand of =
         switch (agg) {
           case "count" -> random.nextBoolean() ? null : anyField;
           case "time_since_last" -> null;
-          case "count_distinct", "first", "last" -> anyField;
-          default -> oneOf(NUMBERS);
+          case "count_distinct", "approx_distinct", "mode", "first", "last" -> anyField;
+          default -> number;
         };
-    boolean allTime = !agg.equals("count_distinct") && random.nextInt(8) == 0;
+    int newest = random.nextInt(4) == 0 ? oneOf(List.of(1, 2, 5, 30, 128, 300)) : 0;
+    BigDecimal p = agg.endsWith("percentile") ? BigDecimal.valueOf(oneOf(PERCENTS), 2) : null;
+    boolean allTime =
+        newest == 0
+            && !List.of("count_distinct", "percentile", "mode").contains(agg)
+            && random.nextInt(8) == 0;
     long window = allTime ? 0 : oneOf(List.of(Times.HOUR, Times.DAY, 2 * Times.DAY, 5 * Times.DAY));
     long hop = window >= Times.DAY ? oneOf(List.of(0L, 0L, Times.HOUR, Times.DAY)) : 0;
-    return new NaiveAggregate(agg, of, filter(2), window, hop);
+    return new NaiveAggregate(agg, of, filter(2), window, hop, newest, p);
   }
 
   private Filter filter(int depth) {
-    int choice = random.nextInt(depth == 0 ? 9 : 14);
-    if (choice < 9) {
+    int choice = random.nextInt(depth == 0 ? 10 : 15);
+    if (choice < 10) {
       return atom(choice);
     }
     Filter a = filter(depth - 1);
     Filter b = filter(depth - 1);
     return switch (choice) {
-      case 9 -> new Filter("!(" + a.text() + ")", a.test().negate());
-      case 10, 11 -> new Filter("(" + a.text() + " && " + b.text() + ")", a.test().and(b.test()));
+      case 10 -> new Filter("!(" + a.text() + ")", a.test().negate());
+      case 11, 12 -> new Filter("(" + a.text() + " && " + b.text() + ")", a.test().and(b.test()));
       default -> new Filter("(" + a.text() + " || " + b.text() + ")", a.test().or(b.test()));
     };
   }
@@ -137,6 +178,7 @@ final class RandomLending {
       case 4 -> new Filter("online", event -> Objects.equals(event.fields().get("online"), true));
       case 5 -> new Filter(number + " != null", event -> event.fields().containsKey(number));
       case 6 -> compare("amount", field("amount"), "days", field("days"));
+      case 7 -> compare(HOUR.text(), HOUR.value(), "days", field("days"));
       default -> {
         Object meant = number.equals("ratio") ? (Object) literal.doubleValue() : literal;
         yield random.nextBoolean()
@@ -171,6 +213,26 @@ final class RandomLending {
               && b != null
               && holds.test(NaiveAggregate.exact(a).compareTo(NaiveAggregate.exact(b)));
         });
+  }
+
+  private static Operand stored(String name) {
+    return new Operand(name, field(name));
+  }
+
+  private static Object amountLessDays(Event event) {
+    if (event.fields().get("amount") instanceof BigDecimal amount
+        && event.fields().get("days") instanceof Long days) {
+      BigDecimal inCents = BigDecimal.valueOf(days).setScale(2);
+      BigDecimal difference = amount.subtract(inCents);
+      return Stream.of(inCents, difference).allMatch(one -> one.unscaledValue().bitLength() < 64)
+          ? difference
+          : null;
+    }
+    return null;
+  }
+
+  private static OffsetDateTime local(Event event, String offset) {
+    return Instant.EPOCH.plus(event.time(), ChronoUnit.MICROS).atOffset(ZoneOffset.of(offset));
   }
 
   private static Function<Event, Object> field(String name) {

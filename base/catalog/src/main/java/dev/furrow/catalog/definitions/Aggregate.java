@@ -1,16 +1,21 @@
 package dev.furrow.catalog.definitions;
 
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One feature of an aggregated view.
  *
- * @param of the field that is aggregated; a count may go without, and time since last does
+ * @param of the field or expression that is aggregated; a count and time since last may go without
  * @param where an expression that picks the events
  * @param window absent for all time since the source's origin
  * @param hop the window's start is rounded down to a multiple of this, and included
+ * @param newest only so many of the events count, the newest
+ * @param p of a percentile, from 0 to 1
  */
 public record Aggregate(
     String name,
@@ -18,7 +23,9 @@ public record Aggregate(
     @Nullable String of,
     @Nullable String where,
     @Nullable Duration window,
-    @Nullable Duration hop) {
+    @Nullable Duration hop,
+    @Nullable Integer newest,
+    @Nullable Double p) {
 
   /** The aggregate functions. */
   public enum Agg {
@@ -32,7 +39,27 @@ public record Aggregate(
     VARIANCE,
     STDDEV,
     COUNT_DISTINCT,
-    TIME_SINCE_LAST
+    TIME_SINCE_LAST,
+    PERCENTILE,
+    MODE,
+    APPROX_DISTINCT,
+    APPROX_PERCENTILE;
+
+    public String spelling() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Whether {@link #of} is an expression. A field's name may look like one, and goes first. */
+  public boolean computes(TableSchema source) {
+    return of != null && source.indexOf(of) < 0;
+  }
+
+  /** The names in it, which include all the fields that it reads. */
+  public Stream<String> names(TableSchema source) {
+    return Stream.concat(
+        Stream.ofNullable(of).flatMap(computes(source) ? ExpressionNames::in : Stream::of),
+        Stream.ofNullable(where).flatMap(ExpressionNames::in));
   }
 
   /** The earliest event time inside the window that ends at {@code eventTime}. */

@@ -2,7 +2,6 @@ package dev.furrow.catalog.parse;
 
 import dev.furrow.catalog.Names;
 import dev.furrow.catalog.access.Readers;
-import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.DerivedView;
@@ -17,7 +16,6 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.rows.TableSchema;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -160,32 +158,9 @@ public final class DefinitionParser {
             declare(id + ":" + feature.locating(() -> Names.require(name)), feature));
     if (keys.contains("source")) {
       return new AggregatedView(
-          id, team, view.required("source").name(), read(features, DefinitionParser::aggregate));
+          id, team, view.required("source").name(), read(features, AggregateParser::parse));
     }
     return stored ? stored(view, id, team, features) : derived(view, id, team, features);
-  }
-
-  private static Aggregate aggregate(String name, Element feature) {
-    feature.allowing("agg", "of", "where", "window", "hop");
-    Aggregate.Agg agg = feature.required("agg").oneOf(Aggregate.Agg.class);
-    if (agg != Aggregate.Agg.COUNT && agg != Aggregate.Agg.TIME_SINCE_LAST) {
-      feature.required("of");
-    }
-    Duration window = feature.orNull("window", Element::positiveDuration);
-    Duration hop = feature.orNull("hop", Element::positiveDuration);
-    if (window == null && agg == Aggregate.Agg.COUNT_DISTINCT) {
-      throw feature.error("count_distinct needs a window");
-    }
-    if (hop != null && window == null) {
-      throw feature.error("a hop needs a window");
-    }
-    return new Aggregate(
-        name,
-        agg,
-        feature.orNull("of", TableParser::column),
-        feature.orNull("where", where -> where.text(MAX_TEXT)),
-        window,
-        hop);
   }
 
   private StoredView stored(Element view, ViewId id, String team, Map<String, Element> features) {
@@ -201,7 +176,9 @@ public final class DefinitionParser {
 
   private static DerivedView derived(
       Element view, ViewId id, String team, Map<String, Element> features) {
-    if (view.optional("uses").isEmpty() && view.optional("inputs").isEmpty()) {
+    if (view.optional("uses").isEmpty()
+        && view.optional("inputs").isEmpty()
+        && !features.values().stream().allMatch(DefinitionParser::hasExpression)) {
       throw view.error(
           "a view needs `source` (aggregated), `entity` (stored), or `uses` or `inputs` (derived)");
     }
@@ -225,6 +202,10 @@ public final class DefinitionParser {
             (name, feature) ->
                 new DerivedView.Derivation(
                     name, feature.allowing("expr").required("expr").text(MAX_TEXT))));
+  }
+
+  private static boolean hasExpression(Element feature) {
+    return !feature.isText() && !feature.isNull() && feature.optional("expr").isPresent();
   }
 
   private static String variable(String name, Element place) {

@@ -39,7 +39,7 @@ final class ElementReader {
   private static final int CHARACTERS_PER_VALUE = 32;
 
   private static final Set<String> NULLS = Set.of("", "~", "null");
-  private static final Set<String> EXPRESSIONS = Set.of("where", "expr");
+  private static final Set<String> EXPRESSIONS = Set.of("where", "expr", "of");
   private static final String QUOTE_IT =
       "put the whole value in quotes, as in `where: \"!refunded\"`";
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");

@@ -4,18 +4,22 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Names;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.definitions.Aggregate;
+import dev.furrow.catalog.definitions.ExpressionNames;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a model file. */
@@ -157,15 +161,24 @@ public final class ModelParser {
       return true;
     }
     return switch (aggregate.agg()) {
-      case COUNT, COUNT_DISTINCT -> false;
+      case COUNT, COUNT_DISTINCT, APPROX_DISTINCT -> false;
       // A sum of doubles is null once it overflows.
-      case SUM ->
-          catalog.table(feature.view().tableId()).schema().fields().stream()
-              .anyMatch(
-                  field ->
-                      field.name().equals(aggregate.of()) && field.type().equals(FieldType.DOUBLE));
+      case SUM -> mayBeOfDoubles(aggregate, catalog.table(feature.view().tableId()).schema());
       default -> true;
     };
+  }
+
+  /** Types are worked out only when it is compiled, so any function or fraction counts as one. */
+  private static boolean mayBeOfDoubles(Aggregate aggregate, TableSchema source) {
+    String of = Objects.requireNonNull(aggregate.of());
+    Predicate<String> isExact =
+        name ->
+            source.fields().stream()
+                .anyMatch(
+                    field -> field.name().equals(name) && !field.type().equals(FieldType.DOUBLE));
+    return aggregate.computes(source)
+        ? of.contains(".") || of.contains("/") || !ExpressionNames.in(of).allMatch(isExact)
+        : !isExact.test(of);
   }
 
   /** A list gives tags without values. */

@@ -93,7 +93,9 @@ class ParserTest {
                         "amount",
                         null,
                         Duration.ofDays(30),
-                        Duration.ofDays(1)))));
+                        Duration.ofDays(1),
+                        null,
+                        null))));
     assertThat(definitions.views().getLast()).isInstanceOf(StoredView.class);
     assertThat(definitions.gates().getFirst().checks())
         .containsExactly(
@@ -216,6 +218,14 @@ class ParserTest {
       of: amount,                      | ``                                       | d.yaml:16: total: 'of' is required
       window: 30d                      | window: 30                               | d.yaml:16: window: '30' is not a duration
       window: 30d,                     | ``                                       | d.yaml:16: total: a hop needs a window
+      sum, of: amount, window: 30d, hop: 1d | mode, of: amount                         | d.yaml:16: total: mode needs a window
+      sum, of: amount, window: 30d, hop: 1d | percentile, p: 1, of: amount             | d.yaml:16: total: percentile needs a window
+      window: 30d, hop: 1d             | newest: 5                                | d.yaml:16: total: `newest` needs a window
+      hop: 1d                          | newest: 1001                             | d.yaml:16: newest: at most 1000
+      hop: 1d                          | newest: 0                                | d.yaml:16: newest: expected a whole number
+      agg: sum                         | agg: percentile                          | d.yaml:16: total: add `p`
+      agg: sum                         | agg: approx_percentile, p: 90            | d.yaml:16: p: expected a number from 0 to 1
+      hop: 1d                          | p: 0.5                                   | d.yaml:16: p: only for percentile
       decimal(2)                       | money                                    | d.yaml:7: amount: 'money' is not a type
       type: string                     | amount: string                           | d.yaml:7: amount: this key appears twice
       type: string                     | event_id: string                         | d.yaml:7: event_id: this column has another use

@@ -1,7 +1,7 @@
 package dev.furrow.features.aggregate;
 
 import dev.furrow.catalog.definitions.Aggregate;
-import dev.furrow.catalog.definitions.Aggregate.Agg;
+import dev.furrow.catalog.definitions.ExpressionNames;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -12,34 +12,45 @@ import dev.furrow.features.expr.ExprCompiler;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * An aggregate checked against its source, without its window.
  *
- * @param of the event time if the aggregate names no field
- * @param rows its filter, less the rows in which its field is null
+ * @param of a field or an expression; the event time if the aggregate names neither
+ * @param rows its filter, less the rows in which that is null
  */
-public record Aggregation(Aggregator aggregator, Expr.Variable of, Condition rows) {
+public record Aggregation(Aggregator aggregator, Expr of, Condition rows) {
   public static Aggregation of(Aggregate aggregate, TableSchema source) {
-    Condition rows =
+    Condition where =
         aggregate.where() == null
             ? Condition.always()
             : ExprCompiler.condition(aggregate.where(), name -> column(source, name));
-    Agg agg = aggregate.agg();
-    Aggregator aggregator = Aggregator.of(agg);
+    Aggregation ofAll = among(where, aggregate, source);
+    if (aggregate.newest() == null) {
+      return ofAll;
+    }
+    Aggregation ofChosen = among(Condition.always(), aggregate, source);
+    return new Aggregation(new Newest(aggregate.newest(), where, ofChosen), ofAll.of, ofAll.rows);
+  }
+
+  private static Aggregation among(Condition rows, Aggregate aggregate, TableSchema source) {
+    String agg = aggregate.agg().spelling();
+    Aggregator aggregator = Aggregator.of(aggregate);
     if (aggregate.of() == null) {
       if (aggregator.needsField()) {
-        throw FurrowException.badInput(spell(agg) + " needs 'of', the field to aggregate");
+        throw FurrowException.badInput(agg + " needs 'of', the field to aggregate");
       }
       return new Aggregation(aggregator, Measure.EVENT_TIME, rows);
     }
-    Expr.Variable of = column(source, aggregate.of());
+    Expr of =
+        aggregate.computes(source)
+            ? ExprCompiler.value(aggregate.of(), name -> column(source, name))
+            : column(source, aggregate.of());
     if (!aggregator.accepts(of.type())) {
       throw FurrowException.badInput(
-          spell(agg) + " can't be taken of '" + aggregate.of() + "', which is a " + of.type());
+          agg + " can't be taken of '" + aggregate.of() + "', which is a " + of.type());
     }
     return new Aggregation(
         aggregator, of, new Condition.All(List.of(rows, new Condition.Present(of))));
@@ -51,7 +62,7 @@ public record Aggregation(Aggregator aggregator, Expr.Variable of, Condition row
 
   /** The source's fields that it aggregates or filters by. */
   public IntStream fields() {
-    return Stream.concat(Stream.of(of), rows.variables())
+    return Stream.concat(of.variables(), rows.variables())
         .mapToInt(Expr.Variable::slot)
         .filter(slot -> slot >= 0);
   }
@@ -81,15 +92,11 @@ public record Aggregation(Aggregator aggregator, Expr.Variable of, Condition row
     if (field >= 0) {
       return new Expr.Variable(field, source.fields().get(field).type());
     }
-    if (name.equals(source.timeColumn())) {
+    if (name.equals(source.timeColumn()) || name.equals(ExpressionNames.EVENT_TIME)) {
       return Measure.EVENT_TIME;
     }
     List<String> fields = source.fields().stream().map(Field::name).toList();
     throw FurrowException.badInput(
         source.name() + " has no field '" + name + "'; it has " + String.join(", ", fields));
-  }
-
-  private static String spell(Agg agg) {
-    return agg.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,16 +1,18 @@
 package dev.furrow.features.aggregate;
 
-import dev.furrow.catalog.definitions.Aggregate.Agg;
+import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.exact.Spread;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 
 /** One aggregate: which fields it takes, which measures it needs, and its value from those. */
 public interface Aggregator {
-  static Aggregator of(Agg agg) {
-    return switch (agg) {
+  static Aggregator of(Aggregate aggregate) {
+    return switch (aggregate.agg()) {
       case COUNT -> new Count();
       case COUNT_DISTINCT -> new CountDistinct();
       case SUM -> new Sum();
@@ -22,7 +24,15 @@ public interface Aggregator {
       case FIRST -> new FirstOrLast(Kind.FIRST);
       case LAST -> new FirstOrLast(Kind.LAST);
       case TIME_SINCE_LAST -> new TimeSinceLast();
+      case PERCENTILE -> new Percentile(shareOf(aggregate));
+      case MODE -> new Mode();
+      case APPROX_DISTINCT -> new ApproxDistinct();
+      case APPROX_PERCENTILE -> new ApproxPercentile(shareOf(aggregate));
     };
+  }
+
+  private static Share shareOf(Aggregate aggregate) {
+    return new Share(BigDecimal.valueOf(Objects.requireNonNull(aggregate.p())));
   }
 
   default boolean needsField() {
@@ -37,6 +47,11 @@ public interface Aggregator {
 
   /** At most {@link Outcome#MAX_MEASURES}. */
   List<Measure> measures(Aggregation of);
+
+  /** Whether its measures are often too large to save. It then must not slow others' reads. */
+  default boolean outgrowsPages() {
+    return false;
+  }
 
   void finish(Outcome outcome);
 }

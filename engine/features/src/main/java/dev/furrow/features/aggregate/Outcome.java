@@ -1,6 +1,7 @@
 package dev.furrow.features.aggregate;
 
 import dev.furrow.core.FieldType;
+import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.Fold;
 import dev.furrow.store.Block;
 import java.math.BigInteger;
@@ -18,7 +19,10 @@ public interface Outcome {
     return fold().cells()[cell(measure)];
   }
 
-  /** Of the field that was aggregated. */
+  /** The same place for the value, with measures that are at these cells of another fold. */
+  Outcome measuredBy(Fold other, int[] cells);
+
+  /** Of the field or expression that was aggregated. */
   FieldType fieldType();
 
   /** When the windows end. */
@@ -26,12 +30,20 @@ public interface Outcome {
 
   void set(long bits);
 
+  /** Takes the value that has an order key, and 0.0 for -0.0. */
+  default void setByKey(long key) {
+    long orderMask = Types.orderMask(fieldType());
+    set(orderMask == 0 ? key : Types.withoutNegativeZero(Types.orderKey(key, orderMask)));
+  }
+
+  void setText(String text);
+
   /** NaN and infinities are null. */
   void setNumber(double value);
 
   void setWide(BigInteger unscaled);
 
-  /** Takes the aggregated field of a row. */
+  /** Takes the aggregated field or expression of a row. */
   void setFrom(Block block, int row);
 
   void setNull();

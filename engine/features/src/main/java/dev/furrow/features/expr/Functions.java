@@ -12,7 +12,7 @@ import java.util.function.BinaryOperator;
 final class Functions {
   private static final String NAMES =
       "abs, ceil, coalesce, contains, double, endsWith, exp, floor, int, log, log1p, max, min, pow,"
-          + " round, size, sqrt, startsWith and timestamp";
+          + " round, size, sqrt, startsWith, timestamp, and a time's parts such as getHours";
 
   private Functions() {}
 
@@ -39,7 +39,11 @@ final class Functions {
       case "contains" -> find(name, Place.ANYWHERE, arguments);
       case "timestamp" -> timestamp(only(name, arguments));
       default ->
-          throw FurrowException.badInput("there is no function '" + name + "'; there are " + NAMES);
+          TimePart.call(name, arguments)
+              .orElseThrow(
+                  () ->
+                      FurrowException.badInput(
+                          "there is no function '" + name + "'; there are " + NAMES));
     };
   }
 

@@ -44,6 +44,11 @@ public final class Types {
     return bits ^ ((bits >> 63) & orderMask);
   }
 
+  /** The bits of a double, with 0.0 for -0.0. */
+  public static long withoutNegativeZero(long bits) {
+    return bits == Long.MIN_VALUE ? 0 : bits;
+  }
+
   static boolean isText(Expr expr) {
     return expr.type().kind() == Kind.STRING;
   }

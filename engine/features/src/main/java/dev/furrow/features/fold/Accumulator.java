@@ -2,6 +2,7 @@ package dev.furrow.features.fold;
 
 import dev.furrow.store.Slice;
 import dev.furrow.store.bytes.Buffer;
+import java.util.function.LongConsumer;
 
 /**
  * All that is particular to one kind of {@link Measure}: how it takes rows, how it is saved on a
@@ -11,7 +12,7 @@ import dev.furrow.store.bytes.Buffer;
  * the loops inside make no virtual call.
  */
 abstract sealed class Accumulator
-    permits Acceptance, Counter, DistinctValues, DoubleSum, Extreme, IntegerSum, Pick {
+    permits Acceptance, Collector, Counter, DistinctValues, DoubleSum, Extreme, IntegerSum, Pick {
   int cells() {
     return 1;
   }
@@ -33,6 +34,14 @@ abstract sealed class Accumulator
 
   /** Adds those of some rows that pass each step's filter. */
   abstract void update(BatchFolder batch, Steps steps, int run, Selection rows);
+
+  /** Whether what it saves can refer to rows, which a summary must then keep. */
+  boolean mayNameRows() {
+    return false;
+  }
+
+  /** Tells the places of those rows. */
+  void forEachNamedRow(Fold fold, int cell, LongConsumer places) {}
 
   /** Sets each step's word of a page, which is best small. What does not fit goes to the tail. */
   abstract void save(Fold fold, Steps steps, int run, long[] words, Buffer tail);

@@ -18,8 +18,16 @@ final class Allowance {
     }
   }
 
-  private long limit = USUAL;
+  private long limit;
   private long held;
+
+  Allowance() {
+    this(USUAL);
+  }
+
+  Allowance(long limit) {
+    this.limit = limit;
+  }
 
   void limitTo(long bytes) {
     limit = bytes;

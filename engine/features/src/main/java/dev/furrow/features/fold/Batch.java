@@ -69,6 +69,13 @@ final class Batch {
     pieceStarts[pieces] = size;
   }
 
+  /** Fills the columns that are computed from others. Call it after the last piece. */
+  void compute() {
+    for (int column = 0; column < variables.size(); column++) {
+      columns[column].compute(frame, size);
+    }
+  }
+
   int size() {
     return size;
   }
@@ -119,7 +126,8 @@ final class Batch {
     return rows;
   }
 
-  private final class RowFrame extends Frame {
+  /** One row at a time, as the variables of an expression. */
+  final class RowFrame extends Frame {
     int row;
 
     @Override
@@ -129,7 +137,7 @@ final class Batch {
 
     @Override
     protected long bits(int slot) {
-      return ofSlot(slot).longs()[row];
+      return ofSlot(slot).value(row);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.features.expr.Types;
+
 /** Runs a plan's filters over a batch, and hands its rows to the {@link Accumulator}s. */
 final class BatchFolder {
   private final Fold fold;
@@ -18,6 +20,7 @@ final class BatchFolder {
   /** Folds, for each window, the rows that count toward it, and clears its selection. */
   void foldWindows(Selection[] inWindow) {
     FoldPlan plan = fold.plan();
+    batch.compute();
     plan.circuit().run(batch, comparer, wires);
     for (int window = 0; window < plan.windows().length; window++) {
       Selection rows = inWindow[window];
@@ -68,9 +71,25 @@ final class BatchFolder {
     int count = 0;
     for (int words = rows.used; words != 0; words &= words - 1) {
       int word = Integer.numberOfTrailingZeros(words);
-      for (long rest = wires.passing(steps, step, rows, word); rest != 0; rest &= rest - 1) {
+      long rest = wires.passing(steps, step, rows, word);
+      if (rest == -1) {
+        System.arraycopy(values, word << 6, passingValues, count, Long.SIZE);
+        count += Long.SIZE;
+        continue;
+      }
+      for (; rest != 0; rest &= rest - 1) {
         passingValues[count++] = values[(word << 6) + Long.numberOfTrailingZeros(rest)];
       }
+    }
+    return count;
+  }
+
+  /** Likewise for their order keys, in which a double's two zeros are one. */
+  int listKeys(Steps steps, int run, int step, Selection rows) {
+    int count = listPassing(steps, run, step, rows);
+    long orderMask = steps.orderMask(run);
+    for (int i = 0; orderMask != 0 && i < count; i++) {
+      passingValues[i] = Types.orderKey(Types.withoutNegativeZero(passingValues[i]), orderMask);
     }
     return count;
   }

@@ -79,10 +79,17 @@ public final class CheckpointPlan {
   private static List<List<Measure>> paginate(
       List<List<Need>> groups, NavigableSet<Long> reaches, long reach) {
     List<Set<Measure>> pages = new ArrayList<>(List.of(new LinkedHashSet<>()));
+    // These take kilobytes, which the readers of other measures should not have to copy.
+    Set<Measure> alone = new LinkedHashSet<>();
     for (List<Need> group : groups) {
       int limit = PAGE_MEASURES;
       for (Need need : group) {
-        if (Objects.equals(reaches.ceiling(need.reach()), reach)) {
+        if (!Objects.equals(reaches.ceiling(need.reach()), reach)) {
+          continue;
+        }
+        if (need.measure().kind().accumulator instanceof Collector) {
+          alone.add(need.measure());
+        } else {
           if (pages.getLast().size() >= limit) {
             pages.add(new LinkedHashSet<>());
           }
@@ -91,6 +98,8 @@ public final class CheckpointPlan {
         }
       }
     }
+    pages.removeIf(Set::isEmpty);
+    alone.forEach(measure -> pages.add(Set.of(measure)));
     // Measures of a kind have words of like size, which pack well side by side.
     return pages.stream()
         .map(page -> page.stream().sorted(Comparator.comparing(Measure::kind)).toList())

@@ -20,6 +20,10 @@ final class Column {
   private final long[] presentInBlock = new long[Batch.WORDS];
   private @Nullable Dictionary dictionary;
   private int field;
+
+  /** Null if its values are stored. */
+  private @Nullable Expr formula;
+
   private boolean isString;
   private boolean isNarrow;
   private boolean hasNulls;
@@ -32,9 +36,14 @@ final class Column {
     this.uncoded = uncoded;
   }
 
-  void hold(Expr.Variable variable) {
-    field = variable.slot();
-    isString = variable.type().kind() == FieldType.Kind.STRING;
+  void hold(Expr column) {
+    if (column instanceof Expr.Variable variable) {
+      field = variable.slot();
+      formula = null;
+    } else {
+      formula = column;
+    }
+    isString = column.type().kind() == FieldType.Kind.STRING;
   }
 
   void clear(boolean prefersNarrow) {
@@ -49,6 +58,9 @@ final class Column {
 
   /** Appends its variable of a block's rows {@code [from, to)}. */
   void append(Block block, int from, int to) {
+    if (formula != null) {
+      return;
+    }
     if (size == 0 && isString) {
       dictionary = block.dictionary(field); // every block of a table has the same
     }
@@ -83,6 +95,30 @@ final class Column {
     }
   }
 
+  /** Works out its values if they are not stored, once the batch has all its rows. */
+  void compute(Batch.RowFrame frame, int rows) {
+    if (formula == null) {
+      return;
+    }
+    long usedBits = 0;
+    for (int row = 0; row < rows; row++) {
+      frame.row = row;
+      String text = isString ? formula.text(frame) : null;
+      long value = !isString ? formula.bits(frame) : text == null ? 0 : uncoded.code(text);
+      if (frame.takeNull() || (isString && text == null)) {
+        nulls[row >> 6] |= 1L << row;
+        hasNulls = true;
+        value = 0;
+      }
+      longs[row] = value;
+      ints[row] = (int) value;
+      usedBits |= value ^ (value >> 63);
+    }
+    isNarrow &= usedBits < Block.NARROW && !isString;
+    size = rows;
+    widened = rows;
+  }
+
   /** Makes whatever is in {@link #ints} its values, for a {@link KernelWarmUp}. */
   void pretend(int rows) {
     size = rows;
@@ -111,6 +147,10 @@ final class Column {
     }
     widened = size;
     return longs;
+  }
+
+  long value(int row) {
+    return isNarrow ? ints[row] : longs[row];
   }
 
   boolean hasNulls() {

@@ -5,22 +5,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Numbers the columns that a plan reads, so that no others are decoded. */
+/** Numbers the columns that a plan reads or computes, so that no others are decoded. */
 final class Columns {
   private static final int LOWEST_SLOT = Measure.EVENT_TIME.slot();
 
-  private final List<Expr.Variable> variables = new ArrayList<>();
+  private final List<Expr> columns = new ArrayList<>();
   private int[] bySlot = new int[0];
 
-  /** Adds a column if it is new, and returns its number. */
-  int use(Expr.Variable variable) {
-    if (!variables.contains(variable)) {
-      int index = variable.slot() - LOWEST_SLOT;
-      bySlot = Arrays.copyOf(bySlot, Math.max(bySlot.length, index + 1));
-      bySlot[index] = variables.size();
-      variables.add(variable);
+  /** Adds a column if it is new, after those that it is computed from, and returns its number. */
+  int use(Expr column) {
+    if (!columns.contains(column)) {
+      if (column instanceof Expr.Variable variable) {
+        int index = variable.slot() - LOWEST_SLOT;
+        bySlot = Arrays.copyOf(bySlot, Math.max(bySlot.length, index + 1));
+        bySlot[index] = columns.size();
+      } else {
+        column.variables().forEach(this::use);
+      }
+      columns.add(column);
     }
-    return ofSlot(variable.slot());
+    return columns.indexOf(column);
   }
 
   int ofSlot(int slot) {
@@ -28,10 +32,10 @@ final class Columns {
   }
 
   int size() {
-    return variables.size();
+    return columns.size();
   }
 
-  Expr.Variable get(int column) {
-    return variables.get(column);
+  Expr get(int column) {
+    return columns.get(column);
   }
 }

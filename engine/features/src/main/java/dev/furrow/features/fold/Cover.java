@@ -30,8 +30,11 @@ final class Cover {
   private long[] rowsBefore = new long[1];
   private int size;
 
-  /** The slices before this one are a summary's, which the fold takes by itself. */
+  /** The slices before this one are a summary's. */
   private int summarised;
+
+  /** The fold takes the slices before this one by itself. */
+  private int firstWalked;
 
   private int windows;
   private long[] starts = {};
@@ -47,10 +50,17 @@ final class Cover {
     }
     size = 0;
     summarised = 0;
+    firstWalked = 0;
   }
 
-  /** Notes that the slices so far are a summary's. */
+  /** Notes that the slices so far are a summary's whole record, which walks leave out. */
   void endSummary() {
+    endSummarisedRows();
+    firstWalked = size;
+  }
+
+  /** Notes that the slices so far are some of a summary's rows, in order. */
+  void endSummarisedRows() {
     summarised = size;
   }
 
@@ -98,7 +108,7 @@ final class Cover {
   }
 
   void walk(Checkpoint.Source checkpoints, Visitor visitor) {
-    Arrays.fill(uncovered, 0, windows, summarised);
+    Arrays.fill(uncovered, 0, windows, firstWalked);
     for (int index = 0; index < size; index++) {
       if (isNeeded(index) && !(runLengths[index] > 0 && cover(index, checkpoints, visitor))) {
         visitor.rows(index);

@@ -1,7 +1,7 @@
 package dev.furrow.features.fold;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.furrow.features.expr.Expr;
+import dev.furrow.features.expr.Types;
 import dev.furrow.store.Dictionary;
 import dev.furrow.store.bytes.Buffer;
 import java.util.Arrays;
@@ -16,8 +16,6 @@ import java.util.function.LongPredicate;
  * and the texts that have no code, each list after its length.
  */
 final class DistinctValues extends Accumulator {
-  private static final long NEGATIVE_ZERO = Double.doubleToRawLongBits(-0.0);
-
   /** Beyond this, reading a saved set saves little over reading its rows. */
   private static final int MAX_SAVED_BYTES = 256 << 10;
 
@@ -44,7 +42,7 @@ final class DistinctValues extends Accumulator {
       }
       long[] values = batch.passingValues();
       for (int i = 0, count = batch.listPassing(steps, run, step, rows); i < count; i++) {
-        long value = isDouble && values[i] == NEGATIVE_ZERO ? 0 : values[i];
+        long value = isDouble ? Types.withoutNegativeZero(values[i]) : values[i];
         if (passes == null) {
           set.add(value);
         } else {
@@ -65,11 +63,10 @@ final class DistinctValues extends Accumulator {
    * of their rows were stored. A fold without blocks has only a saved set, and that has none.
    */
   private static LongPredicate doubles(Fold fold, int cell) {
-    int field = fold.plan().textField(cell);
-    if (field < 0 || fold.sliceCount() == 0) {
+    if (!(fold.plan().textsOf(cell) instanceof Expr.Variable field) || fold.sliceCount() == 0) {
       return _ -> false;
     }
-    Dictionary dictionary = fold.sliceAt(0).block().dictionary(field);
+    Dictionary dictionary = fold.sliceAt(0).block().dictionary(field.slot());
     return value ->
         value >= UncodedTexts.FIRST_CODE
             && fold.set(cell).contains(dictionary.codeOf(fold.uncoded().text((int) value)));
@@ -93,7 +90,7 @@ final class DistinctValues extends Accumulator {
     }
     long[] large = set.large();
     int numbers = large.length;
-    if (fold.plan().textField(cell) >= 0) {
+    if (fold.plan().textsOf(cell) != null) {
       large = Arrays.stream(large).filter(doubles(fold, cell).negate()).toArray();
       numbers = (int) Arrays.stream(large).filter(code -> code < UncodedTexts.FIRST_CODE).count();
     }
@@ -122,11 +119,7 @@ final class DistinctValues extends Accumulator {
 
   private static void saveTexts(List<String> texts, Buffer tail) {
     tail.varint(texts.size());
-    for (String text : texts) {
-      byte[] bytes = text.getBytes(UTF_8);
-      tail.varint(bytes.length);
-      tail.append(bytes, 0, bytes.length);
-    }
+    texts.forEach(text -> Page.saveText(text, tail));
   }
 
   @Override
@@ -177,8 +170,7 @@ final class DistinctValues extends Accumulator {
       set.add(value);
     }
     for (int left = saved.count(); left > 0; left--) {
-      int length = saved.count();
-      set.add(uncoded.code(new String(saved.bytes(), saved.skip(length), length, UTF_8)));
+      set.add(uncoded.code(Page.readText(saved)));
     }
   }
 }

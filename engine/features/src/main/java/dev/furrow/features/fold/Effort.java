@@ -7,6 +7,7 @@ public final class Effort {
 
   private static final int PER_ROW = 20;
   private static final int PER_SET = 200;
+  private static final int PER_PARTIAL = 40;
 
   private final Runnable onLong;
   private long spent;
@@ -27,7 +28,12 @@ public final class Effort {
   }
 
   void add(int rows, FoldPlan plan) {
-    spent += (long) rows * (PER_ROW + plan.emptyCells().length + PER_SET * plan.setCount());
+    spent +=
+        (long) rows
+            * (PER_ROW
+                + plan.emptyCells().length
+                + PER_SET * plan.setCount()
+                + PER_PARTIAL * plan.partials().size());
     if (spent > LONG) {
       onLong.run();
     }

@@ -36,7 +36,9 @@ public final class Fold {
   private final Lookahead lookahead = new Lookahead(cover);
   private final Cover.Visitor taker = new Taker();
   private final List<ValueSet> sets = new ArrayList<>();
+  private final Partials partials;
   private FoldPlan plan = FoldPlan.EMPTY;
+  private Runnable onHeavyWork = () -> {};
   private long[] cells = new long[0];
 
   private int[] firstRows = new int[0];
@@ -57,12 +59,18 @@ public final class Fold {
   /** The size of each set, if they were counted in passes. */
   private int @Nullable [] setSizes;
 
+  /** One whose results are only saved. */
   Fold() {
-    this(Effort.unwatched());
+    this(Effort.unwatched(), /* isOnlySaved= */ true);
   }
 
   public Fold(Effort effort) {
+    this(effort, /* isOnlySaved= */ false);
+  }
+
+  Fold(Effort effort, boolean isOnlySaved) {
     this.effort = effort;
+    partials = new Partials(this, effort, isOnlySaved);
   }
 
   /** Starts a fold whose windows end at {@code time}. */
@@ -97,10 +105,11 @@ public final class Fold {
    *     take {@link Passes}
    */
   public void finish(Checkpoint.Source checkpoints, @Nullable Recall recall, Runnable onHeavyWork) {
+    this.onHeavyWork = onHeavyWork;
     try {
       finishAtOnce(checkpoints, recall);
     } catch (Allowance.Exceeded _) {
-      release();
+      releaseSets();
       setSizes = Passes.countSets(this, onHeavyWork);
     }
   }
@@ -132,7 +141,7 @@ public final class Fold {
         gatherEdge(window, summary, record);
       }
       finishAtOnce(checkpoints, recall);
-      return (!isOutdated || mergeOutdated(summary, record)) && !isUndecided;
+      return (!isOutdated || mergeOutdated(summary, record)) && !isUndecided && partials.settle();
     } catch (Allowance.Exceeded _) {
       return false;
     }
@@ -218,7 +227,7 @@ public final class Fold {
 
   /** Folds all the rows afresh, and adds the sizes of the sets to {@code sizes}. */
   void pass(Passes of, int[] sizes) {
-    release();
+    releaseSets();
     clearResults();
     cover.unsettle();
     passes = of;
@@ -233,8 +242,13 @@ public final class Fold {
     }
   }
 
-  /** Lets go of large sets and texts, once the results have been read. */
+  /** Lets go of all that is large, once the results have been read. */
   public void release() {
+    releaseSets();
+    partials.release();
+  }
+
+  void releaseSets() {
     if (allowance.held() > KEPT_BYTES) {
       uncoded().clear();
       sets.forEach(ValueSet::shrink);
@@ -249,6 +263,11 @@ public final class Fold {
   /** The measures, at the places that {@link FoldPlan.Builder#add} gave. */
   public long[] cells() {
     return cells;
+  }
+
+  /** The measures that do not fit in cells. */
+  public Partials partials() {
+    return partials;
   }
 
   public int distinctCount(int cell) {
@@ -267,6 +286,22 @@ public final class Fold {
 
   FoldPlan plan() {
     return plan;
+  }
+
+  long startOf(int window) {
+    return cover.start(window);
+  }
+
+  Runnable onHeavyWork() {
+    return onHeavyWork;
+  }
+
+  void endSummarisedRows() {
+    cover.endSummarisedRows();
+  }
+
+  boolean isSummarised(long place) {
+    return cover.isSummarised((int) (place / Block.MAX_ROWS));
   }
 
   Allowance allowance() {
@@ -292,8 +327,8 @@ public final class Fold {
 
   /** Orders two rows of one time by event id. A summary's rows have none, but are in order. */
   int orderOfTied(long place, long other) {
-    boolean isSummarised = cover.isSummarised((int) (place / Block.MAX_ROWS));
-    isUndecided |= isSummarised != cover.isSummarised((int) (other / Block.MAX_ROWS));
+    boolean isSummarised = isSummarised(place);
+    isUndecided |= isSummarised != isSummarised(other);
     return isSummarised || isUndecided
         ? Long.compare(place, other)
         : blockAt(place).compareIds(rowAt(place), blockAt(other), rowAt(other));
@@ -337,6 +372,7 @@ public final class Fold {
     for (int set = 0; set < plan.setCount(); set++) {
       sets.get(set).clear();
     }
+    partials.begin(plan.partials());
     batch.begin(plan.columns());
     foldedTextBytes = 0;
   }

@@ -6,8 +6,9 @@ import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.CheckpointLayout.Reading;
 import dev.furrow.store.Summary;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,10 @@ public final class FoldPlan {
   private final long[] emptyCells;
   private final int setCount;
 
-  /** For the cell of each set of strings, their field. */
-  private final Int2IntMap textFields = new Int2IntOpenHashMap();
+  /** For the cell of each set of strings, their column. */
+  private final Int2ObjectMap<Expr> textColumns = new Int2ObjectOpenHashMap<>();
+
+  private final List<Partials.Need> partials;
 
   private final Map<CheckpointLayout, Reading[]> readings = new ConcurrentHashMap<>();
 
@@ -59,22 +62,33 @@ public final class FoldPlan {
     firstId = WINDOW_IDS.getAndAdd(windows.length);
     emptyCells = new long[builder.cellCount];
     int sets = 0;
-    for (Steps group : steps) {
-      for (Slot slot : group.slots()) {
-        emptyCells[slot.cell()] =
-            slot.kind() == Measure.Kind.DISTINCT ? sets++ : slot.kind().accumulator.empty();
-        if (slot.kind() == Measure.Kind.DISTINCT
-            && slot.measure().column().type().equals(FieldType.STRING)) {
-          textFields.put(slot.cell(), slot.measure().column().slot());
+    List<Partials.Need> needs = new ArrayList<>();
+    for (int window = 0; window < steps.length; window++) {
+      for (Slot slot : steps[window].slots()) {
+        if (slot.kind() == Measure.Kind.DISTINCT) {
+          emptyCells[slot.cell()] = sets++;
+          if (slot.measure().column().type().equals(FieldType.STRING)) {
+            textColumns.put(slot.cell(), slot.measure().column());
+          }
+        } else if (slot.kind().accumulator instanceof Collector) {
+          emptyCells[slot.cell()] = needs.size();
+          needs.add(new Partials.Need(slot.measure(), window));
+        } else {
+          emptyCells[slot.cell()] = slot.kind().accumulator.empty();
         }
       }
     }
     setCount = sets;
+    partials = List.copyOf(needs);
   }
 
-  /** The field whose strings the set in a cell holds, or -1 if it holds numbers. */
-  int textField(int cell) {
-    return textFields.getOrDefault(cell, -1);
+  /** The column whose strings the set in a cell holds, or null if it holds numbers. */
+  @Nullable Expr textsOf(int cell) {
+    return textColumns.get(cell);
+  }
+
+  List<Partials.Need> partials() {
+    return partials;
   }
 
   /** The earliest event time that a read at {@code time} needs. */
@@ -195,8 +209,8 @@ public final class FoldPlan {
           measure.kind().accumulator.readsValues() ? columns.use(measure.column()) : Slot.NO_COLUMN;
       if (rows instanceof Condition.All(List<Condition> parts)
           && parts.size() == 2
-          && parts.getLast() instanceof Condition.Present(Expr.Variable field)
-          && field.slot() >= 0
+          && parts.getLast() instanceof Condition.Present(Expr field)
+          && !field.equals(Measure.EVENT_TIME)
           && (column == Slot.NO_COLUMN || field.equals(measure.column()))) {
         rows = parts.getFirst();
         column = columns.use(field);

@@ -9,9 +9,10 @@ import dev.furrow.features.expr.Expr;
  * and share them: an average and a sum of the same rows need one sum between them.
  *
  * @param rows passes no row in which the column is null
- * @param column a field by its index, or {@link #EVENT_TIME}
+ * @param column a field by its index, {@link #EVENT_TIME}, or an expression over those
+ * @param limit how many rows {@link Kind#NEWEST} takes; otherwise 0
  */
-public record Measure(Kind kind, Condition rows, Expr.Variable column) {
+public record Measure(Kind kind, Condition rows, Expr column, int limit) {
   public static final Expr.Variable EVENT_TIME = new Expr.Variable(-1, FieldType.TIMESTAMP);
 
   /** What is measured. */
@@ -27,13 +28,25 @@ public record Measure(Kind kind, Condition rows, Expr.Variable column) {
     FIRST(new Pick(/* isFirst= */ true)),
     LAST(new Pick(/* isFirst= */ false)),
     DISTINCT(new DistinctValues()),
-    ACCEPTED(new Acceptance());
+    ACCEPTED(new Acceptance()),
+    FREQUENCIES(new Collector(Frequencies::new)),
+    DISTINCT_SKETCH(new Collector(_ -> new DistinctSketch())),
+    HISTOGRAM(new Collector(_ -> new Histogram())),
+    NEWEST(new Collector(NewestRows::new, /* readsValues= */ false));
 
     final Accumulator accumulator;
 
     Kind(Accumulator accumulator) {
       this.accumulator = accumulator;
     }
+  }
+
+  public Measure(Kind kind, Condition rows, Expr column) {
+    this(kind, rows, column, 0);
+  }
+
+  public static Measure newest(int limit, Condition rows) {
+    return new Measure(Kind.NEWEST, rows, EVENT_TIME, limit);
   }
 
   /** A measure of the rows themselves rather than of a field. */
@@ -43,6 +56,6 @@ public record Measure(Kind kind, Condition rows, Expr.Variable column) {
 
   /** Names the measure in checkpoint files, whichever views it serves. */
   public String key() {
-    return kind + " " + column + " " + rows;
+    return kind + (limit == 0 ? " " : " " + limit + " ") + column + " " + rows;
   }
 }

@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.furrow.features.exact.Limbs;
 import dev.furrow.store.bytes.Buffer;
 import java.util.Arrays;
@@ -79,6 +81,17 @@ final class Page {
 
   private static int groupAt(int page, int index) {
     return page + Integer.BYTES + Short.BYTES * (index / GROUP);
+  }
+
+  static void saveText(String text, Buffer tail) {
+    byte[] bytes = text.getBytes(UTF_8);
+    tail.varint(bytes.length);
+    tail.append(bytes, 0, bytes.length);
+  }
+
+  static String readText(Buffer.Cursor saved) {
+    int length = saved.count();
+    return new String(saved.bytes(), saved.skip(length), length, UTF_8);
   }
 
   /** Appends a wide sum without its outer zeros, and returns where. */

@@ -3,6 +3,7 @@ package dev.furrow.features.fold;
 import dev.furrow.core.FurrowException;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
 
 /**
  * Counts distinct values that are too many to hold. It goes over the rows several times, and each
@@ -13,7 +14,7 @@ public final class Passes {
   public static final int AT_ONCE =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
 
-  private static final long BYTES = Runtime.getRuntime().maxMemory() / 8 / AT_ONCE;
+  static final long BYTES = Runtime.getRuntime().maxMemory() / 8 / AT_ONCE;
   private static final int MAX_PASSES = 64;
   private static final Semaphore TURNS = new Semaphore(AT_ONCE, true);
 
@@ -36,32 +37,40 @@ public final class Passes {
    * Waits for its turn. Leaves the other measures in the fold, and returns the size of each set.
    */
   static int[] countSets(Fold fold, Runnable onProgress) {
-    onProgress.run();
-    Passes passes = new Passes(fold, onProgress);
-    TURNS.acquireUninterruptibly();
+    return inAsFewAsFit(onProgress, new Passes(fold, onProgress)::countSetsIn);
+  }
+
+  private int[] countSetsIn(int passes) {
+    count = passes;
     fold.allowance().limitTo(BYTES);
     try {
-      return passes.inAsFewAsFit();
+      int[] sizes = new int[fold.plan().setCount()];
+      for (current = 0; current < count; current++) {
+        kept.clear();
+        fold.pass(this, sizes);
+      }
+      return sizes;
     } finally {
-      passes.kept.clear();
-      fold.release();
+      kept.clear();
+      fold.releaseSets();
       fold.allowance().limitTo(Allowance.USUAL);
-      TURNS.release();
     }
   }
 
-  private int[] inAsFewAsFit() {
-    for (; count <= MAX_PASSES; count *= 2) {
-      try {
-        int[] sizes = new int[fold.plan().setCount()];
-        for (current = 0; current < count; current++) {
-          kept.clear();
-          fold.pass(this, sizes);
+  /** Waits for its turn, and then tries some work in ever more passes, until each fits. */
+  static <T> T inAsFewAsFit(Runnable onProgress, IntFunction<T> inPasses) {
+    onProgress.run();
+    TURNS.acquireUninterruptibly();
+    try {
+      for (int passes = 1; passes <= MAX_PASSES; passes *= 2) {
+        try {
+          return inPasses.apply(passes);
+        } catch (Allowance.Exceeded _) {
+          // Again, with half the values in each pass.
         }
-        return sizes;
-      } catch (Allowance.Exceeded _) {
-        // Again, with half the values in each pass.
       }
+    } finally {
+      TURNS.release();
     }
     throw FurrowException.refused(
         "the entity has more distinct values in one window than this node can count;"
@@ -88,6 +97,10 @@ public final class Passes {
   }
 
   private boolean takes(long hash) {
-    return (HashCommon.murmurHash3(hash) & (count - 1)) == current;
+    return passOf(hash, count) == current;
+  }
+
+  static long passOf(long hash, int passes) {
+    return HashCommon.murmurHash3(hash) & (passes - 1);
   }
 }

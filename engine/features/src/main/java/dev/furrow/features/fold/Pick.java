@@ -2,6 +2,7 @@ package dev.furrow.features.fold;
 
 import dev.furrow.store.Slice;
 import dev.furrow.store.bytes.Buffer;
+import java.util.function.LongConsumer;
 
 /**
  * The first or last row: its event time and its {@linkplain Fold#place place}. Its word is 0 for no
@@ -70,6 +71,18 @@ final class Pick extends Accumulator {
     if (isFirst ? order < 0 : order > 0) {
       cells[cell] = time;
       cells[cell + 1] = place;
+    }
+  }
+
+  @Override
+  boolean mayNameRows() {
+    return true;
+  }
+
+  @Override
+  void forEachNamedRow(Fold fold, int cell, LongConsumer places) {
+    if (fold.cells()[cell] != empty()) {
+      places.accept(fold.cells()[cell + 1]);
     }
   }
 

@@ -33,7 +33,7 @@ public final class Recall {
   private final @Nullable Remembered[] found = new Remembered[Cover.MAX_SETTLED_WINDOWS];
 
   public Recall(Effort effort) {
-    inner = new Fold(effort);
+    inner = new Fold(effort, /* isOnlySaved= */ true);
   }
 
   /** Merges what it can into a fold, and takes that out of the fold's cover. */

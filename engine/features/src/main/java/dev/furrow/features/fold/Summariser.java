@@ -68,9 +68,7 @@ public final class Summariser {
       kept.addBetween(window.start(times.from()), SummaryLayout.edgeEnd(window, times));
     }
     for (Slot pick : plan.picks()) {
-      if (fold.pickedBlock(pick.cell()) != null) {
-        kept.add(fold.cells()[pick.cell() + 1]);
-      }
+      pick.kind().accumulator.forEachNamedRow(fold, pick.cell(), kept::add);
     }
     // Any one row shows that the entity is known.
     Slice newest = fold.sliceAt(Fold.place(fold.sliceCount() - 1, 0));

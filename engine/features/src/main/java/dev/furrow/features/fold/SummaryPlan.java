@@ -39,7 +39,7 @@ public final class SummaryPlan {
             plan.windows()[window].reach(), page.stream().map(Slot::measure).toList());
       }
       layouts.add(pageByPage.build());
-      slots.stream().filter(slot -> slot.kind().accumulator instanceof Pick).forEach(picks::add);
+      slots.stream().filter(slot -> slot.kind().accumulator.mayNameRows()).forEach(picks::add);
     }
     layout = SummaryLayout.encode(plan.windows(), layouts);
   }
@@ -75,7 +75,7 @@ public final class SummaryPlan {
     return pages;
   }
 
-  /** The measures that name a row, which the record must then keep. */
+  /** The measures that may name rows, which the record must then keep. */
   List<Slot> picks() {
     return picks;
   }

@@ -10,6 +10,8 @@ import dev.furrow.core.Times;
  * @param hop 0 for none
  */
 public record Window(long length, long hop, long origin) {
+  public static final Window ALL_TIME = new Window(Times.NEVER, 0, Times.BEGINNING);
+
   public static Window of(Aggregate aggregate, long origin) {
     return new Window(
         aggregate.window() == null ? Times.NEVER : Times.of(aggregate.window()),

@@ -107,6 +107,16 @@ class ExprCompilerTest {
           log1p(n)                               => 2.0794415416798357
           log(0)                                 => null
           exp(0) + sqrt(16) + pow(2, 10)         => 1029.0
+          at.getDayOfWeek()                      => 6
+          at.getDayOfWeek('-00:01')              => 5
+          at.getHours('-05:00')                  => 19
+          at.getMinutes('+05:45')                => 45
+          at.getHours('UTC') + at.getSeconds()   => 0
+          at.getFullYear() + at.getMonth()       => 2027
+          at.getDate() * 10 + at.getDayOfMonth() => 21
+          at.getDayOfYear()                      => 1
+          at.getMilliseconds()                   => 0
+          (yes ? null : at).getHours()           => null
           size(kind)                             => 3
           size(blank)                            => null
           kind.startsWith('f') && kind < 'g'     => true
@@ -139,6 +149,8 @@ class ExprCompilerTest {
           n in kind         => 'in' needs a list
           kind.size         => a.b are not supported
           timestamp('soon') => not an RFC 3339 time
+          n.getHours()      => getHours needs a timestamp, not a long
+          at.getDate('CET') => 'UTC' or an offset
           n > 1e999         => too large
           """)
   void refuses(String text, String message) {

@@ -1,4 +1,4 @@
-package dev.furrow.registry;
+package dev.furrow.catalog.definitions;
 
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -9,7 +9,13 @@ import java.util.stream.Stream;
  * which history it needs, so none may be missed. Whether the expression is well formed is checked
  * where it is compiled.
  */
-final class ExpressionNames {
+public final class ExpressionNames {
+  /**
+   * The time that is read in an {@code expr}, and elsewhere the event's own. A field, a feature or
+   * an input of this name goes first.
+   */
+  public static final String EVENT_TIME = "event_time";
+
   private static final Pattern TOKEN =
       Pattern.compile(
           """
@@ -22,7 +28,7 @@ final class ExpressionNames {
 
   private ExpressionNames() {}
 
-  static Stream<String> in(String expression) {
+  public static Stream<String> in(String expression) {
     return TOKEN
         .matcher(expression)
         .results()

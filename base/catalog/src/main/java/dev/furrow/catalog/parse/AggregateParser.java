@@ -1,0 +1,76 @@
+package dev.furrow.catalog.parse;
+
+import dev.furrow.catalog.definitions.Aggregate;
+import dev.furrow.catalog.definitions.Aggregate.Agg;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one feature of an aggregated view, and refuses one whose cost would have no bound. */
+final class AggregateParser {
+  private static final int MAX_NEWEST = 1_000;
+
+  private AggregateParser() {}
+
+  static Aggregate parse(String name, Element feature) {
+    feature.allowing("agg", "of", "where", "window", "hop", "newest", "p");
+    Agg agg = feature.required("agg").oneOf(Agg.class);
+    if (agg != Agg.COUNT && agg != Agg.TIME_SINCE_LAST) {
+      feature.required("of");
+    }
+    Duration window = feature.orNull("window", Element::positiveDuration);
+    Duration hop = feature.orNull("hop", Element::positiveDuration);
+    Integer newest = feature.orNull("newest", AggregateParser::newest);
+    if (window == null) {
+      requireBoundedOverAllTime(agg, feature);
+      if (hop != null || newest != null) {
+        throw feature.error((hop != null ? "a hop" : "`newest`") + " needs a window");
+      }
+    }
+    return new Aggregate(
+        name,
+        agg,
+        feature.orNull("of", of -> of.text(DefinitionParser.MAX_TEXT)),
+        feature.orNull("where", where -> where.text(DefinitionParser.MAX_TEXT)),
+        window,
+        hop,
+        newest,
+        share(agg, feature));
+  }
+
+  private static void requireBoundedOverAllTime(Agg agg, Element feature) {
+    String alternative =
+        switch (agg) {
+          case COUNT_DISTINCT -> ", or write `agg: approx_distinct`";
+          case PERCENTILE -> ", or write `agg: approx_percentile`";
+          case MODE -> "";
+          default -> null;
+        };
+    if (alternative != null) {
+      throw feature.error(
+          "%s needs a window, since its cost grows with the values; add one such as `window: 30d`%s"
+              .formatted(agg.spelling(), alternative));
+    }
+  }
+
+  private static int newest(Element count) {
+    int newest = count.integer(1);
+    if (newest > MAX_NEWEST) {
+      throw count.error(
+          "at most " + MAX_NEWEST + ", since every read goes through that many events");
+    }
+    return newest;
+  }
+
+  private static @Nullable Double share(Agg agg, Element feature) {
+    if (agg == Agg.PERCENTILE || agg == Agg.APPROX_PERCENTILE) {
+      return feature
+          .optional("p")
+          .map(Element::share)
+          .orElseThrow(() -> feature.error("add `p`, from 0 to 1; `p: 0.5` gives the median"));
+    }
+    if (feature.optional("p").isPresent()) {
+      throw feature.required("p").error("only for percentile and approx_percentile");
+    }
+    return null;
+  }
+}

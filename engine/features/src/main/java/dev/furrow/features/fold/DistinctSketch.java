@@ -1,0 +1,125 @@
+package dev.furrow.features.fold;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+
+/**
+ * About how many different values there are: their hashes while they are few, and then {@link
+ * HashBits}. Either depends only on the set of values. <b>Reads must give the same number forever,
+ * so the hashes and the limit may never change.</b>
+ *
+ * <p>It is saved as one more than the number of hashes, and those; or as 0, and the bits.
+ */
+public final class DistinctSketch extends Partial {
+  private static final int MAX_EXACT = 128;
+  private static final Hasher64 TEXT_HASHER = Hashing.xxh3_64();
+  private static final int RECENT_CODES = 256;
+
+  private final LongOpenHashSet hashes = new LongOpenHashSet(MAX_EXACT + 1);
+  private final HashBits bits = new HashBits();
+  private boolean isExact = true;
+
+  /** Some dictionary codes that it has, whose texts need not be hashed again. */
+  private final int[] recentCodes = new int[RECENT_CODES];
+
+  DistinctSketch() {}
+
+  public long estimate() {
+    return isExact ? hashes.size() : Math.max(MAX_EXACT + 1, bits.estimate());
+  }
+
+  @Override
+  void reset(Measure measure, int window) {
+    hashes.clear();
+    isExact = true;
+    Arrays.fill(recentCodes, -1);
+  }
+
+  @Override
+  void add(BatchFolder batch, Steps steps, int run, int step, Selection rows) {
+    Column column = batch.column(steps, run);
+    int count = batch.listKeys(steps, run, step, rows);
+    long[] keys = batch.passingValues();
+    for (int i = 0; i < count; i++) {
+      if (column.isString()) {
+        addText(column, (int) keys[i]);
+      } else {
+        addNumber(keys[i]);
+      }
+    }
+  }
+
+  private void addText(Column column, int code) {
+    if (recentCodes[code % RECENT_CODES] != code || code >= UncodedTexts.FIRST_CODE) {
+      recentCodes[code % RECENT_CODES] = code;
+      addHash(TEXT_HASHER.hashCharsToLong(column.text(code)));
+    }
+  }
+
+  /** By SplitMix64, which gives no two numbers the same hash. */
+  void addNumber(long key) {
+    long hash = (key + 1) * 0x9E37_79B9_7F4A_7C15L;
+    hash = (hash ^ hash >>> 30) * 0xBF58_476D_1CE4_E5B9L;
+    hash = (hash ^ hash >>> 27) * 0x94D0_49BB_1331_11EBL;
+    addHash(hash ^ hash >>> 31);
+  }
+
+  private void addHash(long hash) {
+    if (!isExact) {
+      bits.add(hash);
+    } else if (hashes.add(hash) && hashes.size() > MAX_EXACT) {
+      turnToBits();
+    }
+  }
+
+  private void turnToBits() {
+    isExact = false;
+    bits.clear();
+    hashes.forEach(bits::add);
+  }
+
+  @Override
+  boolean save(Buffer tail) {
+    tail.varint(isExact ? hashes.size() + 1 : 0);
+    if (isExact) {
+      hashes.longStream().sorted().forEach(hash -> tail.fixed(hash, Long.BYTES));
+    } else {
+      bits.save(tail);
+    }
+    return true;
+  }
+
+  @Override
+  void merge(Buffer.Cursor saved) {
+    int count = saved.count() - 1;
+    for (int i = 0; i < count; i++) {
+      addHash(saved.int64());
+    }
+    if (count < 0) {
+      if (isExact) {
+        turnToBits();
+      }
+      bits.merge(saved);
+    }
+  }
+
+  /** A lost value is harmless if the other rows leave the same trace. */
+  @Override
+  boolean mergeWithout(Partial lost, Buffer.Cursor saved) {
+    DistinctSketch gone = (DistinctSketch) lost;
+    boolean isHarmless =
+        gone.isExact
+            ? gone.hashes.longStream().allMatch(isExact ? hashes::contains : bits::contains)
+            : !isExact && bits.containsAll(gone.bits);
+    merge(saved);
+    return isHarmless;
+  }
+
+  @Override
+  long bytes() {
+    return 2L * Long.BYTES * MAX_EXACT + Integer.BYTES * RECENT_CODES + bits.bytes();
+  }
+}

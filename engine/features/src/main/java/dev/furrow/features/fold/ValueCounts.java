@@ -1,0 +1,200 @@
+package dev.furrow.features.fold;
+
+import java.util.Arrays;
+
+/**
+ * A reusable bag of longs. They wait in a list until their counts are asked for or it is full,
+ * since finding a rank is several times faster than counting.
+ */
+final class ValueCounts {
+  private static final int MAX_WAITING = 32 << 10;
+  private static final int FIRST_CAPACITY = 64;
+  private static final int PLACES_PER_KEY = 4;
+  private static final int KEY_BYTES = Long.BYTES + Integer.BYTES * (1 + PLACES_PER_KEY);
+
+  /** Up to here the table grows fourfold, which spares time, and then twofold. */
+  private static final int SMALL_CAPACITY = 16 << 10;
+
+  private static final int MAX_DIGIT_BITS = 11;
+
+  /** A key, and how many of the bag are less than it. */
+  record Ranked(long key, long less) {}
+
+  private final Allowance allowance;
+  private long[] waiting = {};
+  private int waitingCount;
+
+  // The counted keys are numbered from 1. Open addressing finds a key's number, or else 0.
+  private long[] keys = new long[1 + FIRST_CAPACITY];
+  private int[] counts = new int[1 + FIRST_CAPACITY];
+  private int[] numbers = new int[PLACES_PER_KEY * FIRST_CAPACITY];
+  private int size;
+
+  /** How much of the arrays is in use, so that a small bag is quick to clear after a large one. */
+  private int capacity = FIRST_CAPACITY;
+
+  private long total;
+
+  ValueCounts(Allowance allowance) {
+    this.allowance = allowance;
+  }
+
+  void clear() {
+    Arrays.fill(counts, 0, size + 1, 0);
+    waitingCount = 0;
+    size = 0;
+    total = 0;
+    resize(FIRST_CAPACITY);
+  }
+
+  void addAll(long[] added, int count) {
+    if (waitingCount + count > MAX_WAITING) {
+      countWaiting();
+    }
+    if (waitingCount + count > waiting.length) {
+      int length = Math.clamp(2L * waiting.length, waitingCount + count, MAX_WAITING);
+      allowance.take((long) Long.BYTES * (length - waiting.length));
+      waiting = Arrays.copyOf(waiting, length);
+    }
+    System.arraycopy(added, 0, waiting, waitingCount, count);
+    waitingCount += count;
+    total += count;
+  }
+
+  /** A negative count takes away what was added. The key then stays, with a count of 0. */
+  void add(long key, int count) {
+    enter(key, count);
+    total += count;
+  }
+
+  long total() {
+    return total;
+  }
+
+  /** Counts what is waiting, and returns the number of the last key. */
+  int countWaiting() {
+    for (int i = 0; i < waitingCount; i++) {
+      enter(waiting[i], 1);
+    }
+    waitingCount = 0;
+    return size;
+  }
+
+  long key(int number) {
+    return keys[number];
+  }
+
+  int count(int number) {
+    return counts[number];
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * waiting.length + (long) KEY_BYTES * keys.length;
+  }
+
+  /** Has no branch on whether the key is new, which the processor could not foresee. */
+  private void enter(long key, int count) {
+    if (size == capacity) {
+      resize(capacity * (capacity < SMALL_CAPACITY ? 4 : 2));
+    }
+    int place = placeOf(key);
+    int isNew = (numbers[place] - 1) >>> 31;
+    size += isNew;
+    int number = numbers[place] | (size & -isNew);
+    numbers[place] = number;
+    keys[number] = key;
+    counts[number] += count;
+  }
+
+  private int placeOf(long key) {
+    int mask = PLACES_PER_KEY * capacity - 1;
+    int place =
+        (int) ((key ^ key >>> 32) * 0x9E37_79B9_7F4A_7C15L >>> Long.numberOfLeadingZeros(mask));
+    keys[0] = key; // so a free place ends the search too
+    while (keys[numbers[place]] != key) {
+      place = (place + 1) & mask;
+    }
+    return place;
+  }
+
+  private void resize(int wanted) {
+    if (wanted >= keys.length) {
+      allowance.take((long) KEY_BYTES * (wanted + 1 - keys.length));
+      keys = Arrays.copyOf(keys, wanted + 1);
+      counts = Arrays.copyOf(counts, wanted + 1);
+      numbers = new int[PLACES_PER_KEY * wanted];
+    }
+    capacity = wanted;
+    Arrays.fill(numbers, 0, PLACES_PER_KEY * capacity, 0);
+    for (int number = 1; number <= size; number++) {
+      numbers[placeOf(keys[number])] = number;
+    }
+  }
+
+  /**
+   * The key at a rank from 1 to {@link #total}. Each round counts the keys in equal parts of a
+   * range, and goes on with the part that has the rank.
+   */
+  Ranked at(long rank) {
+    int bits =
+        Math.clamp(
+            Integer.SIZE - Integer.numberOfLeadingZeros(size + waitingCount), 2, MAX_DIGIT_BITS);
+    int[] parts = new int[1 << bits];
+    KeyRange range = new KeyRange(Long.MIN_VALUE, Long.MAX_VALUE);
+    int candidates = waitingCount;
+    long less = 0;
+    for (range = tighten(range, candidates);
+        !range.isOneKey();
+        range = tighten(range, candidates)) {
+      int shift = range.shiftFor(bits);
+      countParts(range, shift, candidates, parts);
+      int part = 0;
+      for (; less + parts[part] < rank; part++) {
+        less += parts[part];
+      }
+      range = range.part(part, shift);
+      candidates = moveToFront(range, candidates);
+    }
+    return new Ranked(range.low(), less);
+  }
+
+  private KeyRange tighten(KeyRange range, int candidates) {
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int i = 0; i < candidates; i++) {
+      low = Math.min(low, waiting[i]);
+      high = Math.max(high, waiting[i]);
+    }
+    for (int number = 1; number <= size; number++) {
+      if (range.contains(keys[number])) {
+        low = Math.min(low, keys[number]);
+        high = Math.max(high, keys[number]);
+      }
+    }
+    return new KeyRange(low, high);
+  }
+
+  private void countParts(KeyRange range, int shift, int candidates, int[] parts) {
+    Arrays.fill(parts, 0);
+    for (int i = 0; i < candidates; i++) {
+      parts[(int) range.partOf(waiting[i], shift)]++;
+    }
+    for (int number = 1; number <= size; number++) {
+      if (range.contains(keys[number])) {
+        parts[(int) range.partOf(keys[number], shift)] += counts[number];
+      }
+    }
+  }
+
+  private int moveToFront(KeyRange range, int candidates) {
+    int kept = 0;
+    for (int i = 0; i < candidates; i++) {
+      long key = waiting[i];
+      if (range.contains(key)) {
+        waiting[i] = waiting[kept];
+        waiting[kept++] = key;
+      }
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,253 @@
+package dev.furrow.features;
+
+import static dev.furrow.core.Times.DAY;
+import static dev.furrow.core.Times.HOUR;
+import static dev.furrow.core.Times.MINUTE;
+import static dev.furrow.features.Shard.START;
+import static dev.furrow.features.Shard.shown;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.engine.Reader;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ranks, modes, sketches, the newest events and computed values, case by case. */
+class AggregatesTest {
+  private static final String VIEW = "views: [{name: v%d, version: 1, team: cards, %s}]";
+
+  @AutoClose private Shard shard;
+  private int views;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    shard = new Shard(folder);
+    shard.define(RandomLending.SOURCE);
+  }
+
+  @Test
+  void aPercentileIsTheNearestRankOfItsShareAsWritten() {
+    Plan plan =
+        define(
+            "percentile, of: days, p: 0",
+            "percentile, of: days, p: 0.07",
+            "percentile, of: days, p: 0.071",
+            "percentile, of: days, p: 1",
+            "approx_percentile, of: 'days * 1000', p: 0.5",
+            "approx_percentile, of: 'days / 3', p: 0.5",
+            "approx_percentile, of: 'days * 1000', where: 'days == 9', p: 0.5");
+    assertThat(read(plan)).containsOnly("missing");
+
+    IntStream.rangeClosed(1, 100).forEach(i -> stream(i, START - i, "'days': " + i));
+
+    assertThat(read(plan)).containsExactly("1", "7", "8", "100", "49920", "16.625", "9000");
+  }
+
+  @Test
+  void aModeIsTheLeastOfTheCommonestAndTheTwoZerosAreOne() {
+    Plan plan =
+        define("mode, of: type", "mode, of: days", "mode, of: ratio", "approx_distinct, of: ratio");
+    // In UTF-16 the first would come before the second.
+    stream(1, START, "'type': '\ud83d\ude00', 'days': 3, 'ratio': -0.0");
+    stream(2, START, "'type': '\uff21', 'days': -2, 'ratio': 0.0");
+    stream(3, START, "'days': 1, 'ratio': -1.0");
+
+    assertThat(read(plan)).containsExactly("\uff21", "-2", "0.0", "2");
+  }
+
+  @Test
+  void theNewestGoByTimeAndIdAndIncludeThoseWithoutAValue() {
+    Plan plan =
+        define(
+            "count, newest: 3",
+            "count, of: days, newest: 3",
+            "sum, of: days, newest: 3",
+            "first, of: days, newest: 3",
+            "first, of: days, newest: 3, where: 'days != null'",
+            "first, of: days, newest: 9");
+    stream(9, START - 31 * DAY, "'days': 10000");
+    stream(8, START - 2, "'days': 1000");
+    stream(7, START - 1, "'days': 1");
+    stream(5, START - 1, "'days': 100");
+    stream(6, START - 1, "'days': 10");
+    stream(1, START, "'days': null");
+
+    assertThat(read(plan)).containsExactly("3", "2", "11", "10", "100", "1000");
+  }
+
+  @Test
+  void eventTimeIsTheTimeReadInAnExpressionAndElsewhereTheEvents() {
+    define("first, of: event_time", "count, where: 'event_time.getHours() >= 22'");
+    shard.define(
+        VIEW.formatted(
+            8, "uses: {since: 'v0@v1:f0'}, features: {age: {expr: event_time - since}}"));
+    shard.define(VIEW.formatted(9, "features: {day: {expr: event_time.getDayOfWeek()}}"));
+    Plan plan = shard.plan("v0@v1:f1", "v8@v1:age", "v9@v1:day");
+    stream(1, START - 3 * HOUR, "'days': 1");
+    stream(2, START - HOUR, "'days': 1");
+    shard.advanceTo(START + 3 * DAY);
+
+    assertThat(shown(shard.read(plan, 1, START + HOUR, shard.now())))
+        .containsExactly("1", "14400.0", "1")
+        .isEqualTo(shown(shard.train(plan, 1, START + HOUR, shard.now())));
+  }
+
+  @Test
+  void noNewNameMayChangeWhatAFeatureMeans() {
+    define("sum, of: amount-days", "max, of: event_time");
+    shard.define(VIEW.formatted(9, "features: {at: {expr: event_time}}"));
+
+    for (String field : List.of("amount-days", "event_time")) {
+      assertThatThrownBy(() -> addField(field)).hasMessageContaining("would change what v0@v1:f");
+    }
+    String hiding = "inputs: {event_time: timestamp}, features: {one: {expr: '1'}}";
+    assertThatThrownBy(() -> shard.define(VIEW.formatted(9, hiding)))
+        .hasMessageContaining("what event_time stands for");
+  }
+
+  @Test
+  void anExpressionNeedsTheHistoryOfEachOfItsFields() {
+    addField("fee");
+
+    assertThat(read(define("sum, of: amount - fee", "sum, of: amount - days")))
+        .containsExactly("not_available", "0.00");
+  }
+
+  @Test
+  void whatCannotBeComputedOrBoundedIsRefused() {
+    assertThatThrownBy(() -> define("sum, of: amount - fee"))
+        .hasMessageContaining("no field 'fee'");
+    assertThatThrownBy(() -> define("sum, of: amount // 2")).hasMessageContaining("a comment");
+    assertThatThrownBy(() -> define("sum, of: amount > 2")).hasMessageContaining("is a boolean");
+    assertThatThrownBy(() -> define("percentile, of: type, p: 1")).hasMessageContaining("a string");
+    String[] many = Collections.nCopies(1001, "approx_distinct, of: type").toArray(String[]::new);
+    assertThatThrownBy(() -> define(many)).hasMessageContaining("over 1000 aggregates");
+  }
+
+  @Test
+  void aSummaryServesEachThroughACorrectionAndNoneKeepsOthersFromIt() {
+    Plan plan =
+        define(
+            "percentile, of: 'days % 100', p: 0.5",
+            "mode, of: type",
+            "approx_distinct, of: 'days % 200'",
+            "approx_percentile, of: days, p: 0.5",
+            "sum, of: days, newest: 5",
+            "sum, of: days + 1",
+            "percentile, of: days, p: 0.5");
+    shard.stream(
+        "events",
+        IntStream.range(0, 3000)
+            .mapToObj(i -> event(i, START - i * MINUTE, "'type': 't" + i % 3 + "', 'days': " + i))
+            .collect(joining("\n")));
+    shard.summarise();
+    assertThat(read(plan)).containsExactly("49", "t0", "198", "1496", "10", "4501500", "1499");
+    assertThat(summarisedAlone(plan)).containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 0L);
+    assertThat(summarisedScans(plan)).isOne();
+
+    stream(3, START - 3 * MINUTE, "'type': 't2', 'days': 203");
+
+    assertThat(read(plan)).containsExactly("49", "t2", "198", "1496", "210", "4501700", "1499");
+    assertThat(summarisedAlone(plan)).containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 0L);
+
+    stream(3, START - 3 * MINUTE, "'_deleted': true");
+
+    assertThat(read(plan)).containsExactly("50", "t1", "198", "1496", "12", "4501496", "1500");
+    assertThat(summarisedAlone(plan)).containsExactly(1L, 1L, 0L, 1L, 0L, 1L, 0L);
+  }
+
+  @Test
+  void aGiantGetsSketchesFromCheckpointsAndExactValuesInPasses() {
+    Plan exact =
+        define(
+            "percentile, of: days, p: 0.25",
+            "percentile, of: ratio, p: 0.75",
+            "mode, of: days",
+            "mode, of: type");
+    Plan quick =
+        define(
+            "approx_distinct, of: type",
+            "approx_percentile, of: days, p: 0.25",
+            "sum, of: days, newest: 2, where: 'days < 10'",
+            "mode, of: 'days % 7'");
+    RowBatch.Builder rows = RowBatch.builder(shard.catalog().table("events").schema());
+    Row row = new Row(5);
+    for (int i = 1; i <= 600_000; i++) {
+      int n = i == 600_000 ? 543_210 : i;
+      row.clear().entity(EntityKey.of(1)).time(START - i * Times.SECOND).id(i);
+      rows.add(row.setString(0, "card" + n).set(2, n).setDouble(3, (n - 300_000) / 8.0));
+    }
+    shard.write("events", LoadState.STREAMED, rows.build());
+    shard.flush();
+    shard.compact();
+    AtomicInteger longWork = new AtomicInteger();
+    AtomicInteger heavyWork = new AtomicInteger();
+    Evaluator watched =
+        new Evaluator(Reader.waiting(), longWork::incrementAndGet, heavyWork::incrementAndGet);
+
+    assertThat(read(watched, quick)).containsExactly("592532", "150528", "3", "1");
+    assertThat(longWork).hasValue(0);
+    assertThat(read(watched, exact)).containsExactly("150000", "18750.0", "543210", "card543210");
+    assertThat(heavyWork).hasPositiveValue();
+  }
+
+  private void addField(String name) {
+    shard.define(RandomLending.SOURCE.replace("{type:", "{" + name + ": long, type:"));
+  }
+
+  private Plan define(String... aggregates) {
+    int view = views++;
+    String features =
+        IntStream.range(0, aggregates.length)
+            .mapToObj(i -> "f%d: {window: 30d, agg: %s}".formatted(i, aggregates[i]))
+            .collect(joining(", "));
+    shard.define(VIEW.formatted(view, "source: events, features: {" + features + "}"));
+    return shard.plan(
+        IntStream.range(0, aggregates.length)
+            .mapToObj(i -> "v%d@v1:f%d".formatted(view, i))
+            .toArray(String[]::new));
+  }
+
+  private List<Long> summarisedAlone(Plan plan) {
+    return plan.refs().stream().map(ref -> summarisedScans(shard.plan(ref.toString()))).toList();
+  }
+
+  private long summarisedScans(Plan plan) {
+    long before = Evaluator.summarisedScans();
+    assertThat(read(plan)).isEqualTo(read(Plan.compileWithTimes(shard.catalog(), plan.refs())));
+    return Evaluator.summarisedScans() - before;
+  }
+
+  private List<String> read(Plan plan) {
+    return read(shard.evaluator, plan);
+  }
+
+  private List<String> read(Evaluator evaluator, Plan plan) {
+    long now = shard.now();
+    return shown(
+        evaluator.read(plan, shard.catalog(), shard.store, EntityKey.of(1), now, now, Inputs.NONE));
+  }
+
+  private void stream(int id, long time, String fields) {
+    shard.stream("events", event(id, time, fields));
+  }
+
+  private static String event(int id, long time, String fields) {
+    return "{'borrower': 1, 'id': %d, 'time': '%s', %s}"
+        .formatted(id, Times.format(time), fields)
+        .replace('\'', '"');
+  }
+}
