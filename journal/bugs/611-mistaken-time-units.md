@@ -18,4 +18,7 @@ Retractions were exempt at first, so that rows stored there earlier could be rem
 **`time_format`** without `time_zone` meant UTC. An apply that sets a format now needs the zone. A table that has such a format already keeps it, and its file still applies.
 `--time-format` needs the zone too: it had been left out at first, and put a label in Prague two hours late, where it saw its own future. A format that spells an offset needs none.
 
-**Tests.** `MistakenUnitsTest` and `DeclaredFieldsTest`.
+**Avro's dates and local timestamps,** and Debezium's, meant UTC in a table with `time_unit` and no `time_zone`. A unit says nothing of a zone, so they now need `time_zone` like any other,
+and their records are rejects until it is given.
+
+**Tests.** `MistakenUnitsTest`, `KafkaRecordsTest` and `DeclaredFieldsTest`.

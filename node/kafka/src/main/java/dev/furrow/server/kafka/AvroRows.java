@@ -166,7 +166,7 @@ final class AvroRows {
       case NULL -> () -> {};
       case BOOLEAN -> () -> cell.bool(in.readBoolean());
       case INT, LONG -> {
-        LongConsumer target = AvroTimes.into(cell, type, reader.schema());
+        LongConsumer target = AvroTimes.into(cell, type);
         yield () -> target.accept(in.readLong());
       }
       case FLOAT -> () -> cell.float32(in.readFloat());

@@ -1,7 +1,6 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.core.rows.Cell;
-import dev.furrow.core.rows.TableSchema;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -28,7 +27,7 @@ final class AvroTimes {
   private AvroTimes() {}
 
   /** How to give a cell the {@code int} or {@code long} values of a type. */
-  static LongConsumer into(Cell cell, Schema type, TableSchema table) {
+  static LongConsumer into(Cell cell, Schema type) {
     String connectName = Objects.requireNonNullElse(type.getProp("connect.name"), "");
     boolean isTime = cell.holdsTime();
     LogicalType logical = type.getLogicalType();
@@ -36,19 +35,15 @@ final class AvroTimes {
         logical != null
             ? logical.getName()
             : isTime ? LOGICAL_TYPES.getOrDefault(connectName, connectName) : "";
-    // A table that reads numbers as times, and names no zone, counts them from 1970 in UTC.
-    boolean inUtc = table.timeRules().unit() != null && table.timeRules().zone() == null;
     if (name.equals("date")) {
-      return inUtc
-          ? days -> cell.instant(Instant.EPOCH.plus(days, ChronoUnit.DAYS))
-          : days -> cell.date(LocalDate.ofEpochDay(days));
+      return days -> cell.date(LocalDate.ofEpochDay(days));
     }
     if (name.contains("timestamp-")) {
       ChronoUnit unit =
           name.endsWith("millis")
               ? ChronoUnit.MILLIS
               : name.endsWith("micros") ? ChronoUnit.MICROS : ChronoUnit.NANOS;
-      return name.startsWith("local-") && !inUtc
+      return name.startsWith("local-")
           ? value ->
               cell.localTime(
                   LocalDateTime.ofInstant(Instant.EPOCH.plus(value, unit), ZoneOffset.UTC))

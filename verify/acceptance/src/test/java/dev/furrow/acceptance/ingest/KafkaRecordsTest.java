@@ -66,7 +66,7 @@ class KafkaRecordsTest {
   }
 
   @Test
-  void debeziumsTimesAreReadInTheirOwnUnits() throws IOException {
+  void debeziumsTimesAreReadInTheirOwnUnitsAndNeedAZone() throws IOException {
     String schema =
         schema(
             "{'name': 'opened', 'type': ['null', {'type': 'int', 'connect.name': 'io.debezium.time.Date'}]},"
@@ -74,17 +74,22 @@ class KafkaRecordsTest {
     registry.register(4, schema);
     try (TestTopic topic = new TestTopic(broker, "dated", 1);
         FurrowClient client = connect()) {
-      defineView(
-          client,
-          topic,
-          "time_unit: s, features: {opened: timestamp, seen: timestamp}",
-          registry.settings());
+      String keys = "time_unit: s, features: {opened: timestamp, seen: timestamp}";
+      defineView(client, topic, keys, registry.settings());
       topic.send(0, TestRegistry.record(4, schema, 0, 1L, event.time(), 19_000, 86_400_000_000L));
+      awaitCaughtUp(client, "dated@v1");
+      assertThat(client.get("/v1/rejects?target=dated@v1").findValuesAsString("reason"))
+          .singleElement()
+          .asString()
+          .contains("time_zone");
+
+      defineView(client, topic, keys + ", time_zone: America/New_York", registry.settings());
+      client.post("/v1/rejects/replay", Map.of("target", "dated@v1"));
       eventually().until(() -> read(client, "dated@v1:opened").status() == Reading.Status.PRESENT);
       assertThat(read(client, "dated@v1:opened").value().asString())
-          .startsWith("2022-01-08T00:00:00");
+          .startsWith("2022-01-08T05:00:00");
       assertThat(read(client, "dated@v1:seen").value().asString())
-          .startsWith("1970-01-02T00:00:00");
+          .startsWith("1970-01-02T05:00:00");
     }
   }
 
@@ -99,7 +104,7 @@ class KafkaRecordsTest {
       defineView(
           client,
           topic,
-          "time_unit: s, features: {opened: timestamp}",
+          "time_unit: s, time_zone: UTC, features: {opened: timestamp}",
           "renamed: {since: opened}, " + registry.settings());
       topic.send(0, TestRegistry.record(5, schema, 0, 1L, event.time(), 19_000));
       awaitCaughtUp(client, "redated@v1");
