@@ -51,6 +51,12 @@ passed for deleted, and its next record beat that batch, unmarked. Now only a de
 in its range, which had hidden a loaded row with an earlier time. 0.3.0 let such a record count, so what only it has stored keeps that value and is marked.
 We did not let a load hide the return of an entity that is still deleted: the manual promises that the returning row counts.
 
+**A rejected return, a load, and the return again.** The load ends before the deletion, so it finds the entity gone and brings nothing back, and the second copy beats it. Had the first been stored,
+the load would have won. With 7 in the topic and 6 in the load, a test read a plain 7, even after the replay, beside a 6 for an entity whose return was not rejected.
+We first took that for harmless, since a return that only comes after the load gives 7 too. But the load may be the correction, and a reject must not decide that unmarked. There were two causes.
+The second copy ended the reject's mark; now it does not if such a load came between them. And the replayed record, which is only noted, did not end "gone"; now it does, so the two orders differ,
+and 6 is served, marked, until a newer row. For that, a mark keeps when its record was written. Its acceptance would miss a return that was written before the load and read after it, and counting every earlier load kept a mark that an existing test expects to end. See `RejectMarksTest`.
+
 **Cost.** A view's record is stored with a note of seven numbers. A read of an entity that is deleted, or back with an old time, lists its whole history.
 On a very busy machine, in two warm runs of 300,000 rows of one field for 3,000 entities:
 

@@ -114,11 +114,26 @@ final class RejectEffect {
    * entity back. So only the one that is served counts, or the topic's once the entity is back.
    */
   private boolean isReturnMadeUp(RejectMark mark, Slice served, boolean isGone, Sight sight) {
+    if (mayHaveLostToLoad(mark, served, sight)) {
+      return false;
+    }
     Sight streamed = Sight.at(sight.acceptedBy(), Loads.NONE);
     if (mark.row() == null || served.block().time(served.from()) != mark.row().time()) {
       return !isGone && reader.isMadeUpByTopic(store, mark, streamed);
     }
     return served.block().loadId() != LoadState.STREAMED || reader.isMadeUp(store, mark, streamed);
+  }
+
+  /** Had the reject brought the entity back, a load that came next could outrank the served row. */
+  private static boolean mayHaveLostToLoad(RejectMark mark, Slice served, Sight sight) {
+    long time = served.block().time(served.from());
+    long writtenAt = Math.min(mark.writtenAt(), mark.acceptedAt());
+    long acceptedAt = served.acceptedAt(served.from());
+    return served.block().loadId() == LoadState.STREAMED
+        && sight.loads().of(mark.tableId()).stream()
+            .filter(load -> load.ownsRange() && load.visibleAt(sight.acceptedBy()))
+            .filter(load -> load.range().to() > time)
+            .anyMatch(load -> load.publishedAt() >= writtenAt && load.publishedAt() <= acceptedAt);
   }
 
   /** Whether its row may lie between {@code first} and the time read, and not be hidden there. */

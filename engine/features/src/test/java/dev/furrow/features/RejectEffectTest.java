@@ -126,7 +126,9 @@ class RejectEffectTest {
     RejectMark.Identity row =
         id == null ? null : RejectMark.Identity.of(new Row(0).entity(ENTITY).time(latest).id(id));
     int tableId = shard.catalog().table(target).id();
-    return new RejectMark(tableId, ENTITY, 1, earliest, latest, false, row, Times.NEVER).toRow();
+    return new RejectMark(
+            tableId, ENTITY, 1, earliest, latest, false, row, shard.now(), Times.NEVER)
+        .toRow();
   }
 
   private static String event(String id) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param latest the greatest, which is also the mark's own event time
  * @param isDeletion whether the record may have been meant to delete rows
  * @param row the identity of the row, if that could be read
+ * @param writtenAt as in the record's {@link Provenance}
  * @param acceptedAt {@link Times#NEVER} until it is stored
  */
 public record RejectMark(
@@ -29,6 +30,7 @@ public record RejectMark(
     long latest,
     boolean isDeletion,
     @Nullable Identity row,
+    long writtenAt,
     long acceptedAt) {
 
   /** A row's identity, with a hash in place of an id that is text. */
@@ -47,13 +49,14 @@ public record RejectMark(
   public static final int DELETION = 2;
   public static final int ROW_TIME = 3;
   public static final int ROW_ID = 4;
+  public static final int WRITTEN_AT = 5;
 
   public static final TableSchema SCHEMA =
       TableSchema.source(
           TableSchema.REJECT_MARKS_ID,
           "reject_marks",
           "entity",
-          Stream.of("table", "earliest", "deletion", "row_time", "row_id")
+          Stream.of("table", "earliest", "deletion", "row_time", "row_id", "written_at")
               .map(name -> new Field(name, FieldType.LONG))
               .toList());
 
@@ -67,6 +70,7 @@ public record RejectMark(
         place(entity, latest, recordId)
             .set(TABLE, tableId)
             .set(EARLIEST, earliest)
+            .set(WRITTEN_AT, writtenAt)
             .set(DELETION, isDeletion ? 1 : 0);
     if (row != null) {
       mark.set(ROW_TIME, row.time()).set(ROW_ID, row.id());

@@ -63,11 +63,17 @@ final class Outcome {
       case Deletion deletion -> delete(deletion, at);
       case Load load -> load(load);
     }
-    isGone = (isGone || step instanceof Deletion) && !(last() instanceof Put);
+    isGone =
+        (isGone || step instanceof Deletion) && !(last() instanceof Put) && !isReplacedReturn(step);
     if (isGone) {
       owned.clear();
       winners.clear();
     }
+  }
+
+  /** Its values are not stored, but a load that follows it finds the entity back. */
+  private boolean isReplacedReturn(Step step) {
+    return step instanceof Put put && put.version() == null && rows.higherKey(put.time()) == null;
   }
 
   /** The row that gives the entity's values. It may be a deletion's nulls. */

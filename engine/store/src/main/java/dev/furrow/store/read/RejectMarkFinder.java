@@ -74,6 +74,7 @@ public final class RejectMarkFinder {
                 entity.hash(),
                 block.value(RejectMark.ROW_TIME, row),
                 block.value(RejectMark.ROW_ID, row)),
+        block.value(RejectMark.WRITTEN_AT, row),
         slice.acceptedAt(row));
   }
 

@@ -76,6 +76,7 @@ final class RejectTracer {
         timed == null ? latest : Math.max(latest, timed.eventTime()),
         isDeletion,
         whole == null || isDeletion ? null : RejectMark.Identity.of(whole),
+        reject.provenance().writtenAt(),
         Times.NEVER);
   }
 

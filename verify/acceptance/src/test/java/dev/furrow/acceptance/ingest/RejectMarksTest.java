@@ -335,6 +335,44 @@ class RejectMarksTest {
     }
   }
 
+  /**
+   * Borrower 1's return is rejected before the load and sent again after it, and 2's comes only
+   * after it. That of 3 is rejected and not sent again, and that of 4 is stored before it.
+   */
+  @Test
+  void aRejectedReturnThatIsSentAgainAfterALoadStaysMarked() {
+    try (TestTopic topic = KAFKA.topic("overtaken", 1);
+        Limits limits =
+            new Limits(KAFKA.cluster, topic.name, hourAgo, topic.stream("caught_up", ""))) {
+      StringBuilder loaded = new StringBuilder();
+      for (int borrower = 1; borrower < 5; borrower++) {
+        topic.sendKeyed("id=" + borrower, with(limit(borrower, hourAgo + 4, "5"), DELETED));
+        loaded.append(limit(borrower, hourAgo + 4, "6")).append('\n');
+      }
+      topic.sendKeyed("id=1", limit(1, hourAgo + 4, "7").replace("amount", "gross"));
+      topic.sendKeyed("id=3", limit(3, hourAgo + 4, "7").replace("amount", "gross"));
+      topic.sendKeyed("id=4", limit(4, hourAgo + 4, "7"));
+      limits.awaitCaughtUp();
+      load(limits, new TimeRange(hourAgo, hourAgo + 9), loaded.toString());
+      assertThat(marked(limits, 5)).containsExactly(1, 3);
+
+      topic.sendKeyed("id=1", limit(1, hourAgo + 4, "7"));
+      topic.sendKeyed("id=2", limit(2, hourAgo + 4, "7"));
+      limits.awaitCaughtUp();
+      assertThat(marked(limits, 5)).as("once it is sent again").containsExactly(1, 3);
+      assertThat(limits.amount(2).value().asLong()).isEqualTo(7);
+
+      limits.define(topic.stream("caught_up", "renamed: {gross: amount}"));
+      limits.replayAll();
+      assertThat(List.of(1, 3, 4)).allMatch(one -> limits.amount(one).value().asLong() == 6);
+      assertThat(marked(limits, 5)).as("where the two orders differ").containsExactly(1, 3);
+
+      topic.sendKeyed("id=1", limit(1, hourAgo + 9, "8"));
+      limits.awaitCaughtUp();
+      assertThat(marked(limits, 5)).containsExactly(3);
+    }
+  }
+
   @Test
   void aReplayAppliesAReturnWhoseRowWasPostedMeanwhile() {
     try (TestTopic topic = KAFKA.topic("posted", 1);
