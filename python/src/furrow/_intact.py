@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import numpy as np
 import pyarrow as pa
 
+from furrow._encoding import without_nan
 from furrow.errors import FurrowError
 
 
@@ -36,6 +37,12 @@ def intact_key(entity: int | str) -> int | str:
     if isinstance(given, float | np.floating):
         _require_apart("entity", np.array([given]), 1)
     return entity
+
+
+def intact_keys(entities: Mapping[str, int | str | None] | None) -> dict[str, int | str | None] | None:
+    """A data frame's null is no key."""
+    keys = without_nan(dict(entities or {}))
+    return {name: None if key is None else intact_key(key) for name, key in keys.items()} or None
 
 
 def short_floats(inputs: Mapping[str, object] | None) -> dict[str, str] | None:

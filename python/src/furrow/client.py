@@ -17,13 +17,16 @@ from tqdm.auto import tqdm
 from furrow._encoding import Table, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
 from furrow._http import Connection, path
-from furrow._intact import has_suspects, intact_key, require_intact, short_floats
+from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
 from furrow.errors import FurrowError
 from furrow.results import Gap, GateRun, Json, LoadReport, Move, Score, TrainingSet, Value, parse
 
 Time = datetime | str
 Duration = timedelta | str
-Features = Mapping[str, str] | Sequence[str]
+Entities = Mapping[str, int | str | None]
+Feature = str | Json
+"""A feature version, or a manifest's entry: `ref` with any of `via`, `ago` and `categories`."""
+Features = Mapping[str, Feature] | Sequence[str]
 """Feature versions such as "spend@v1:total_30d": by column name, or else named by themselves."""
 
 _CELLS_PER_REQUEST = 100_000
@@ -169,13 +172,18 @@ class Client:
         entity: int | str,
         features: Sequence[str],
         *,
+        entities: Entities | None = None,
         event_time: Time | None = None,
         as_of: Time | None = None,
         inputs: Json | None = None,
     ) -> dict[str, Value]:
-        """An entity's features at an event time, as known at an acceptance time; both default to now."""
+        """An entity's features at an event time, as known at an acceptance time; both default to now.
+
+        `entity` is of the first feature's type, and `entities` has the key of each other type.
+        """
         body = {
             "entity": intact_key(entity),
+            "entities": intact_keys(entities),
             "features": list(features),
             "event_time": event_time,
             "as_of": as_of,
@@ -201,7 +209,7 @@ class Client:
         """
         order: Json = {"model": model, "version": version, "snapshot": snapshot}
         if features is not None:
-            order["features"] = [f"{name}={ref}" for name, ref in _by_name(features).items()]
+            order["features"] = [f"{name}={_spelled(one)}" for name, one in _by_name(features).items()]
         outline = self.post(path("training-sets"), order)
         order["snapshot"] = outline["snapshot"]
         table = to_arrow(labels)
@@ -233,6 +241,7 @@ class Client:
         team: str,
         features: Features,
         sample: pd.DataFrame,
+        subject: str | None = None,
         tolerate_lag: str | None = None,
         unknown_entity: Literal["score", "refuse"] | None = None,
         tags: Mapping[str, str] | None = None,
@@ -250,9 +259,8 @@ class Client:
         spec = {
             "name": name,
             "team": team,
-            "features": [
-                ref if column == ref else {"name": column, "ref": ref} for column, ref in manifest.items()
-            ],
+            "features": [_entry(column, feature) for column, feature in manifest.items()],
+            "subject": subject,
             "model": {"kind": "onnx", "file": "model.onnx", **exported.selection},
             "tolerate_lag": tolerate_lag,
             "unknown_entity": unknown_entity,
@@ -339,6 +347,7 @@ class Client:
         model: str,
         entity: int | str,
         *,
+        entities: Entities | None = None,
         inputs: Json | None = None,
         alias: str | None = None,
         reference: str | None = None,
@@ -349,10 +358,12 @@ class Client:
     ) -> Score:
         """Asks a model about an entity. With `as_of`, replays that instant.
 
+        `entities` has the key of each other entity type that the model reads, or None.
         A job passes `batch=True`, so that no gate takes its requests for live traffic.
         """
         body = {
             "entity": intact_key(entity),
+            "entities": intact_keys(entities),
             "inputs": inputs and without_nan(inputs),
             "float_types": short_floats(inputs),
             "alias": alias,
@@ -413,7 +424,8 @@ class Client:
         table = to_arrow(rows)
         if has_suspects(table):
             schema = self.get(path("tables", target))["schema"]
-            keys = {schema["entity_column"]: "string", schema.get("id_column"): "string"}
+            entity = schema.get("key_parts", [schema["entity_column"]])
+            keys = dict.fromkeys([*entity, schema.get("id_column")], "string")
             times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
             require_intact(table, times | _types(schema["fields"]) | keys)
         return table
@@ -451,7 +463,21 @@ def _types(fields: list[Json]) -> dict[str, str]:
     return {field["name"]: field["type"] for field in fields}
 
 
-def _by_name(features: Features) -> dict[str, str]:
+def _entry(column: str, feature: Feature) -> str | Json:
+    if isinstance(feature, str):
+        return feature if column == feature else {"name": column, "ref": feature}
+    return {**feature, "name": column}
+
+
+def _spelled(feature: Feature) -> str:
+    if isinstance(feature, str):
+        return feature
+    if others := feature.keys() - {"ref", "via", "ago"}:
+        raise ValueError(f"only a manifest takes {sorted(others)}; a training set takes ref, via and ago")
+    return " ".join([feature["ref"], *(f"{key} {feature[key]}" for key in ("via", "ago") if key in feature)])
+
+
+def _by_name(features: Features) -> dict[str, Feature]:
     return dict(features) if isinstance(features, Mapping) else {ref: ref for ref in features}
 
 

@@ -179,6 +179,7 @@ function requestCard(decision) {
       ["Instant", code(decision.as_of)],
       ["Caller", decision.caller],
       ["Reference", decision.reference],
+      ["Other entities", decision.entities && pairs(decision.entities)],
       ["Inputs", decision.inputs && pairs(decision.inputs)],
     ]),
   );
@@ -217,7 +218,7 @@ const finding = (result) =>
   );
 
 /** @param {Explanation["rows"][number]} rows */
-function rowsCard({ target, seen, seen_count, later, later_count }) {
+function rowsCard({ target, whose, seen, seen_count, later, later_count }) {
   /**
    * @param {string} label
    * @param {typeof seen} rows
@@ -237,8 +238,9 @@ function rowsCard({ target, seen, seen_count, later, later_count }) {
       ),
       rowTable(rows),
     );
+  const key = whose ? ` for ${whose.entity_type} ${whose.entity}` : "";
   return card(
-    `Rows of ${target}`,
+    `Rows of ${target}${key}${whose?.ago ? `, ${whose.ago} ago` : ""}`,
     seen.length + later.length === 0 && "None",
     group("Learnt after the decision", later, later_count, true),
     group("Seen by the decision", seen, seen_count, false),

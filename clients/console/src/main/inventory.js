@@ -52,18 +52,24 @@ export function featuresOf([catalog, { manifests }]) {
     }
   }
   for (const feature of features.values()) {
-    feature.uses = feature.state.uses.flatMap((ref) => features.get(ref) ?? []);
+    feature.uses = named(feature.state.uses).flatMap((ref) => features.get(ref) ?? []);
     for (const used of feature.uses) {
       used.usedBy.push(feature);
     }
   }
   for (const manifest of manifests) {
-    for (const ref of manifest.features) {
+    for (const ref of named(manifest.features)) {
       features.get(ref)?.manifests.push(manifest);
     }
   }
   return features;
 }
+
+/**
+ * The feature versions in references such as "a@v1:x via b@v1:y ago 90d".
+ * @param {string[]} refs
+ */
+const named = (refs) => [...new Set(refs.flatMap((ref) => ref.match(/\S+:\S+/g) ?? []))];
 
 /** @param {ViewDefinition} view */
 function formulas(view) {

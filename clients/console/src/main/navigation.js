@@ -53,7 +53,7 @@ export function link(segments, ...label) {
 
 /** @param {string} ref */
 export function featureLink(ref, label = ref) {
-  return link(["features", ref], h("code", {}, label));
+  return link(["features", ref.replace(/ .*/, "")], h("code", {}, label));
 }
 
 /**

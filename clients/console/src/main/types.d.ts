@@ -206,6 +206,7 @@ export interface Decision {
   inputs?: Record<string, Cell>;
   refusal?: string;
   unknown_entity?: boolean;
+  entities?: Record<string, string | null>;
 }
 
 export interface DecisionPage {
@@ -260,7 +261,14 @@ export interface Explanation {
   not_replayed?: string;
   corrected_score?: Numeral;
   features: ExplainedFeature[];
-  rows: { target: string; seen_count: Numeral; seen: Row[]; later_count: Numeral; later: Row[] }[];
+  rows: {
+    target: string;
+    whose?: { entity_type: string; entity: string; via?: string; ago?: string };
+    seen_count: Numeral;
+    seen: Row[];
+    later_count: Numeral;
+    later: Row[];
+  }[];
 }
 
 export interface Copy {

@@ -132,6 +132,10 @@ components:
       properties: {from: {$ref: '#/components/schemas/Start'}, to: {$ref: '#/components/schemas/TimeOrNull'}}
     Duration: {type: string, examples: ['500ms', '30m', '1d12h']}
     Entity: {type: [string, number], description: '7, "7" and 7.0 are one key; "007" is another. At most 256 bytes.'}
+    Entities:
+      type: object
+      description: By entity type, the keys besides `entity`. Null gives `missing`; one that is needed and left out is a 400.
+      additionalProperties: {type: [string, number, 'null']}
     Cell:
       type: [number, string, boolean, 'null']
       description: Longs and decimals are written exactly; a double may not hold them.
@@ -141,7 +145,7 @@ components:
       additionalProperties: {type: string, enum: [FP32, FP16, BF16]}
       description: The inputs that the caller held as short floats, which may have rounded them.
     ViewId: {type: string, examples: [spend@v1]}
-    FeatureRef: {type: string, examples: ['spend@v1:total_30d']}
+    FeatureRef: {type: string, examples: ['spend@v1:total_30d', 'conduct@v1:late via cards@v1:owner_id ago 90d']}
     Target: {type: string, description: 'A source, or a stored view such as bureau@v1.'}
     Field:
       type: object

@@ -104,6 +104,7 @@ components:
       properties:
         id: {type: string}
         entity: {type: string}
+        entities: {$ref: '#/components/schemas/Entities'}
         as_of: {$ref: '#/components/schemas/Time'}
         outcome: {$ref: '#/components/schemas/Outcome'}
         model: {type: string}
@@ -168,6 +169,15 @@ components:
             required: [target, seen_count, seen, later_count, later]
             properties:
               target: {$ref: '#/components/schemas/Target'}
+              whose:
+                type: object
+                description: Left out for the subject's own rows at the decision's instant.
+                required: [entity_type, entity]
+                properties:
+                  entity_type: {type: string}
+                  entity: {type: string}
+                  via: {$ref: '#/components/schemas/FeatureRef'}
+                  ago: {$ref: '#/components/schemas/Duration'}
               seen_count: {type: integer}
               seen: {type: array, items: {$ref: '#/components/schemas/RowVersion'}}
               later_count: {type: integer}

@@ -166,6 +166,7 @@ components:
         id: {type: integer}
         name: {$ref: '#/components/schemas/Target'}
         entity_column: {type: string}
+        key_parts: {type: array, items: {type: string}, description: The columns of a composite key.}
         id_column: {type: string}
         time_column: {type: string}
         fields: {type: array, items: {$ref: '#/components/schemas/Field'}}
@@ -187,6 +188,7 @@ components:
             schema_registry: {type: string}
             start_from: {type: string}
             keyed_by_entity: {type: boolean}
+            skip_without_key: {type: boolean}
             max_lateness: {type: string}
             renamed: {type: object, additionalProperties: {type: string}}
             optional: {type: array, items: {type: string}}

@@ -18,6 +18,7 @@ paths:
                 required: [entity_column, fields]
                 properties:
                   entity_column: {type: string}
+                  entities: {type: array, items: {type: string}, description: Which of the labels' fields are keys of other entity types.}
                   fields: {type: array, items: {$ref: '#/components/schemas/Field'}}
   /v1/models/{name}/versions/{version}/gate-runs:
     post:

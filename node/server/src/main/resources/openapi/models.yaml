@@ -278,7 +278,11 @@ components:
               items:
                 type: object
                 required: [ref]
-                properties: {name: {type: string}, ref: {$ref: '#/components/schemas/FeatureRef'}}
+                properties:
+                  name: {type: string}
+                  ref: {$ref: '#/components/schemas/FeatureRef'}
+                  categories: {type: array, items: {type: string}}
+            subject: {type: string, description: The entity type that `entity` names. Left out for that of the first feature.}
             tolerate_lag: {$ref: '#/components/schemas/Duration'}
             unknown_entity: {enum: [refuse], description: "Left out if a key that no table knows is scored."}
             model:

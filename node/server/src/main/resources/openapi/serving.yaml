@@ -18,6 +18,7 @@ paths:
               required: [entity]
               properties:
                 entity: {$ref: '#/components/schemas/Entity'}
+                entities: {$ref: '#/components/schemas/Entities'}
                 alias: {type: string, description: 'Default: champion.'}
                 inputs: {$ref: '#/components/schemas/Cells'}
                 float_types: {$ref: '#/components/schemas/FloatTypes'}
@@ -68,6 +69,7 @@ paths:
               required: [entity, features]
               properties:
                 entity: {$ref: '#/components/schemas/Entity'}
+                entities: {$ref: '#/components/schemas/Entities'}
                 features: {type: array, items: {$ref: '#/components/schemas/FeatureRef'}}
                 event_time: {$ref: '#/components/schemas/Time', description: 'Default: as_of.'}
                 as_of: {$ref: '#/components/schemas/Time', description: 'Default: the newest instant.'}
@@ -115,6 +117,7 @@ paths:
               required: [entity]
               properties:
                 entity: {$ref: '#/components/schemas/Entity'}
+                entities: {$ref: '#/components/schemas/Entities', description: The other parts of the target's composite key.}
                 entity_type: {type: string, description: An entity's column. Needed where tables of several types have the key.}
                 target: {$ref: '#/components/schemas/Target'}
                 from: {$ref: '#/components/schemas/Time'}
@@ -164,6 +167,7 @@ paths:
                 properties:
                   snapshot: {$ref: '#/components/schemas/Time'}
                   entity_column: {type: string}
+                  entities: {type: array, items: {type: string}, description: Which of the labels' fields are keys of other entity types.}
                   inputs: {type: array, items: {$ref: '#/components/schemas/Field'}}
                   columns:
                     type: array

@@ -9,6 +9,7 @@ import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.Model;
+import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -32,10 +33,13 @@ import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,9 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   /** The catalog before a cluster is created. */
   public static final Catalog EMPTY = new Catalog();
+
+  /** Nested {@code ago}s multiply, and rules follow them before a plan has refused so many. */
+  private static final int MAX_REPEATED_PINS = 100_000;
 
   final @Nullable ClusterRecord cluster;
   final Index<String, NodeRecord> nodes;
@@ -349,33 +356,72 @@ public final class Catalog {
   }
 
   public @Nullable Feature findFeature(FeatureRef ref) {
-    return features.get(ref);
+    return features.get(ref.plain());
   }
 
   public Feature feature(FeatureRef ref) {
     return found(findFeature(ref), "feature", ref);
   }
 
-  /** The given features and all that they are derived from, each once. */
+  /**
+   * The given features, their links and all that they are derived from. Each comes once for every
+   * {@link Feature#ago} at which it is read.
+   */
   public List<Feature> pinned(List<FeatureRef> refs) {
     Map<FeatureRef, Feature> reached = new LinkedHashMap<>();
     Deque<FeatureRef> waiting = new ArrayDeque<>(refs);
     while (!waiting.isEmpty()) {
-      Feature feature = feature(waiting.remove());
-      if (reached.putIfAbsent(feature.ref(), feature) == null) {
-        waiting.addAll(feature.state().uses());
+      FeatureRef ref = waiting.remove();
+      Stream.ofNullable(ref.via()).forEach(waiting::add);
+      Feature own = feature(ref);
+      Feature feature = new Feature(own.ref(), own.view(), own.index(), ref.ago());
+      if (reached.putIfAbsent(feature.asPinned(), feature) == null) {
+        feature.state().uses().forEach(used -> waiting.add(used.within(ref)));
+      }
+      if (reached.size() > features.values().size() + MAX_REPEATED_PINS) {
+        throw FurrowException.badInput("these features are read at too many different times `ago`");
       }
     }
     return List.copyOf(reached.values());
   }
 
-  /** The entity type that the given features describe, which is also the name of its column. */
+  /** The entity types whose keys it takes to read the features, in the order of their first use. */
+  public List<String> keyTypes(List<FeatureRef> refs) {
+    Set<String> types = new LinkedHashSet<>();
+    Set<FeatureRef> seen = new HashSet<>();
+    Deque<FeatureRef> waiting = new ArrayDeque<>(refs);
+    while (waiting.poll() instanceof FeatureRef ref) {
+      Feature feature = feature(Objects.requireNonNullElse(ref.via(), ref));
+      if (feature.view().tableId() != View.NO_TABLE) {
+        types.addAll(table(feature.view().tableId()).schema().keyColumns());
+      } else if (seen.add(feature.ref())) {
+        feature.state().uses().reversed().forEach(waiting::push);
+      }
+    }
+    return List.copyOf(types);
+  }
+
+  /** The type that {@code entity} names for a model, which is also the name of its column. */
+  public String subjectOf(ModelSpec spec) {
+    return Objects.requireNonNullElseGet(spec.subject(), () -> entityOf(spec.refs()));
+  }
+
+  /** The same, or null if it declares none and reads only a request's inputs. */
+  public @Nullable String findSubjectOf(ModelSpec spec) {
+    return spec.subject() != null ? spec.subject() : findEntityOf(spec.refs());
+  }
+
+  /** The first entity type that the given features need, which is also the name of its column. */
   public String entityOf(List<FeatureRef> refs) {
     return Objects.requireNonNullElse(findEntityOf(refs), "entity");
   }
 
   /** The same, or null if they read only a request's inputs. */
   public @Nullable String findEntityOf(List<FeatureRef> refs) {
+    List<String> types = keyTypes(refs);
+    if (!types.isEmpty()) {
+      return types.getFirst();
+    }
     return pinned(refs).stream()
         .map(feature -> feature.view().entity())
         .filter(entity -> !entity.isEmpty())
@@ -406,8 +452,8 @@ public final class Catalog {
 
   private Stream<GapStanding> gapsBehind(Feature feature, long time, long asOf) {
     TableHistory history = history(feature.view().tableId());
-    long first = feature.reach(history.at(asOf).windowEnd(time));
-    long last = history.at(asOf).lastNeeded(time);
+    long first = feature.reach(history.at(asOf).windowEnd(feature.readAt(time)));
+    long last = history.at(asOf).lastNeeded(feature.readAt(time));
     return history.standings(asOf).stream().filter(gap -> gap.touches(first, last));
   }
 

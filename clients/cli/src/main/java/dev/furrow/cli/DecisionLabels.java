@@ -41,12 +41,15 @@ final class DecisionLabels {
 
   ObjectNode of(JsonNode decision) {
     ObjectNode row = Json.MAPPER.createObjectNode();
-    String key = decision.path("entity").asString();
-    if (WHOLE_NUMBER.matcher(key).matches()) {
-      row.put(entityColumn, Long.parseLong(key));
-    } else {
-      row.put(entityColumn, key);
-    }
+    ObjectNode keys = Json.MAPPER.createObjectNode().set(entityColumn, decision.get("entity"));
+    decision.path("entities").forEachEntry(keys::putIfAbsent);
+    keys.forEachEntry(
+        (type, key) ->
+            row.set(
+                type,
+                WHOLE_NUMBER.matcher(key.asString("")).matches()
+                    ? row.numberNode(key.asLong())
+                    : key));
     row.set("event_time", decision.get("as_of"))
         .set("decision_id", decision.get("id"))
         .set("decision_reference", decision.get("reference"))
@@ -56,8 +59,8 @@ final class DecisionLabels {
         .path("inputs")
         .forEachEntry(
             (name, value) -> {
-              // A Feast call has its key among its inputs.
-              if (!name.equals(entityColumn) || !value.asString("").equals(key)) {
+              // A Feast call has its keys among its inputs.
+              if (!keys.has(name) || !value.asString("").equals(keys.path(name).asString(""))) {
                 row.set(columnFor(name, decision), value);
               }
             });
@@ -66,7 +69,7 @@ final class DecisionLabels {
 
   /** An input that the model ignored may give way to a column of the same name. */
   private String columnFor(String input, JsonNode decision) {
-    if (!columns.containsKey(input)) {
+    if (!columns.containsKey(input) && !decision.path("entities").has(input)) {
       return input;
     }
     String other = "input_" + input;

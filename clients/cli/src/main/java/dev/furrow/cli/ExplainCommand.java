@@ -167,10 +167,21 @@ final class ExplainCommand extends Subcommand implements Runnable {
         "%s of %s %s%s"
             .formatted(
                 Layout.count(count, "row"),
-                table.path("target").asString(),
+                table.path("target").asString() + whose(table.path("whose")),
                 description,
                 shown < count ? "; the newest " + shown : "");
     return rows.isEmpty() ? title : section(title, Layout.table(rows));
+  }
+
+  private static String whose(JsonNode key) {
+    return key.isMissingNode()
+        ? ""
+        : " (%s %s%s%s)"
+            .formatted(
+                key.path("entity_type").asString(),
+                Layout.of(key.path("entity")),
+                key.has("via") ? ", via " + key.path("via").asString() : "",
+                key.has("ago") ? ", " + key.path("ago").asString() + " ago" : "");
   }
 
   private static String section(String title, String body) {

@@ -36,7 +36,7 @@ final class GateCommand extends Subcommand {
   /** In Base64, this still fits one request. */
   private static final long MAX_HOLDOUT_BYTES = 10 << 20;
 
-  private record Columns(String entityColumn, List<Field> fields) {}
+  private record Columns(String entityColumn, List<String> entities, List<Field> fields) {}
 
   /** Exactly one of the two. */
   static final class Verdict {
@@ -82,6 +82,7 @@ final class GateCommand extends Subcommand {
         new LabelFile(
             holdout,
             columns.entityColumn(),
+            columns.entities(),
             columns.fields(),
             files.timeRules(TimeRules.STRICT),
             files.csv());

@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +30,8 @@ final class HistoryCommand extends Subcommand implements Runnable {
   @Option(names = "--entity-type", paramLabel = "TYPE", description = ENTITY_TYPE)
   @Nullable String entityType;
 
+  @Mixin OtherKeys others;
+
   @Option(names = "--from", paramLabel = "TIME", description = "The first event time to show.")
   @Nullable Instant from;
 
@@ -47,6 +50,8 @@ final class HistoryCommand extends Subcommand implements Runnable {
         object(
             "entity",
             entity,
+            "entities",
+            others.entities(),
             "entity_type",
             entityType,
             "target",

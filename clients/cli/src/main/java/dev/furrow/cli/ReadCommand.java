@@ -43,17 +43,26 @@ final class ReadCommand extends Subcommand implements Runnable {
       description = "Use only what was accepted by then. Default: the newest instant.")
   @Nullable Instant asOf;
 
+  @Mixin OtherKeys others;
+
   @Mixin Inputs inputs;
 
   @Override
   public void run() {
     ObjectNode body =
         object(
-            "entity", entity,
-            "features", features,
-            "inputs", inputs.values,
-            "event_time", eventTime,
-            "as_of", asOf);
+            "entity",
+            entity,
+            "entities",
+            others.entities(),
+            "features",
+            features,
+            "inputs",
+            inputs.values,
+            "event_time",
+            eventTime,
+            "as_of",
+            asOf);
     output()
         .result(
             client().send(Request.lookup("/v1/read", entity, Body.json(body))).orThrow().json());

@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = "Ask a model about an entity, or replay an earlier answer.",
     footer = {
       "  furrow score credit_risk 42 --input requested=5000 --include-features",
+      "  furrow score card_fraud 7 --entity merchant_id=9 --entity device_id=null",
       "  furrow score credit_risk 42 --input requested=5000 --as-of 2027-01-31T09:30:00.125000Z"
     })
 final class ScoreCommand extends Subcommand implements Runnable {
@@ -27,6 +28,8 @@ final class ScoreCommand extends Subcommand implements Runnable {
 
   @Option(names = "--alias", description = "Default: champion.")
   @Nullable String alias;
+
+  @Mixin OtherKeys others;
 
   @Mixin Inputs inputs;
 
@@ -54,6 +57,8 @@ final class ScoreCommand extends Subcommand implements Runnable {
         object(
             "entity",
             entity,
+            "entities",
+            others.entities(),
             "alias",
             alias,
             "inputs",

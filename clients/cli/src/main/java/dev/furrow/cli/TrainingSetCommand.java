@@ -47,7 +47,12 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private record Outline(
-      String snapshot, String entityColumn, List<Field> inputs, List<Field> columns, int maxRows) {}
+      String snapshot,
+      String entityColumn,
+      List<String> entities,
+      List<Field> inputs,
+      List<Field> columns,
+      int maxRows) {}
 
   @Parameters(
       paramLabel = "LABELS",
@@ -92,6 +97,7 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
         new LabelFile(
             labels,
             outline.entityColumn(),
+            outline.entities(),
             outline.inputs(),
             files.timeRules(TimeRules.STRICT),
             files.csv());

@@ -2,9 +2,11 @@ package dev.furrow.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.Floats;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record ScoreRequest(
     @JsonIgnore String model,
     EntityKey entity,
+    @Nullable Entities entities,
     @Nullable String alias,
     @Nullable Map<String, ?> inputs,
     @Nullable String reference,
@@ -21,36 +24,59 @@ public record ScoreRequest(
     @Nullable Boolean batch) {
 
   public static ScoreRequest of(String model, EntityKey entity) {
-    return new ScoreRequest(model, entity, null, null, null, null, null, null);
+    return new ScoreRequest(model, entity, null, null, null, null, null, null, null);
+  }
+
+  /** Adds the key of another entity type than the model's subject. Null says that there is none. */
+  public ScoreRequest withEntity(String type, @Nullable EntityKey key) {
+    return withEntities(Collections.singletonMap(type, key));
+  }
+
+  /** The same for several. */
+  public ScoreRequest withEntities(Map<String, ? extends @Nullable EntityKey> keys) {
+    return new ScoreRequest(
+        model,
+        entity,
+        Entities.join(entities, keys),
+        alias,
+        inputs,
+        reference,
+        includeFeatures,
+        asOf,
+        batch);
   }
 
   public ScoreRequest withAlias(String name) {
-    return new ScoreRequest(model, entity, name, inputs, reference, includeFeatures, asOf, batch);
+    return new ScoreRequest(
+        model, entity, entities, name, inputs, reference, includeFeatures, asOf, batch);
   }
 
   /** The values that derived features take from the request. */
   public ScoreRequest withInputs(Map<String, ?> values) {
-    return new ScoreRequest(model, entity, alias, values, reference, includeFeatures, asOf, batch);
+    return new ScoreRequest(
+        model, entity, entities, alias, values, reference, includeFeatures, asOf, batch);
   }
 
   /** The caller's own name for this decision, kept in the decision log. */
   public ScoreRequest withReference(String text) {
-    return new ScoreRequest(model, entity, alias, inputs, text, includeFeatures, asOf, batch);
+    return new ScoreRequest(
+        model, entity, entities, alias, inputs, text, includeFeatures, asOf, batch);
   }
 
   public ScoreRequest withFeatures() {
-    return new ScoreRequest(model, entity, alias, inputs, reference, true, asOf, batch);
+    return new ScoreRequest(model, entity, entities, alias, inputs, reference, true, asOf, batch);
   }
 
   /** Part of a job, so that no gate takes it for live traffic. */
   public ScoreRequest inBatch() {
-    return new ScoreRequest(model, entity, alias, inputs, reference, includeFeatures, asOf, true);
+    return new ScoreRequest(
+        model, entity, entities, alias, inputs, reference, includeFeatures, asOf, true);
   }
 
   /** Replays an earlier instant: its alias, its model and its values. */
   public ScoreRequest replaying(long instant) {
     return new ScoreRequest(
-        model, entity, alias, inputs, reference, includeFeatures, instant, batch);
+        model, entity, entities, alias, inputs, reference, includeFeatures, instant, batch);
   }
 
   @JsonProperty

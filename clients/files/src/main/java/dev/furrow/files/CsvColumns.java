@@ -29,7 +29,7 @@ final class CsvColumns implements UntypedColumns {
   private final CsvOptions options;
   private final CsvLayout layout;
   private final int[] named;
-  private final int key;
+  private final BitSet keys = new BitSet();
   private final BitSet strings = new BitSet();
   private final Nulls nulls;
   private final Numerals numerals;
@@ -52,11 +52,13 @@ final class CsvColumns implements UntypedColumns {
     }
     List<String> header = layout.header();
     named = IntStream.range(0, header.size()).filter(i -> !header.get(i).isEmpty()).toArray();
-    key = ColumnNames.find(header, schema.entityColumn());
+
     numerals = new Numerals(stated, layout.separator());
     for (Binding.Column column : binding.columns()) {
       int field = schema.indexOf(column.cell().name());
-      if (field >= 0 && schema.fields().get(field).type().equals(FieldType.STRING)) {
+      if (column.cell().holdsKey()) {
+        keys.set(column.index());
+      } else if (field >= 0 && schema.fields().get(field).type().equals(FieldType.STRING)) {
         strings.set(column.index());
       }
     }
@@ -68,12 +70,14 @@ final class CsvColumns implements UntypedColumns {
    */
   private void findKinds(@Nullable DecimalMark stated) {
     List<CsvColumn> columns = Stream.generate(CsvColumn::new).limit(named.length).toList();
-    boolean[] wholeKeys = {true};
+    BitSet textKeys = new BitSet();
     forEachValue(
         (column, text) -> {
           if (text != null && !text.isEmpty()) {
             columns.get(column).add(text);
-            wholeKeys[0] &= named[column] != key || CsvColumn.isWhole(text);
+            if (keys.get(named[column]) && !CsvColumn.isWhole(text)) {
+              textKeys.set(column);
+            }
           }
         });
     List<DecimalMark> shown =
@@ -83,7 +87,7 @@ final class CsvColumns implements UntypedColumns {
       DecimalMark mark = stated != null ? stated : likelyMark(column, shown);
       boolean isText =
           strings.get(named[index])
-              || (named[index] == key && !wholeKeys[0])
+              || textKeys.get(index)
               || (mark == null && column.hasFractionsUnder(DecimalMark.POINT));
       marks.add(Objects.requireNonNullElse(mark, DecimalMark.POINT));
       own.put(
@@ -165,7 +169,8 @@ final class CsvColumns implements UntypedColumns {
             int at = named[column];
             records.requireDecoded(record.getField(at));
             String text = strings.get(at) ? texts.field(record, at) : texts.any(record, at);
-            action.accept(column, text != null && at == key ? keyOf(text) : text);
+            action.accept(
+                column, text != null && !text.isEmpty() && keys.get(at) ? keyOf(text) : text);
           }
         }
       } catch (FurrowException e) {

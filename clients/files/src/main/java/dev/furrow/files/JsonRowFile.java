@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -101,9 +100,11 @@ final class JsonRowFile extends RowFile {
   @Override
   public List<String> absentFields() {
     List<Field> fields = reader.schema().fields();
-    return IntStream.range(0, fields.size())
-        .filter(field -> !inAnyRow.get(field))
-        .mapToObj(field -> fields.get(field).name())
+    // By name, since labels may read one column twice: as an input and as a key.
+    List<String> named = inAnyRow.stream().mapToObj(field -> fields.get(field).name()).toList();
+    return fields.stream()
+        .map(Field::name)
+        .filter(Predicate.not(Set.copyOf(named)::contains))
         .toList();
   }
 

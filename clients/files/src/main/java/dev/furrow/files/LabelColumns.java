@@ -24,13 +24,15 @@ final class LabelColumns {
 
   private final Duck duck;
   private final TableSchema schema;
+  private final List<String> keyFields;
   private final CsvOptions options;
   private final Nulls nulls;
 
   /** The first spelling of each declared column. */
   private final Map<String, String> spellings = new HashMap<>();
 
-  LabelColumns(Duck duck, TableSchema schema, CsvOptions options) {
+  LabelColumns(Duck duck, TableSchema schema, List<String> keyFields, CsvOptions options) {
+    this.keyFields = keyFields;
     this.duck = duck;
     this.schema = schema;
     this.options = options;
@@ -72,7 +74,7 @@ final class LabelColumns {
   }
 
   private UntypedColumns untyped(InputFile file) {
-    RowReader reader = RowReader.forLabels(schema);
+    RowReader reader = RowReader.forLabels(schema, keyFields);
     return file.format() == Format.CSV
         ? new CsvColumns(file, reader, options)
         : new JsonColumns(file, options, Binding.required(file, reader));

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The rows to build a training set for: an entity and an {@code event_time} each, and any other
@@ -23,22 +24,34 @@ public final class LabelFile {
 
   private final List<InputFile> files;
   private final TableSchema schema;
+  private final List<String> keyFields;
   private final CsvOptions options;
 
   /**
+   * @param keyFields those of the fields that hold the keys of other entity types
    * @param fields the other columns to read as typed values, such as inputs or the label
    */
   public LabelFile(
-      Path path, String entityColumn, List<Field> fields, TimeRules timeRules, CsvOptions options) {
+      Path path,
+      String entityColumn,
+      List<String> keyFields,
+      List<Field> fields,
+      TimeRules timeRules,
+      CsvOptions options) {
     files = InputFile.list(List.of(path));
     schema =
         new TableSchema(
             0, "labels", entityColumn, null, "event_time", fields, timeRules, Duration.ZERO);
+    this.keyFields = keyFields;
     this.options = options;
   }
 
   public TableSchema schema() {
     return schema;
+  }
+
+  List<String> keyColumns() {
+    return Stream.concat(Stream.of(schema.entityColumn()), keyFields.stream()).toList();
   }
 
   /** Reads every row, in order, in batches of about {@code maxBytes}; returns how many. */
@@ -71,7 +84,7 @@ public final class LabelFile {
         new TableWriter(duck, "times", List.of(new Field("furrow_time", FieldType.TIMESTAMP)));
     long count = forEachRow(row -> times.add(row.eventTime()));
     times.finish();
-    new LabelColumns(duck, schema, options).copyInto("parts", files);
+    new LabelColumns(duck, schema, keyFields, options).copyInto("parts", files);
     if (duck.count("parts") != count) {
       throw FurrowException.badInput("the labels changed while they were read; try again");
     }
@@ -88,7 +101,7 @@ public final class LabelFile {
     // JSON may leave out its nulls, so there a column is absent only if no file at all names it.
     List<String> absent = new ArrayList<>(schema.fields().stream().map(Field::name).toList());
     for (InputFile file : files) {
-      try (RowFile rows = RowFile.open(file, RowReader.forLabels(schema), options)) {
+      try (RowFile rows = RowFile.open(file, RowReader.forLabels(schema, keyFields), options)) {
         if (file.format() != Format.JSON_LINES) {
           requireNoneOf(rows.absentFields(), file);
         }

@@ -32,7 +32,7 @@ public final class TrainingFile implements AutoCloseable {
     try {
       labels.copyInto(duck, "labels");
       columns = new ArrayList<>(duck.columns("labels"));
-      requireExactKeys(labels.schema().entityColumn());
+      labels.keyColumns().forEach(this::requireExactKeys);
       added.forEach(
           field -> columns.add(new Duck.Column(field.name(), TableWriter.sqlType(field.type()))));
       Output.requireDistinct(columns.stream().map(Duck.Column::name));

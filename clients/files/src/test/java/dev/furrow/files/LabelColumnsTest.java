@@ -211,7 +211,7 @@ class LabelColumnsTest {
   }
 
   private LabelFile labels() {
-    return new LabelFile(dir, "borrower_id", inputs, TimeRules.STRICT, options);
+    return new LabelFile(dir, "borrower_id", List.of(), inputs, TimeRules.STRICT, options);
   }
 
   private String column(String name) {

@@ -156,7 +156,8 @@ class ResultFileTest {
   }
 
   private static LabelFile labelsIn(Path path) {
-    return new LabelFile(path, "borrower_id", List.of(), TimeRules.STRICT, CsvOptions.DEFAULTS);
+    return new LabelFile(
+        path, "borrower_id", List.of(), List.of(), TimeRules.STRICT, CsvOptions.DEFAULTS);
   }
 
   private static byte[] piece(FieldVector column, int rows) {

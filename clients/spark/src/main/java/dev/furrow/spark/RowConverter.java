@@ -53,7 +53,7 @@ final class RowConverter {
     }
     this.frame = frame;
     identity =
-        Stream.of(table.entityColumn(), table.timeColumn(), table.idColumn())
+        Stream.concat(table.keyColumns().stream(), Stream.of(table.timeColumn(), table.idColumn()))
             .filter(Objects::nonNull)
             .map(column -> indexOf(column, names))
             .toList();

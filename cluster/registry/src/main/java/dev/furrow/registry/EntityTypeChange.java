@@ -13,13 +13,13 @@ final class EntityTypeChange {
   /** Why the target does not suit the keys that the alias's callers send, if it does not. */
   static List<String> refusals(
       Catalog catalog, Model model, String alias, int target, Level level) {
-    String taken = catalog.findEntityOf(model.version(target).spec().refs());
+    String taken = catalog.findSubjectOf(model.version(target).spec());
     if (taken == null || !level.isAtLeast(Level.V0_3)) {
       return List.of();
     }
     // A holder that reads only inputs takes any key, so its callers go on as before.
     return model.alias(alias).moves().reversed().stream()
-        .map(move -> catalog.findEntityOf(model.version(move.version()).spec().refs()))
+        .map(move -> catalog.findSubjectOf(model.version(move.version()).spec()))
         .filter(Objects::nonNull)
         .findFirst()
         .filter(sent -> !sent.equals(taken))

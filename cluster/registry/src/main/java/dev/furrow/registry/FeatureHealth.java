@@ -92,18 +92,22 @@ final class FeatureHealth {
     if (feature.view().tableId() == View.NO_TABLE) {
       return null;
     }
-    GapStanding open = catalog.findOpenGap(feature.ref(), time, time);
+    GapStanding open = catalog.findOpenGap(feature.asPinned(), time, time);
     if (open != null) {
       return view + " is not complete: " + open.describe();
     }
     Aggregate aggregate = feature.aggregate();
     Coverage coverage = coverage(feature);
     if (aggregate == null) {
-      return coverage.contains(time)
+      return coverage.contains(feature.readAt(time))
           ? null
           : view
               + " is not complete: no load or stream has fed "
-              + (coverage.ranges().isEmpty() ? "it" : "it up to now")
+              + (coverage.ranges().isEmpty()
+                  ? "it"
+                  : feature.ago() == 0
+                      ? "it up to now"
+                      : "it for " + Durations.formatMicros(feature.ago()) + " ago")
               + " (load or import its rows)";
     }
     List<TimeRange> gaps = coverage.gaps(window(feature));
@@ -111,7 +115,7 @@ final class FeatureHealth {
         ? null
         : "%s is not complete: its window has a gap in the history of %s, from %s (import that range, or wait until the window has passed it)"
             .formatted(
-                feature.ref(), catalog.table(feature.view().tableId()).name(), gaps.getLast());
+                feature.asPinned(), catalog.table(feature.view().tableId()).name(), gaps.getLast());
   }
 
   /** Why answers would be degraded. Accepted gaps are their teams' choice of that over refusals. */
@@ -135,7 +139,7 @@ final class FeatureHealth {
       return List.of();
     }
     List<String> reasons = new ArrayList<>();
-    catalog.gapsBehind(List.of(feature.ref()), time, time).stream()
+    catalog.gapsBehind(List.of(feature.asPinned()), time, time).stream()
         .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
         .forEach(gap -> reasons.add(gap.describe()));
     if (reasons.isEmpty() && unavailable(feature) == null) {
@@ -149,7 +153,8 @@ final class FeatureHealth {
   /** The event times that an aggregate needs history for. */
   private TimeRange window(Feature feature) {
     Extent extent = catalog.history(feature.view().tableId()).at(time);
-    return new TimeRange(feature.reach(extent.windowEnd(time)), extent.lastNeeded(time) + 1);
+    long at = feature.readAt(time);
+    return new TimeRange(feature.reach(extent.windowEnd(at)), extent.lastNeeded(at) + 1);
   }
 
   private @Nullable String unfed(Feature feature) {
@@ -157,7 +162,8 @@ final class FeatureHealth {
       return null;
     }
     TableHistory source = catalog.history(feature.view().tableId());
-    return source.at(time).isUnfed(feature.reach(time), time)
+    long at = feature.readAt(time);
+    return source.at(time).isUnfed(feature.reach(at), at)
         ? "%s is not current: it has taken loads but never a posted row, so nothing vouches for the time after them (in its definition, write `feed: batch` and a `max_lag` in place of `watermark`; or post its rows)"
             .formatted(source.table().name())
         : null;
@@ -210,7 +216,7 @@ final class FeatureHealth {
   /** Without a ttl, no waiting gets past the time before a history begins, so that only warns. */
   private @Nullable String lackingHistory(Feature feature) {
     if (feature.aggregate() != null) {
-      return catalog.gapsBehind(List.of(feature.ref()), time, time).stream()
+      return catalog.gapsBehind(List.of(feature.asPinned()), time, time).stream()
           .filter(gap -> gap.cause() == Gap.Cause.UNLOADED)
           .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
           .map(gap -> feature.ref().view() + " is not complete: " + gap.describe())
@@ -238,7 +244,8 @@ final class FeatureHealth {
       return null;
     }
     Extent extent = catalog.history(feature.view().tableId()).at(time);
-    TimeRange needed = new TimeRange(extent.neededFrom(feature.reach(time)), time + 1);
+    long at = feature.readAt(time);
+    TimeRange needed = new TimeRange(extent.neededFrom(feature.reach(at)), at + 1);
     String wait = stored.ttl() == null ? "" : ", or wait until its ttl has passed it";
     List<TimeRange> unknown = extent.coverage(TableHistory.NO_FIELD).gaps(needed);
     if (!unknown.isEmpty()) {

@@ -9,9 +9,12 @@ import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.catalog.views.View;
 import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +32,7 @@ final class ModelRules {
     Decision.failFor(
         ErrorCode.BAD_INPUT,
         "model " + spec.name() + " was not registered",
-        manifestProblems(decision.catalog, spec));
+        manifestProblems(decision, spec));
     ReaderRules.requireRight(
         decision,
         Restrictions.on(decision.catalog, spec.refs()),
@@ -67,26 +70,30 @@ final class ModelRules {
             : lost.gated().contains(name));
   }
 
-  private static List<String> manifestProblems(Catalog catalog, ModelSpec spec) {
+  private static List<String> manifestProblems(Decision decision, ModelSpec spec) {
+    Catalog catalog = decision.catalog;
     List<String> unknown =
         spec.refs().stream()
+            .flatMap(FeatureRef::named)
+            .distinct()
             .filter(ref -> catalog.findFeature(ref) == null)
             .map(ref -> "there is no feature " + ref + " (apply its view first)")
             .toList();
     if (!unknown.isEmpty()) {
       return unknown;
     }
-    List<String> entities =
-        spec.refs().stream()
-            .map(ref -> catalog.feature(ref).view().entity())
-            .filter(entity -> !entity.isEmpty())
-            .distinct()
-            .toList();
-    return entities.size() <= 1
+    if (!decision.since(Level.V0_4)
+        && View.areOfSeveralTypes(spec.refs().stream().map(ref -> catalog.feature(ref).view()))) {
+      return List.of("a manifest's features describe one entity type");
+    }
+    String subject = spec.subject();
+    return subject == null
+            || catalog.tables().stream()
+                .anyMatch(table -> table.schema().keyColumns().contains(subject))
         ? List.of()
         : List.of(
-            "a manifest's features describe one entity type, and these describe "
-                + String.join(" and ", entities));
+            "the subject %s is no table's entity type; these features take the keys of %s"
+                .formatted(subject, catalog.keyTypes(spec.refs())));
   }
 
   static Result override(Decision decision, Command.OverrideLag command) {

@@ -41,7 +41,7 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
       for (String name : view.definition().featureNames()) {
         FeatureRef ref = new FeatureRef(view.id(), name);
         catalog.pinned(List.of(ref)).stream()
-            .map(used -> own.computeIfAbsent(used.ref(), _ -> of(catalog, health, used, time)))
+            .map(used -> own.computeIfAbsent(used.asPinned(), _ -> of(catalog, health, used, time)))
             .flatMap(Optional::stream)
             .min(WORST_FIRST)
             .ifPresent(worst -> found.put(ref, worst));
@@ -53,7 +53,7 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
   private static Optional<Shortfall> of(
       Catalog catalog, FeatureHealth health, Feature feature, long time) {
     if (health.unavailable(feature) instanceof String reason) {
-      boolean hasGaps = !catalog.gapsBehind(List.of(feature.ref()), time, time).isEmpty();
+      boolean hasGaps = !catalog.gapsBehind(List.of(feature.asPinned()), time, time).isEmpty();
       long wholeFrom = hasGaps ? Times.NEVER : windowFilledAt(catalog, feature, time);
       return Optional.of(new Shortfall(Status.NOT_AVAILABLE, reason, wholeFrom));
     }
@@ -74,6 +74,7 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
     }
     long hop = aggregate.hop() == null ? 1 : Times.of(aggregate.hop());
     return Math.ceilDiv(coverage.ranges().getLast().from(), hop) * hop
-        + Times.of(aggregate.window());
+        + Times.of(aggregate.window())
+        + feature.ago();
   }
 }

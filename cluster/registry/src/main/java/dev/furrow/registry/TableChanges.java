@@ -295,7 +295,7 @@ final class TableChanges {
 
   private TableSchema editSchema(TableSchema before, TableSchema declared, List<String> edits) {
     String name = before.name();
-    plan.requireSame(name, "entity", before.entityColumn(), declared.entityColumn());
+    plan.requireSame(name, "entity", keyOf(before), keyOf(declared));
     plan.requireSame(name, "id", before.idColumn(), declared.idColumn());
     plan.requireSame(name, "time", before.timeColumn(), declared.timeColumn());
     List<Field> fields = new ArrayList<>(before.fields());
@@ -390,6 +390,10 @@ final class TableChanges {
     return declared;
   }
 
+  private static Object keyOf(TableSchema schema) {
+    return Objects.requireNonNullElse(schema.keyParts(), schema.entityColumn());
+  }
+
   private static TableSchema revise(
       TableSchema schema, int id, List<Field> fields, TimeRules rules, Duration maxFuture) {
     return new TableSchema(
@@ -401,6 +405,7 @@ final class TableChanges {
         fields,
         rules,
         maxFuture,
-        schema.optional());
+        schema.optional(),
+        schema.keyParts());
   }
 }

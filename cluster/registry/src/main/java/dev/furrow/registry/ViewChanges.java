@@ -16,6 +16,7 @@ import dev.furrow.catalog.views.FeatureState;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and extends the views of one apply. What a file leaves out stays as it is. */
@@ -200,15 +202,19 @@ final class ViewChanges {
     List<DerivedView.Derivation> features =
         merge(id, old.features(), declared.features(), DerivedView.Derivation::name);
 
-    List<String> entities =
-        uses.values().stream()
-            .map(ref -> feature(ref).view().entity())
-            .filter(entity -> !entity.isEmpty())
-            .distinct()
-            .toList();
-    if (entities.size() > 1) {
-      plan.invalid(id, "it uses features of several entity types: " + String.join(", ", entities));
+    if (!decision.since(Level.V0_4)
+        && View.areOfSeveralTypes(uses.values().stream().map(ref -> feature(ref).view()))) {
+      plan.invalid(id, "it uses features of several entity types");
     }
+    String entity =
+        Stream.concat(
+                Stream.ofNullable(before),
+                uses.values().stream()
+                    .map(ref -> feature(Objects.requireNonNullElse(ref.via(), ref)).view()))
+            .map(View::entity)
+            .filter(type -> !type.isEmpty())
+            .findFirst()
+            .orElse("");
     DerivedView definition = new DerivedView(id, declared.team(), uses, inputs, features);
     if (hidesTime(definition)
         && !hidesTime(old)
@@ -220,7 +226,7 @@ final class ViewChanges {
     return build(
         definition,
         View.NO_TABLE,
-        entities.isEmpty() ? "" : entities.getFirst(),
+        entity,
         before,
         index -> {
           List<FeatureRef> used =
@@ -248,7 +254,9 @@ final class ViewChanges {
     for (FeatureRef ref : uses) {
       Integer below = depths.get(ref);
       if (below == null) {
-        below = depthOver(feature(ref).state().uses());
+        below =
+            depthOver(
+                ref.named().flatMap(named -> feature(named).state().uses().stream()).toList());
         depths.put(ref, below);
       }
       depth = Math.max(depth, below + 1);

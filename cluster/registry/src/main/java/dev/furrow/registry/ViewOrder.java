@@ -58,6 +58,8 @@ final class ViewOrder {
   }
 
   static List<FeatureRef> uses(ViewDefinition view) {
-    return view instanceof DerivedView derived ? List.copyOf(derived.uses().values()) : List.of();
+    return view instanceof DerivedView derived
+        ? derived.uses().values().stream().flatMap(FeatureRef::named).toList()
+        : List.of();
   }
 }

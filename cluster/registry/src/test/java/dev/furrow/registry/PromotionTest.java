@@ -274,16 +274,14 @@ class PromotionTest {
   }
 
   @Test
-  void aManifestNamesKnownFeaturesOfOneEntityType() {
+  void aManifestNamesKnownFeaturesOfAnyEntityTypes() {
     cluster.apply(
         "views: [{name: shop, version: 1, team: t, entity: shop_id, time: at, features: {n: long}}]");
     assertThat(cluster.refused(ErrorCode.BAD_INPUT, ADMIN, registering("spend@v2:x")).message())
         .contains("no feature spend@v2:x");
-    assertThat(
-            cluster
-                .refused(ErrorCode.BAD_INPUT, ADMIN, registering(PURCHASES, "shop@v1:n"))
-                .message())
-        .contains("borrower_id and shop_id");
+    cluster.run(registering(PURCHASES, "shop@v1:n"));
+    assertThat(cluster.catalog().keyTypes(cluster.catalog().model("risk").latest().spec().refs()))
+        .containsExactly("borrower_id", "shop_id");
   }
 
   @Test

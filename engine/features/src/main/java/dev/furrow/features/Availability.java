@@ -147,7 +147,7 @@ final class Availability {
   }
 
   /** As {@link #inDoubt}, for training, which also knows of later gaps and rules. */
-  Group[] inDoubtWithHindsight(Catalog catalog, long time) {
+  Group[] inDoubtWithHindsight(Catalog catalog, long eventTime, long time) {
     for (Need need : strictest) {
       if (need.tableId() != View.NO_TABLE
           && (!catalog.cluster().follows(Level.V0_3, time)
@@ -155,7 +155,7 @@ final class Availability {
         return groups;
       }
     }
-    return inDoubt(catalog, time, time);
+    return inDoubt(catalog, eventTime, time);
   }
 
   /** The groups that serving may have been unable to answer in full: nearly always none. */

@@ -185,8 +185,21 @@ public final class Evaluator {
       long time,
       long snapshot,
       Inputs inputs) {
+    return train(plan, catalog, store, entity, time, time, snapshot, inputs);
+  }
+
+  /** The same for features that serving read at an earlier event time than its instant. */
+  public Values train(
+      Plan plan,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long eventTime,
+      long time,
+      long snapshot,
+      Inputs inputs) {
     try {
-      return readForTraining(plan, catalog, store, entity, time, snapshot, inputs);
+      return readForTraining(plan, catalog, store, entity, eventTime, time, snapshot, inputs);
     } finally {
       release(plan);
     }
@@ -197,6 +210,7 @@ public final class Evaluator {
       Catalog catalog,
       ShardStore store,
       EntityKey entity,
+      long eventTime,
       long time,
       long snapshot,
       Inputs inputs) {
@@ -204,9 +218,9 @@ public final class Evaluator {
     servedTables.clear();
     simulatedTables.clear();
     Sight served = Sight.at(time, catalog::loadStates);
-    GapEffect.Read read = new GapEffect.Read(catalog, reader, store, entity, time);
+    GapEffect.Read read = new GapEffect.Read(catalog, reader, store, entity, eventTime);
     Map<Integer, List<Availability.Group>> simulatedByField = new HashMap<>();
-    for (Availability.Group group : availability.inDoubtWithHindsight(catalog, time)) {
+    for (Availability.Group group : availability.inDoubtWithHindsight(catalog, eventTime, time)) {
       Availability.Need need = group.need();
       GapEffect effect = harm(need, read, time, table -> table.at(time), served);
       if (effect != GapEffect.NOT_AVAILABLE) {
@@ -227,8 +241,8 @@ public final class Evaluator {
     }
     Sight widest =
         allAsServed ? served : simulation(catalog, time, snapshot, TableHistory.NO_FIELD);
-    prefetch(plan, catalog, store, entity, time, widest);
-    readTables(plan, catalog, store, entity, time, served, AS_SERVED);
+    prefetch(plan, catalog, store, entity, eventTime, widest);
+    readTables(plan, catalog, store, entity, eventTime, served, AS_SERVED);
     simulatedByField.forEach(
         (field, groups) -> {
           setModes(groups, SIMULATING);
@@ -237,16 +251,20 @@ public final class Evaluator {
               catalog,
               store,
               entity,
-              time,
+              eventTime,
               simulation(catalog, time, snapshot, field),
               SIMULATING);
           setModes(groups, SIMULATED);
         });
-    if (RejectEffect.isPossible(reader, store, entity, availability, time, served)) {
+    if (RejectEffect.isPossible(reader, store, entity, availability, eventTime, served)) {
       markRejects(
-          availability, catalog, new RejectEffect(reader, store, entity, time), time, snapshot);
+          availability,
+          catalog,
+          new RejectEffect(reader, store, entity, eventTime),
+          time,
+          snapshot);
     }
-    return markIfRestored(derive(plan, time), catalog, time, snapshot);
+    return markIfRestored(derive(plan, eventTime), catalog, time, snapshot);
   }
 
   /**
@@ -334,7 +352,20 @@ public final class Evaluator {
     effort.beginRead();
     values.reset(plan);
     inputs.copyTo(values, plan.inputs(), plan.inputIndexes);
+    if (plan.hasParts()) {
+      takeGathered(plan, inputs.gathered());
+    }
     return plan.availability(catalog);
+  }
+
+  private void takeGathered(Plan plan, Gathered gathered) {
+    gathered.copyTo(values, plan.parts());
+    for (int index : plan.gatheredIndexes) {
+      if (values.status(index) == Status.NOT_AVAILABLE) {
+        modes[index] = NOT_AT_ALL;
+        allAsServed = false;
+      }
+    }
   }
 
   /**

@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.databind.JsonNode;
 
-/** A request's inputs: one row whose fields are a plan's {@link Plan#inputs()}, in that order. */
-public record Inputs(RowBatch rows, int row) {
+/**
+ * A request's inputs: one row whose first fields are a plan's {@link Plan#inputs()}, in that order.
+ *
+ * @param gathered the values of the plan's parts, which an evaluator is likewise given
+ */
+public record Inputs(RowBatch rows, int row, Gathered gathered) {
   /** Every input is null. */
   public static final Inputs NONE = new Inputs(RowBatch.EMPTY, 0);
 
@@ -29,6 +33,14 @@ public record Inputs(RowBatch rows, int row) {
   private static final String ENTITY = " entity";
 
   private static final String TIME = " time";
+
+  public Inputs(RowBatch rows, int row) {
+    this(rows, row, Gathered.NONE);
+  }
+
+  public Inputs with(Gathered values) {
+    return values.parts().isEmpty() ? this : new Inputs(rows, row, values);
+  }
 
   /**
    * Reads a JSON object by the rules for an event's fields. Each of the plan's inputs must be

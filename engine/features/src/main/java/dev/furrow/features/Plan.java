@@ -1,6 +1,8 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,17 +92,33 @@ public final class Plan {
   /** The place among the values of the time that is read, if an expression names it. */
   final int timeIndex;
 
+  /** The places of the values that its parts give. */
+  final int[] gatheredIndexes;
+
   final int[] inputIndexes;
   final Inputs.Readers inputReaders;
 
   private final int characters;
   private final List<FeatureRef> refs;
   private final List<Field> inputs;
+  private final List<String> ownKey;
+  private final List<PlanPart> parts;
+  private final List<String> otherTypes;
   private final List<Availability.Subject> subjects;
   private volatile @Nullable Availability availability;
 
-  Plan(List<FeatureRef> refs, PlanCompiler compiled) {
-    this.refs = List.copyOf(refs);
+  Plan(PlanCompiler compiled) {
+    refs = compiled.refs();
+    ownKey = compiled.ownKey();
+    parts = compiled.parts();
+    otherTypes =
+        parts.stream()
+            .filter(part -> part.link() == null)
+            .flatMap(part -> part.keyColumns().stream())
+            .filter(type -> !compiled.ownKey().contains(type))
+            .distinct()
+            .toList();
+    gatheredIndexes = parts.stream().flatMapToInt(part -> Arrays.stream(part.places())).toArray();
     lookups = compiled.lookups();
     storedTableIds = Arrays.stream(lookups).mapToInt(Lookup::tableId).toArray();
     scans = compiled.scans();
@@ -117,21 +136,88 @@ public final class Plan {
     characters = compiled.characters();
   }
 
-  /** A plan for scoring and training. Refuses unknown features, and a mix of entity types. */
+  /** A plan whose subject is the type of the first feature. Refuses unknown features. */
   public static Plan compile(Catalog catalog, List<FeatureRef> refs) {
-    return new Plan(refs, new PlanCompiler(catalog, refs, PlanCompiler.Detail.VALUES));
+    return compile(catalog, PlanCompiler.unnamed(refs), null);
+  }
+
+  public static Plan compile(Catalog catalog, ModelSpec spec) {
+    return compile(catalog, spec.features(), spec.subject());
+  }
+
+  /**
+   * @param subject null for the type of the first feature
+   */
+  public static Plan compile(
+      Catalog catalog, List<ModelSpec.Input> columns, @Nullable String subject) {
+    return compile(catalog, columns, subject, PlanCompiler.Detail.VALUES);
+  }
+
+  private static Plan compile(
+      Catalog catalog,
+      List<ModelSpec.Input> columns,
+      @Nullable String subject,
+      PlanCompiler.Detail detail) {
+    List<String> types =
+        subject != null
+            ? List.of(subject)
+            : catalog.keyTypes(columns.stream().map(ModelSpec.Input::ref).toList());
+    return new Plan(new PlanCompiler(catalog, columns, types.stream().limit(1).toList(), detail));
   }
 
   /** A plan that also finds the two times of each value. */
   public static Plan compileWithTimes(Catalog catalog, List<FeatureRef> refs) {
-    return new Plan(refs, new PlanCompiler(catalog, refs, PlanCompiler.Detail.VALUES_AND_TIMES));
+    return compile(catalog, PlanCompiler.unnamed(refs), null, PlanCompiler.Detail.VALUES_AND_TIMES);
+  }
+
+  public static Plan compileWithTimes(Catalog catalog, ModelSpec spec) {
+    return compile(catalog, spec.features(), spec.subject(), PlanCompiler.Detail.VALUES_AND_TIMES);
+  }
+
+  /** The entity type that it is evaluated for; null if it has none, and reads only inputs. */
+  public @Nullable String subject() {
+    return ownKey.isEmpty() ? null : ownKey.getFirst();
+  }
+
+  /** Whether it needs {@link Gathered} values among its {@link Inputs}. */
+  public boolean hasParts() {
+    return gatheredIndexes.length > 0;
+  }
+
+  public List<PlanPart> parts() {
+    return parts;
+  }
+
+  /** How many values its parts give. */
+  public int gatheredCount() {
+    return gatheredIndexes.length;
+  }
+
+  /** The entity types, besides the subject, whose keys a request must give. */
+  public List<String> otherTypes() {
+    return otherTypes;
+  }
+
+  /** What a label needs besides its entity and time: the inputs, and then the other types' keys. */
+  public List<Field> labelFields() {
+    return Stream.concat(
+            inputs.stream(), otherTypes.stream().map(type -> new Field(type, FieldType.STRING)))
+        .toList();
   }
 
   public List<FeatureRef> refs() {
     return refs;
   }
 
-  /** The tables that it reads. */
+  /** The stored and aggregated features that it reads for its subject. */
+  public List<FeatureRef> ownFeatures(Catalog catalog) {
+    return subjects.stream()
+        .map(Availability.Subject::ref)
+        .filter(ref -> catalog.feature(ref).view().tableId() != View.NO_TABLE)
+        .toList();
+  }
+
+  /** The tables that it reads for its subject. */
   public IntStream tableIds() {
     return IntStream.concat(Arrays.stream(sourceIds).distinct(), Arrays.stream(storedTableIds));
   }

@@ -6,6 +6,8 @@ import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.DerivedView;
 import dev.furrow.catalog.definitions.ExpressionNames;
 import dev.furrow.catalog.definitions.StoredView;
+import dev.furrow.catalog.definitions.ViewDefinition;
+import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.core.ErrorCode;
@@ -16,8 +18,10 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.aggregate.Aggregation;
+import dev.furrow.features.expr.Category;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.ExprCompiler;
+import dev.furrow.features.expr.Frame;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
@@ -42,6 +46,19 @@ final class PlanCompiler {
     VALUES_AND_TIMES
   }
 
+  /** The event time of a feature that is read with {@code ago}. */
+  private record Earlier(Expr time, long ago) implements Expr {
+    @Override
+    public FieldType type() {
+      return FieldType.TIMESTAMP;
+    }
+
+    @Override
+    public long bits(Frame frame) {
+      return time.bits(frame) - ago;
+    }
+  }
+
   private record StoredField(int index, int field) {}
 
   private record StoredDraft(long ttl, List<StoredField> fields) {}
@@ -59,33 +76,120 @@ final class PlanCompiler {
   private final Map<ScanKey, List<Division.Member>> scans = new LinkedHashMap<>();
   private final List<Plan.Derivation> derivations = new ArrayList<>();
   private final List<Availability.Subject> subjects = new ArrayList<>();
-  private String entity = "";
   private int timeIndex = Plan.NO_INDEX;
+  private final List<FeatureRef> refs;
+  private final List<String> ownKey;
+  private final PartsBuilder parts;
+  private final Map<Long, Integer> earlierTimes = new HashMap<>();
+  private final Map<FeatureRef, PlanPart.Link> links = new HashMap<>();
   private int characters;
   private int limitedCharacters;
 
-  PlanCompiler(Catalog catalog, List<FeatureRef> refs, Detail detail) {
+  /**
+   * @param ownKey the entity types that make up the key for which the plan itself is evaluated
+   */
+  PlanCompiler(Catalog catalog, List<ModelSpec.Input> columns, List<String> ownKey, Detail detail) {
+    this.ownKey = ownKey;
+    refs = columns.stream().map(ModelSpec.Input::ref).toList();
+    parts = new PartsBuilder(catalog);
     this.catalog = catalog;
     this.detail = detail;
     checkSize(refs.size());
     types = new ArrayList<>(Collections.nCopies(refs.size(), FieldType.LONG));
     for (int index = 0; index < refs.size(); index++) {
-      place(refs.get(index), index);
+      if (columns.get(index).categories() instanceof List<String> categories) {
+        placeCategory(refs.get(index), categories, index);
+      } else {
+        place(refs.get(index), index);
+      }
       asked.add(refs.get(index));
     }
   }
 
+  /** For features that all have the key of the first, be it composite. */
+  static PlanCompiler forOneKey(Catalog catalog, List<FeatureRef> refs, Detail detail) {
+    return new PlanCompiler(catalog, unnamed(refs), catalog.keyTypes(refs.subList(0, 1)), detail);
+  }
+
+  static List<ModelSpec.Input> unnamed(List<FeatureRef> refs) {
+    return refs.stream().map(ref -> new ModelSpec.Input(null, ref)).toList();
+  }
+
   private void place(FeatureRef ref, int index) {
     Feature feature = catalog.feature(ref);
-    checkEntity(feature);
+    checkLinkable(ref);
     FieldType type =
         switch (feature.view().definition()) {
+          case DerivedView view -> placeDerived(ref, feature, view, index);
+          case ViewDefinition _ when !isOwn(ref, feature) -> placeInPart(ref, index);
           case StoredView view -> placeStored(feature, view, index);
           case AggregatedView view -> placeAggregate(feature, view, index);
-          case DerivedView view -> placeDerived(feature, view, index);
         };
     types.set(index, type);
     placed.putIfAbsent(ref, index);
+  }
+
+  private boolean isOwn(FeatureRef ref, Feature feature) {
+    return ref.isPlain()
+        && catalog.table(feature.view().tableId()).schema().keyColumns().equals(ownKey);
+  }
+
+  private void checkLinkable(FeatureRef ref) {
+    if (ref.via() == null) {
+      return;
+    }
+    if (catalog.feature(ref).state().uses().stream().anyMatch(used -> used.via() != null)) {
+      throw FurrowException.badInput(
+          ref.plain() + " follows a link itself, and `via` goes only one hop");
+    }
+    List<String> keys = catalog.keyTypes(List.of(ref.plain()));
+    if (keys.size() > 1) {
+      throw FurrowException.badInput(
+          "%s takes the keys of %s, and `via` gives only one"
+              .formatted(ref.plain(), String.join(" and ", keys)));
+    }
+  }
+
+  private FieldType placeInPart(FeatureRef ref, int index) {
+    parts.add(
+        ref, ref.via() == null ? null : links.computeIfAbsent(ref.via(), this::placeLink), index);
+    return compileAlone(ref).types.getFirst();
+  }
+
+  private PlanPart.Link placeLink(FeatureRef via) {
+    PlanCompiler alone = compileAlone(via);
+    FieldType type = alone.types.getFirst();
+    if (!type.equals(FieldType.STRING) && !type.equals(FieldType.LONG)) {
+      throw FurrowException.badInput(
+          "`via` needs a key, which is a string or a long, and %s is a %s"
+              .formatted(via.plain(), type));
+    }
+    if (alone.ownKey.isEmpty() || !alone.inputs.isEmpty() || !alone.parts().isEmpty()) {
+      throw FurrowException.badInput(
+          "`via` needs a feature of one entity that uses no input, `via` or `ago`, which %s is not"
+              .formatted(via.plain()));
+    }
+    return parts.add(via, null, newIndex(type));
+  }
+
+  /** Its expressions count towards this plan's limit. */
+  private PlanCompiler compileAlone(FeatureRef ref) {
+    PlanCompiler alone = forOneKey(catalog, List.of(ref.plain()), detail);
+    limitedCharacters += alone.characters;
+    count(catalog.feature(ref), "");
+    return alone;
+  }
+
+  private void placeCategory(FeatureRef ref, List<String> categories, int index) {
+    int text = placeOf(ref);
+    if (!types.get(text).equals(FieldType.STRING)) {
+      throw FurrowException.badInput(
+          "`categories` is for a string, and %s is a %s".formatted(ref, types.get(text)));
+    }
+    Expr expr = Category.of(new Expr.Variable(text, FieldType.STRING), categories);
+    derivations.add(new Plan.Derivation(index, expr, new int[] {text}));
+    types.set(index, expr.type());
+    characters += categories.size();
   }
 
   private FieldType placeStored(Feature feature, StoredView view, int index) {
@@ -116,13 +220,13 @@ final class PlanCompiler {
     return aggregation.type();
   }
 
-  private FieldType placeDerived(Feature feature, DerivedView view, int index) {
+  private FieldType placeDerived(FeatureRef ref, Feature feature, DerivedView view, int index) {
     String text = view.features().get(feature.index()).expr();
     count(feature, text);
     // Placed first, or the compiler's recursion for each level would stand on that of the next.
     for (String name : ExprCompiler.names(text)) {
       if (view.uses().containsKey(name) || findInput(view, name).isPresent()) {
-        placeOf(view, name);
+        placeOf(ref, view, name);
       }
     }
     Set<Integer> uses = new LinkedHashSet<>();
@@ -130,7 +234,7 @@ final class PlanCompiler {
         ExprCompiler.value(
             text,
             name -> {
-              int place = placeOf(view, name);
+              int place = placeOf(ref, view, name);
               uses.add(place);
               return new Expr.Variable(place, types.get(place));
             });
@@ -140,14 +244,28 @@ final class PlanCompiler {
     return expr.type();
   }
 
-  private int placeOf(DerivedView view, String name) {
+  private int placeOf(FeatureRef derived, DerivedView view, String name) {
     FeatureRef used = view.uses().get(name);
     if (used != null) {
-      return placeOf(used);
+      return placeOf(used.within(derived));
     }
     return name.equals(ExpressionNames.EVENT_TIME) && findInput(view, name).isEmpty()
-        ? placeOfTime()
+        ? placeOfTime(derived.ago())
         : placeOfInput(view, name);
+  }
+
+  private int placeOfTime(long ago) {
+    int time = placeOfTime();
+    return ago == 0
+        ? time
+        : earlierTimes.computeIfAbsent(
+            ago,
+            _ -> {
+              int index = newIndex(FieldType.TIMESTAMP);
+              Expr earlier = new Earlier(new Expr.Variable(time, FieldType.TIMESTAMP), ago);
+              derivations.add(new Plan.Derivation(index, earlier, new int[] {time}));
+              return index;
+            });
   }
 
   private int placeOfTime() {
@@ -215,14 +333,16 @@ final class PlanCompiler {
     return characters;
   }
 
-  private void checkEntity(Feature feature) {
-    String own = feature.view().entity();
-    if (entity.isEmpty()) {
-      entity = own;
-    } else if (!own.isEmpty() && !own.equals(entity)) {
-      throw FurrowException.badInput(
-          feature.ref() + " describes a " + own + ", but the features before it a " + entity);
-    }
+  List<FeatureRef> refs() {
+    return refs;
+  }
+
+  List<String> ownKey() {
+    return ownKey;
+  }
+
+  List<PlanPart> parts() {
+    return parts.build(detail);
   }
 
   Plan.Lookup[] lookups() {

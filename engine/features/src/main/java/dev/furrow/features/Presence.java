@@ -7,22 +7,27 @@ import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Looks for any visible row of an entity, whatever its event time. */
 record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight sight) {
-  /** In any table of the plan's entity type. A plan that reads no table misses nobody. */
+  /** In any table of the plan's subject. A plan or a subject without tables misses nobody. */
   boolean inAnyTable(Plan plan, Catalog catalog) {
     int[] own =
         IntStream.concat(IntStream.of(plan.storedTableIds), IntStream.of(plan.sourceIds)).toArray();
-    if (own.length == 0 || IntStream.of(own).mapToObj(catalog::table).anyMatch(this::in)) {
+    if ((own.length == 0 && !plan.hasParts())
+        || IntStream.of(own).mapToObj(catalog::table).anyMatch(this::in)) {
       return true;
     }
-    String type = catalog.table(own[0]).schema().entityColumn();
-    return catalog.tables().stream()
-        .filter(table -> table.schema().entityColumn().equals(type))
-        .filter(table -> IntStream.of(own).noneMatch(id -> id == table.id()))
-        .anyMatch(this::in);
+    List<Table> all =
+        catalog.tables().stream()
+            .filter(table -> table.schema().entityColumn().equals(plan.subject()))
+            .toList();
+    return all.isEmpty()
+        || all.stream()
+            .filter(table -> IntStream.of(own).noneMatch(id -> id == table.id()))
+            .anyMatch(this::in);
   }
 
   private boolean in(Table table) {

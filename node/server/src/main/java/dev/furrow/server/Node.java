@@ -56,6 +56,7 @@ import dev.furrow.server.protocols.InferenceRoutes;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.serving.Evaluators;
+import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.History;
 import dev.furrow.server.serving.Reading;
 import dev.furrow.server.serving.Scoring;
@@ -174,6 +175,7 @@ final class Node implements AutoCloseable {
 
   private void addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
+    Gatherer gatherer = new Gatherer(timeline, shards, calls, workers, evaluators);
     Models models = own(new Models(transport, timeline, shards, calls, workers, metrics));
     RequestLogs logs = own(new RequestLogs(self, dataFolder, timeline, shards, metrics));
     Disclosures disclosures = new DisclosureLog(timeline, logs.disclosures());
@@ -188,14 +190,15 @@ final class Node implements AutoCloseable {
                 metrics,
                 models,
                 evaluators,
+                gatherer,
                 logs.decisions(),
                 disclosures));
-    Reading reading = serve(new Reading(timeline, calls, evaluators, disclosures));
+    Reading reading = serve(new Reading(timeline, calls, evaluators, gatherer, disclosures));
     serve(new History(timeline, calls, workers, disclosures));
-    Training training = new Training(timeline, calls, workers, evaluators);
+    Training training = new Training(timeline, calls, workers, evaluators, gatherer);
     serve(new TrainingRoutes(timeline, largeBodies, workers, training, disclosures));
     DecisionSearch decisions = new DecisionSearch(timeline, calls, workers);
-    Explainer explainer = new Explainer(timeline, calls, workers, models, evaluators);
+    Explainer explainer = new Explainer(timeline, calls, workers, models, evaluators, gatherer);
     serve(new DecisionRoutes(timeline, decisions, explainer, disclosures));
     serve(new DisclosureRoutes(timeline, calls, workers));
     serve(new FeastRoutes(timeline, workers, reading, scoring));
@@ -213,12 +216,14 @@ final class Node implements AutoCloseable {
                 workers,
                 models,
                 evaluators,
+                gatherer,
                 scoring));
     serve(new ModelRoutes(timeline, changes, largeBodies, models, rehearsals));
     serve(new AliasRoutes(timeline, calls, changes, models, rehearsals, kafka::rejectWarnings));
     serve(new ManifestRoutes(timeline));
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
-    ShadowReplay shadow = new ShadowReplay(timeline, calls, workers, models, evaluators, decisions);
+    ShadowReplay shadow =
+        new ShadowReplay(timeline, calls, workers, models, evaluators, gatherer, decisions);
     serve(new GateRoutes(timeline, changes, largeBodies, holdouts, shadow));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 

@@ -4,7 +4,6 @@ import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
-import dev.furrow.core.FeatureRef;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,11 +38,18 @@ public record GateHistory(Model model) {
   /** The version is among them. */
   public Set<Integer> twinsOf(int version) {
     ModelSpec spec = model.version(version).spec();
-    List<FeatureRef> refs = spec.refs();
+    List<ModelSpec.Input> inputs = unnamed(spec);
     return model.versions().stream()
         .filter(
-            other -> other.spec().model().equals(spec.model()) && other.spec().refs().equals(refs))
+            other ->
+                other.spec().model().equals(spec.model()) && unnamed(other.spec()).equals(inputs))
         .map(ModelVersion::version)
         .collect(Collectors.toSet());
+  }
+
+  private static List<ModelSpec.Input> unnamed(ModelSpec spec) {
+    return spec.features().stream()
+        .map(input -> new ModelSpec.Input(null, input.ref(), input.categories()))
+        .toList();
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A model as its author registers it.
  *
  * @param features the manifest, in the order of the model's inputs
+ * @param subject the entity type that a request's {@code entity} names; null for that of the first
+ *     feature
  * @param tolerateLag how far its streams may lag before it refuses to answer
  * @param unknownEntity null for the default, so that it is no part of the digest
  */
@@ -22,6 +24,7 @@ public record ModelSpec(
     String name,
     String team,
     List<Input> features,
+    @Nullable String subject,
     Duration tolerateLag,
     @Nullable UnknownEntity unknownEntity,
     Predictor model,
@@ -42,8 +45,16 @@ public record ModelSpec(
     REFUSE
   }
 
-  /** One entry of a manifest. */
-  public record Input(@Nullable String name, FeatureRef ref) {
+  /**
+   * One entry of a manifest.
+   *
+   * @param categories if given, the model gets a text's index among them, or else null
+   */
+  public record Input(@Nullable String name, FeatureRef ref, @Nullable List<String> categories) {
+    public Input(@Nullable String name, FeatureRef ref) {
+      this(name, ref, null);
+    }
+
     /** What answers and training sets call the feature. */
     public String label() {
       return name == null ? ref.toString() : name;
@@ -66,11 +77,13 @@ public record ModelSpec(
 
   /** A hash of everything that decides the model's answers. */
   public String digest() {
-    return Sha256.hex(Json.bytes(new Content(features, tolerateLag, unknownEntity, model)));
+    return Sha256.hex(
+        Json.bytes(new Content(features, subject, tolerateLag, unknownEntity, model)));
   }
 
   private record Content(
       List<Input> features,
+      @Nullable String subject,
       Duration tolerateLag,
       @Nullable UnknownEntity unknownEntity,
       Predictor model) {}

@@ -187,7 +187,7 @@ public final class DefinitionParser {
     }
     Map<String, FeatureRef> uses = new HashMap<>();
     view.entriesOf("uses")
-        .forEach((name, ref) -> uses.put(variable(name, ref), ref.as(FeatureRef::parse)));
+        .forEach((name, ref) -> uses.put(variable(name, ref), RefParser.parse(ref)));
     List<Field> inputs =
         read(
             view.entriesOf("inputs"),

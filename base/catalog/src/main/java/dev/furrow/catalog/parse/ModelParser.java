@@ -15,16 +15,22 @@ import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a model file. */
 public final class ModelParser {
   private static final int MAX_TAGS = 100;
+
+  /** Of all of a manifest's features together. */
+  private static final int MAX_CATEGORIES = 10_000;
 
   private ModelParser() {}
 
@@ -52,6 +58,7 @@ public final class ModelParser {
                 "name",
                 "team",
                 "features",
+                "subject",
                 "tolerate_lag",
                 "unknown_entity",
                 "model",
@@ -63,6 +70,7 @@ public final class ModelParser {
         model.required("name").name(),
         model.required("team").name(),
         manifest,
+        model.orNull("subject", TableParser::column),
         model.optional("tolerate_lag").map(ModelParser::tolerance).orElse(ModelSpec.STRICT_LAG),
         model
             // Refusing is off by default, since a first application is a legitimate unknown key.
@@ -92,17 +100,39 @@ public final class ModelParser {
     }
     Map<String, ModelSpec.Input> inputs = new LinkedHashMap<>();
     for (Element item : features.items()) {
+      FeatureRef ref = RefParser.parse(item, "name", "categories");
       ModelSpec.Input input =
           item.isText()
-              ? new ModelSpec.Input(null, item.as(FeatureRef::parse))
+              ? new ModelSpec.Input(null, ref)
               : new ModelSpec.Input(
-                  item.allowing("name", "ref").orNull("name", Element::name),
-                  item.required("ref").as(FeatureRef::parse));
+                  item.orNull("name", Element::name),
+                  ref,
+                  item.orNull("categories", ModelParser::categories));
       if (inputs.put(input.label(), input) != null) {
         throw item.error(input.label() + " appears twice");
       }
     }
+    if (inputs.values().stream()
+            .flatMap(input -> Stream.ofNullable(input.categories()))
+            .mapToLong(List::size)
+            .sum()
+        > MAX_CATEGORIES) {
+      throw features.error("a manifest has at most " + MAX_CATEGORIES + " categories in all");
+    }
     return List.copyOf(inputs.values());
+  }
+
+  private static List<String> categories(Element listed) {
+    Set<String> categories = new LinkedHashSet<>();
+    for (Element item : listed.items()) {
+      if (!categories.add(text(item))) {
+        throw item.error("'" + text(item) + "' appears twice");
+      }
+    }
+    if (categories.isEmpty()) {
+      throw listed.error("name at least one category");
+    }
+    return List.copyOf(categories);
   }
 
   private static Predictor predictor(

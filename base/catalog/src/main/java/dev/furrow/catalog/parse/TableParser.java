@@ -4,6 +4,7 @@ import dev.furrow.catalog.definitions.KafkaProperties;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.definitions.Watermark;
+import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
@@ -46,9 +47,11 @@ final class TableParser {
   /** The schema's id is 0, since only the registry gives one. */
   static TableSchema schema(
       Element table, String name, @Nullable String idColumn, Map<String, Element> declaredFields) {
-    String entity = column(table.required("entity"));
+    List<String> key = key(table.required("entity"));
     String time = column(table.required("time"));
-    if (entity.equals(time) || entity.equals(idColumn) || time.equals(idColumn)) {
+    if (key.contains(time)
+        || key.stream().anyMatch(part -> part.equals(idColumn))
+        || time.equals(idColumn)) {
       throw table.error("entity, id and time must be different columns");
     }
     if (declaredFields.size() > DefinitionParser.MAX_COLUMNS) {
@@ -60,7 +63,7 @@ final class TableParser {
           if (field.isBlank() || field.length() > MAX_COLUMN_NAME) {
             throw type.error("a field's name has 1 to " + MAX_COLUMN_NAME + " characters");
           }
-          if (field.equals(entity)
+          if (key.contains(field)
               || field.equals(time)
               || field.equals(idColumn)
               || RESERVED_COLUMNS.contains(field)) {
@@ -81,13 +84,26 @@ final class TableParser {
     return new TableSchema(
         0,
         name,
-        entity,
+        CompositeKey.typeOf(key),
         idColumn,
         time,
         fields,
         new TimeRules(zone, unit, format),
         maxFuture,
-        table.orNull("optional", TableParser::optional));
+        table.orNull("optional", TableParser::optional),
+        key.size() > 1 ? key : null);
+  }
+
+  private static List<String> key(Element entity) {
+    List<String> columns =
+        (entity.isList() ? entity.items() : List.of(entity))
+            .stream().map(TableParser::column).toList();
+    if (columns.isEmpty()
+        || columns.size() > CompositeKey.MAX_PARTS
+        || Set.copyOf(columns).size() < columns.size()) {
+      throw entity.error("a key has 1 to " + CompositeKey.MAX_PARTS + " different columns");
+    }
+    return columns;
   }
 
   private static List<String> optional(Element fields) {
@@ -106,8 +122,15 @@ final class TableParser {
                 () ->
                     table.error(
                         "'watermark' is required: event_time for a busy stream, caught_up for a quiet one, or {producers: [...]}; or write `feed: batch` if only loads feed it"));
+    KafkaSettings kafka = table.orNull("kafka", TableParser::kafka);
+    if (kafka != null && kafka.keyedByEntity() && key(table.required("entity")).size() > 1) {
+      throw table
+          .required("kafka")
+          .required("keyed_by_entity")
+          .error("not for a composite key, which is no record's key; remove it");
+    }
     return new StreamSettings(
-            table.orNull("kafka", TableParser::kafka),
+            kafka,
             table.optional("complete_from").map(Element::time).orElse(Times.NEVER),
             watermark(watermark))
         .withFixedEntity(table.orNull("fixed_entity", Element::flag));
@@ -139,6 +162,7 @@ final class TableParser {
         "schema_registry",
         "start_from",
         "keyed_by_entity",
+        "skip_without_key",
         "max_lateness",
         "renamed",
         "optional",
@@ -187,6 +211,9 @@ final class TableParser {
         // holds up only its own entities; that gain was not measured. Turn it on if each entity
         // keeps to one partition. See journal/bugs/019-added-partitions-hid-lag.md.
         kafka.optional("keyed_by_entity").map(Element::flag).orElse(false),
+        // Off by default: a record that has lost its key would go unnoticed, where a reject is
+        // counted. Turn it on if some records rightly have none. See journal/entities.md.
+        kafka.optional("skip_without_key").map(Element::flag).orElse(false),
         kafka.orNull("max_lateness", Element::positiveDuration),
         renamed,
         optional,

@@ -11,8 +11,23 @@ import org.jspecify.annotations.Nullable;
  * One feature version.
  *
  * @param index its place among the view's features, which for a stored view is its field
+ * @param ago how many microseconds before a request's event time it is read, by what pins it
  */
-public record Feature(FeatureRef ref, View view, int index) {
+public record Feature(FeatureRef ref, View view, int index, long ago) {
+  public Feature(FeatureRef ref, View view, int index) {
+    this(ref, view, index, 0);
+  }
+
+  /** The event time at which it is read for a request at {@code time}. */
+  public long readAt(long time) {
+    return time - ago;
+  }
+
+  /** Its name, with its {@code ago}. */
+  public FeatureRef asPinned() {
+    return ref.earlier(ago);
+  }
+
   public FeatureState state() {
     return view.states().get(index);
   }
@@ -24,7 +39,10 @@ public record Feature(FeatureRef ref, View view, int index) {
         : null;
   }
 
-  /** The earliest event time of a row that its value at {@code time} can come from. */
+  /**
+   * The earliest event time of a row that its value at {@code time} can come from. For a request's
+   * time, give it {@link #readAt}.
+   */
   public long reach(long time) {
     if (view.definition() instanceof StoredView stored) {
       return stored.ttl() == null ? Times.BEGINNING : time - Times.of(stored.ttl());

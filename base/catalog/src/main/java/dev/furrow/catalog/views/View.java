@@ -6,12 +6,14 @@ import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One version of a view, and what has happened to it.
  *
  * @param tableId the source's table, or a stored view's own; {@link #NO_TABLE} if derived
- * @param entity the entity type; empty for a derived view that reads only inputs
+ * @param entity the entity type; for a derived view that of its first use, or empty if it reads
+ *     only inputs
  * @param states one for each feature, in the definition's order
  * @param pauses the times it was stopped, oldest first
  */
@@ -29,6 +31,10 @@ public record View(
   public View {
     states = List.copyOf(states);
     pauses = List.copyOf(pauses);
+  }
+
+  public static boolean areOfSeveralTypes(Stream<View> views) {
+    return views.map(View::entity).filter(type -> !type.isEmpty()).distinct().count() > 1;
   }
 
   public ViewId id() {

@@ -139,7 +139,11 @@ abstract class Converter {
     private static final Pattern WHOLE_DOUBLE = Pattern.compile("[1-9]\\d+\\.0");
 
     Key(Row.Text target, int maxBytes) {
-      super(target, maxBytes, new boolean[1], 0);
+      this(target, maxBytes, new boolean[1], 0);
+    }
+
+    Key(Row.Text target, int maxBytes, boolean[] present, int field) {
+      super(target, maxBytes, present, field);
     }
 
     @Override

@@ -52,6 +52,8 @@ public final class RowReader {
   private final Scope scope;
   private final TimeReader times;
   private final Row row;
+  private final KeyReader key;
+  private boolean mayLackKey;
   private final Map<String, Cell> cells = new LinkedHashMap<>();
 
   /** By name or alias, the position of each field that is read. */
@@ -93,15 +95,22 @@ public final class RowReader {
   }
 
   public RowReader(TableSchema schema, Scope scope) {
+    this(schema, scope, List.of());
+  }
+
+  private RowReader(TableSchema schema, Scope scope, List<String> keyFields) {
     this.schema = schema;
     this.scope = scope;
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
+    key = new KeyReader(schema.keyColumns(), row);
     mayHaveTooMuchText =
         Collections.frequency(schema.types(), FieldType.STRING)
             > MAX_ROW_TEXT_BYTES / MAX_TEXT_BYTES;
     if (scope != Scope.FLAGS) {
-      add(schema.entityColumn(), new Converter.Key(row.entity, EntityKey.MAX_BYTES));
+      for (int part = 0; part < schema.keyColumns().size(); part++) {
+        add(schema.keyColumns().get(part), key.converter(part));
+      }
       if (schema.idColumn() != null && takesId()) {
         add(schema.idColumn(), new Converter.Key(row.textId, RowBatch.MAX_ID_BYTES));
       }
@@ -112,7 +121,12 @@ public final class RowReader {
     boolean takesFields = scope == Scope.ALL || scope == Scope.UNFLAGGED;
     for (int index = 0; takesFields && index < schema.fields().size(); index++) {
       Field field = schema.fields().get(index);
-      add(field.name(), converter(field, index));
+      boolean isKey = keyFields.contains(field.name()) && field.type().equals(FieldType.STRING);
+      add(
+          field.name(),
+          isKey
+              ? new Converter.Key(row.texts[index], EntityKey.MAX_BYTES, row.present, index)
+              : converter(field, index));
       fieldsByName.put(field.name(), index);
     }
     if (scope != Scope.UNFLAGGED && scope != Scope.ENTITY) {
@@ -156,8 +170,11 @@ public final class RowReader {
     row.provenance = schema.hasIds() ? Provenance.POSTED : null;
   }
 
-  public static RowReader forLabels(TableSchema schema) {
-    return new RowReader(schema, Scope.UNFLAGGED);
+  /**
+   * @param keyFields those that hold the keys of other entity types, and so follow a key's rules
+   */
+  public static RowReader forLabels(TableSchema schema, List<String> keyFields) {
+    return new RowReader(schema, Scope.UNFLAGGED, keyFields);
   }
 
   /** A reader that also takes {@link #AVAILABLE_AT}. */
@@ -207,13 +224,32 @@ public final class RowReader {
 
   /** The columns that every row needs. */
   public List<String> requiredColumns() {
-    return Stream.of(schema.entityColumn(), schema.idColumn(), schema.timeColumn())
+    return Stream.concat(
+            schema.keyColumns().stream(), Stream.of(schema.idColumn(), schema.timeColumn()))
         .flatMap(Stream::ofNullable)
         .distinct()
         .toList();
   }
 
+  /**
+   * From now on, {@link #finish} also gives a row that {@link #lacksKey}, which can't be stored.
+   */
+  public void allowRowsWithoutKey() {
+    mayLackKey = true;
+  }
+
+  /** Whether the finished row's key, or a part of it, was null or absent. */
+  public boolean lacksKey() {
+    return mayLackKey && key.lacksAPart();
+  }
+
+  /** Whether the finished row's key may be Debezium's placeholder. */
+  public boolean hasZeroKey() {
+    return key.hasZero();
+  }
+
   public void begin() {
+    key.begin();
     row.clear().time(Times.NEVER);
     deletedUpstream = false;
     hasUpstreamFlag = false;
@@ -255,10 +291,9 @@ public final class RowReader {
     if (scope == Scope.FLAGS) {
       return row;
     }
-    Row.Text entity = row.entity;
-    require(entity.length > 0, schema.entityColumn());
-    entity.length = EntityKey.canonicalLength(entity.bytes, entity.offset, entity.length);
-    row.entityHash = EntityKey.hash(entity.bytes, entity.offset, entity.length);
+    if (!lacksKey()) {
+      key.finish();
+    }
     if (schema.idColumn() != null && takesId()) {
       require(row.textId.length > 0, schema.idColumn());
       row.canonicalizeId();
@@ -290,7 +325,7 @@ public final class RowReader {
     if (Math.abs(row.eventTime) < Times.DAY) {
       throw RowChecks.inField(schema.timeColumn(), PLACEHOLDER);
     }
-    if (row.entity.length == 1 && row.entity.bytes[row.entity.offset] == '0') {
+    if (key.hasZero()) {
       int[] given = IntStream.range(0, row.present.length).filter(i -> row.present[i]).toArray();
       if (given.length > 0 && IntStream.of(given).allMatch(this::isBlank)) {
         throw placeholderEntity();
@@ -330,8 +365,12 @@ public final class RowReader {
 
   private static void require(boolean given, String column) {
     if (!given) {
-      throw RowChecks.inField(column, "is required, but is missing or empty");
+      throw missing(column);
     }
+  }
+
+  static FurrowException missing(String column) {
+    return RowChecks.inField(column, "is required, but is missing or empty");
   }
 
   private void add(String column, Converter converter) {

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * The columns of a source, or of one version of a stored view, and how to read them from a writer.
  *
  * @param name a source's name, or {@code view@vN}
+ * @param entityColumn also the name of the entity type; of a composite key, only that
  * @param idColumn null for a stored view, whose rows have no id
  * @param fields only ever appended to, so an index is stable and older rows are null in newer ones
  * @param maxFuture how far ahead of the cluster's time an event may be
  * @param optional the fields that rows may leave out, or {@link #EVERY_FIELD}; null if undeclared
+ * @param keyParts the columns of a composite key; else null
  */
 public record TableSchema(
     int id,
@@ -24,7 +26,8 @@ public record TableSchema(
     List<Field> fields,
     TimeRules timeRules,
     Duration maxFuture,
-    @Nullable List<String> optional) {
+    @Nullable List<String> optional,
+    @Nullable List<String> keyParts) {
   public static final String EVERY_FIELD = "*";
   public static final Duration DEFAULT_MAX_FUTURE = Duration.ofHours(1);
 
@@ -53,7 +56,7 @@ public record TableSchema(
       List<Field> fields,
       TimeRules timeRules,
       Duration maxFuture) {
-    this(id, name, entityColumn, idColumn, timeColumn, fields, timeRules, maxFuture, null);
+    this(id, name, entityColumn, idColumn, timeColumn, fields, timeRules, maxFuture, null, null);
   }
 
   /** A source with the usual column names and the default rules. */
@@ -80,12 +83,26 @@ public record TableSchema(
    */
   public TableSchema withTime(String column, TimeRules rules) {
     return new TableSchema(
-        id, name, entityColumn, idColumn, column, fields, rules, maxFuture, optional);
+        id, name, entityColumn, idColumn, column, fields, rules, maxFuture, optional, keyParts);
   }
 
   public TableSchema withOptional(@Nullable List<String> names) {
     return new TableSchema(
-        id, name, entityColumn, idColumn, timeColumn, fields, timeRules, maxFuture, names);
+        id,
+        name,
+        entityColumn,
+        idColumn,
+        timeColumn,
+        fields,
+        timeRules,
+        maxFuture,
+        names,
+        keyParts);
+  }
+
+  /** The entity types whose keys make up that of a row, which are also their columns' names. */
+  public List<String> keyColumns() {
+    return keyParts != null ? keyParts : List.of(entityColumn);
   }
 
   public boolean hasIds() {

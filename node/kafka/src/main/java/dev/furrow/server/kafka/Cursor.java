@@ -247,6 +247,13 @@ final class Cursor implements AutoCloseable {
       deletedKeys[record.partition()] = null;
       Row row = context.decoder().row(value, now);
       deletedKeys[record.partition()] = context.decoder().saidDeleted() ? record.key() : null;
+      if (context.decoder().isSkipped()) {
+        // It still shows how far its producer has got.
+        if (row.eventTime() != Times.NEVER) {
+          clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
+        }
+        return null;
+      }
       if (context.assignment().kafka().keyedByEntity()) {
         checkKeying(row, record);
       }

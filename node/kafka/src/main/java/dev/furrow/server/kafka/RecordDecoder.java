@@ -53,6 +53,7 @@ final class RecordDecoder implements AutoCloseable {
   private final RecordFormat whole;
   private final RecordFormat identity;
   private final RecordFormat flags;
+  private final RecordFormat keyAlone;
   private final RejectTracer tracer;
 
   /** The one that gave the last row. */
@@ -78,6 +79,10 @@ final class RecordDecoder implements AutoCloseable {
     whole = new RecordFormat(assignment, RowReader.Scope.ALL, registry);
     identity = new RecordFormat(assignment, RowReader.Scope.IDENTITY, registry);
     flags = new RecordFormat(assignment, RowReader.Scope.FLAGS, registry);
+    keyAlone = new RecordFormat(assignment, RowReader.Scope.ENTITY, registry);
+    if (kafka.skipWithoutKey()) {
+      List.of(whole, identity, keyAlone).forEach(format -> format.reader().allowRowsWithoutKey());
+    }
     tracer = new RejectTracer(assignment, scope -> new RecordFormat(assignment, scope, registry));
     last = whole;
   }
@@ -130,7 +135,7 @@ final class RecordDecoder implements AutoCloseable {
     return beat.has(HEARTBEAT) && beat.size() == (beat.has("producer") ? 2 : 1) ? beat : null;
   }
 
-  /** The row is valid until the next call. */
+  /** The row is valid until the next call. It must not be stored if it {@link #isSkipped}. */
   Row row(@Nullable ByteBuffer value, long now) {
     if (value == null || !value.hasRemaining()) {
       throw unclearTombstone();
@@ -148,12 +153,13 @@ final class RecordDecoder implements AutoCloseable {
       return row;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {
+
         throw e;
       }
       if (!marksDeletion(value)) {
         // This reason goes before any other, since it marks more.
         requireFixedEntity(flags.reader());
-        throw e;
+        return skippedDespite(e, value);
       }
       if (e.getMessage().endsWith(RowReader.PLACEHOLDER)) {
         throw FurrowException.badInput(Reject.DELETION + e.getMessage());
@@ -173,6 +179,23 @@ final class RecordDecoder implements AutoCloseable {
     if (reader.isUpdate() && !assignment.table().hasFixedEntity()) {
       throw FurrowException.badInput(RowReader.MAY_MOVE);
     }
+  }
+
+  /** Nothing is wrong with a record that is no row of this table. */
+  private Row skippedDespite(FurrowException fault, ByteBuffer value) {
+    if (assignment.kafka().skipWithoutKey()) {
+      last = keyAlone;
+      Row row = keyAlone.read(value);
+      if (isSkipped()) {
+        return row;
+      }
+    }
+    throw fault;
+  }
+
+  /** Whether the last row had no key, under {@code skip_without_key}. Its time may be NEVER. */
+  boolean isSkipped() {
+    return last.reader().lacksKey();
   }
 
   private boolean marksDeletion(ByteBuffer value) {

@@ -104,6 +104,9 @@ final class RejectReplay {
     }
     try {
       Row row = decoder.row(value, timeline.now());
+      if (decoder.isSkipped()) {
+        return Fate.STORED; // There is nothing of it to store.
+      }
       fields.check(row, reject.time());
       if (Provenances.isNeeded(table, row)) {
         Provenances.give(

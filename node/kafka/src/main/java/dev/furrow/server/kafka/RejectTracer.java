@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what it can of a rejected record, to say which values it may touch. Not thread-safe. */
 final class RejectTracer {
-  /** What Debezium puts in a deleted row's numeric column if the database did not log it. */
-  private static final EntityKey PLACEHOLDER = EntityKey.of(0);
 
   private final Assignment assignment;
   private final Table table;
@@ -50,7 +48,7 @@ final class RejectTracer {
     EntityKey entity = named.entityKey();
     RowReader flags = format(Scope.FLAGS).reader();
     boolean isDeletion = read(Scope.FLAGS, value) == null || flags.isDeletion();
-    if ((flags.isDeletedUpstream() && entity.equals(PLACEHOLDER))
+    if ((flags.isDeletedUpstream() && format(Scope.ENTITY).reader().hasZeroKey())
         || (flags.isUpdate() && !table.hasFixedEntity())) {
       return null;
     }

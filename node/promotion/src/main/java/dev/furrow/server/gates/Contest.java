@@ -8,7 +8,6 @@ import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.ModelVersion;
-import dev.furrow.core.Field;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
 import java.util.ArrayList;
@@ -63,18 +62,27 @@ record Contest(
   static TableSchema holdoutSchema(List<Contest> contests) {
     Contest any = contests.getFirst();
     return Holdout.schema(
-        any.catalog.entityOf(any.candidate.spec().refs()),
-        contests.stream().flatMap(contest -> contest.inputs().stream()).toList(),
+        any.catalog.subjectOf(any.candidate.spec()),
+        contests.stream().flatMap(contest -> contest.holdoutPlans().stream()).toList(),
         contests.stream().flatMap(contest -> contest.gate.definition().checks().stream()).toList());
   }
 
-  private List<Field> inputs() {
-    List<Field> inputs = new ArrayList<>(Plan.compile(catalog, candidate.spec().refs()).inputs());
+  /** The holdout's columns with the keys of other entity types than the subject. */
+  static List<String> holdoutKeys(List<Contest> contests) {
+    return contests.stream()
+        .flatMap(contest -> contest.holdoutPlans().stream())
+        .flatMap(plan -> plan.otherTypes().stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<Plan> holdoutPlans() {
+    List<Plan> plans = new ArrayList<>(List.of(Plan.compile(catalog, candidate.spec())));
     if (champion != null
         && checks().stream()
             .anyMatch(check -> check instanceof Check.Quality && check.comparesWithChampion())) {
-      inputs.addAll(Plan.compile(catalog, champion.spec().refs()).inputs());
+      plans.add(Plan.compile(catalog, champion.spec()));
     }
-    return inputs;
+    return plans;
   }
 }

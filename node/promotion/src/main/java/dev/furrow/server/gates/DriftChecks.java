@@ -108,7 +108,7 @@ final class DriftChecks {
   /** The text features, by their places among all. */
   private static Map<Integer, TextDrift> texts(
       Contest contest, Observations trained, Observations live) {
-    Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec().refs());
+    Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec());
     Map<Integer, TextDrift> texts = new TreeMap<>();
     int features = names(contest).size();
     for (int i = 0; i < features; i++) {

@@ -45,7 +45,7 @@ public final class GateRoutes implements RouteGroup {
   /** A holdout is JSON rows, or a {@link RowBatch} with the fields of {@link Columns}. */
   private record Order(@Nullable JsonNode holdout, byte @Nullable [] encodedHoldout) {}
 
-  private record Columns(String entityColumn, List<Field> fields) {}
+  private record Columns(String entityColumn, List<String> entities, List<Field> fields) {}
 
   /**
    * @param passed whether every check of this run did, and counts
@@ -93,8 +93,9 @@ public final class GateRoutes implements RouteGroup {
   }
 
   private Columns columns(Request request) {
-    TableSchema schema = Contest.holdoutSchema(contests(request));
-    return new Columns(schema.entityColumn(), schema.fields());
+    List<Contest> contests = contests(request);
+    TableSchema schema = Contest.holdoutSchema(contests);
+    return new Columns(schema.entityColumn(), Contest.holdoutKeys(contests), schema.fields());
   }
 
   private Run run(Request request) throws InterruptedException {
@@ -106,7 +107,8 @@ public final class GateRoutes implements RouteGroup {
     List<Contest> contests = contests(request);
     Contest contest = contests.getFirst();
     TableSchema schema = Contest.holdoutSchema(contests);
-    RowBatch rows = rows(largeBodies.parse(request, Order.class), schema);
+    RowBatch rows =
+        rows(largeBodies.parse(request, Order.class), schema, Contest.holdoutKeys(contests));
     Command command = command(contests, one -> findings(one, schema, rows, request.ticket()));
     // No idempotency key: a retry measures again, and latencies never repeat.
     Result.Recorded recorded =
@@ -213,10 +215,10 @@ public final class GateRoutes implements RouteGroup {
         policies);
   }
 
-  private static @Nullable RowBatch rows(Order order, TableSchema schema) {
+  private static @Nullable RowBatch rows(Order order, TableSchema schema, List<String> keys) {
     if (order.encodedHoldout() == null && (order.holdout() == null || order.holdout().isNull())) {
       return null;
     }
-    return Labels.read(schema, order.holdout(), order.encodedHoldout());
+    return Labels.read(schema, keys, order.holdout(), order.encodedHoldout());
   }
 }

@@ -13,6 +13,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.features.Plan;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The labelled rows that come with a gate run. */
@@ -89,8 +91,9 @@ final class Holdout {
     return Sha256.hex(out.toArray()).substring(0, HoldoutRule.DIGEST_LENGTH);
   }
 
-  /** The columns that these checks read: the models' inputs, the label, and the groups. */
-  static TableSchema schema(String entityColumn, List<Field> inputs, List<Check> checks) {
+  /** The columns that these checks read: the models' inputs and keys, the label, and the groups. */
+  static TableSchema schema(String entityColumn, List<Plan> plans, List<Check> checks) {
+    List<Field> inputs = plans.stream().flatMap(plan -> plan.inputs().stream()).toList();
     Map<String, Field> fields = new LinkedHashMap<>();
     inputs.forEach(input -> fields.putIfAbsent(input.name(), input));
     boolean regression =
@@ -113,7 +116,14 @@ final class Holdout {
         fields.putIfAbsent(impact.column(), new Field(impact.column(), FieldType.STRING));
       }
     }
-    return TableSchema.view(0, "holdout", entityColumn, List.copyOf(fields.values()));
+    // One column may be read twice: as a key, and as an input of another type.
+    Stream<Field> keys =
+        plans.stream().flatMap(plan -> plan.labelFields().stream().skip(plan.inputs().size()));
+    return TableSchema.view(
+        0,
+        "holdout",
+        entityColumn,
+        Stream.concat(fields.values().stream(), keys).distinct().toList());
   }
 
   int size() {

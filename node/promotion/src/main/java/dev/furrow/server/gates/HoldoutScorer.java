@@ -54,11 +54,11 @@ public final class HoldoutScorer {
     int stale = 0;
     int degraded = 0;
     BitSet unknown = new BitSet();
-    for (int from = 0; from < holdout.size(); from += Training.maxRows(recipe)) {
+    for (int from = 0; from < holdout.size(); from += training.maxRows(recipe)) {
       ticket.check();
       LoadedModel model = Unmeasurable.ifRefused(() -> Futures.await(models.get(version)));
-      int to = Math.min(holdout.size(), from + Training.maxRows(recipe));
-      RowBatch labels = holdout.piece(model.plan().inputs(), from, to);
+      int to = Math.min(holdout.size(), from + training.maxRows(recipe));
+      RowBatch labels = holdout.piece(model.plan().labelFields(), from, to);
       TrainingRows rows =
           Unmeasurable.ifRefused(() -> training.evaluateFindingUnknown(recipe, labels));
       System.arraycopy(scores(version, rows, ticket), 0, scores, from, rows.size());

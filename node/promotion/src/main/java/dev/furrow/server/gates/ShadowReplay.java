@@ -29,6 +29,8 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
+import dev.furrow.server.serving.Gatherer;
+import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.Refusals;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
@@ -53,6 +55,7 @@ public final class ShadowReplay {
 
   private static final int MAX_REQUESTS = 100_000;
   private static final int REQUESTS_PER_CALL = 500;
+  private static final int GATHERED_AT_ONCE = 10_000;
   private static final long SLICE_NANOS = Duration.ofMillis(250).toNanos();
 
   /**
@@ -68,6 +71,14 @@ public final class ShadowReplay {
       boolean known,
       long nanos,
       @Nullable String error) {
+    /** The cluster's trouble is not the model's, and is thrown on. */
+    static Trial failed(FurrowException failure) {
+      if (failure.code().retryable()) {
+        throw failure;
+      }
+      return new Trial(null, Double.NaN, false, 0, Refusals.withoutValues(failure));
+    }
+
     static String commonestError(List<Trial> trials) {
       Map<String, Long> counts =
           trials.stream()
@@ -87,6 +98,7 @@ public final class ShadowReplay {
       long time,
       @Nullable JsonNode inputs,
       @Nullable Map<String, FloatType> floatTypes,
+      Others others,
       int index) {}
 
   private record Order(String model, int version, long snapshot, List<Asked> requests) {}
@@ -94,6 +106,7 @@ public final class ShadowReplay {
   private final Timeline timeline;
   private final DecisionSearch log;
   private final Evaluators evaluators;
+  private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> inShard;
 
   public ShadowReplay(
@@ -102,7 +115,9 @@ public final class ShadowReplay {
       Workers workers,
       Models models,
       Evaluators evaluators,
+      Gatherer gatherer,
       DecisionSearch log) {
+    this.gatherer = gatherer;
     this.timeline = timeline;
     this.log = log;
     this.evaluators = evaluators;
@@ -151,16 +166,54 @@ public final class ShadowReplay {
   /** One trial for each request, in order. */
   List<Trial> replay(ModelVersion version, List<Decision> requests, long snapshot, Ticket ticket) {
     Trial[] trials = new Trial[requests.size()];
+    Plan plan = Plan.compile(timeline.catalog(), version.spec());
+    List<Integer> sound = new ArrayList<>();
+    for (int i = 0; i < trials.length; i++) {
+      try {
+        askOf(requests.get(i)).requireKeys(plan);
+        sound.add(i);
+      } catch (FurrowException e) {
+        trials[i] = Trial.failed(e);
+      }
+    }
+    int most = Math.min(GATHERED_AT_ONCE, Gatherer.maxRows(plan));
+    for (int from = 0; from < sound.size(); from += most) {
+      List<Integer> some = sound.subList(from, Math.min(sound.size(), from + most));
+      replay(version, gather(plan, requests, some, snapshot, ticket), snapshot, ticket, trials);
+    }
+    return List.of(trials);
+  }
+
+  private static Gatherer.Ask askOf(Decision request) {
+    return new Gatherer.Ask(request.entity(), request.entities(), request.asOf(), request.asOf());
+  }
+
+  /** Like the rest of a trial, the parts are read twice, and the faster counts. */
+  private List<Asked> gather(
+      Plan plan, List<Decision> requests, List<Integer> some, long snapshot, Ticket ticket) {
+    List<Gatherer.Ask> asks = some.stream().map(requests::get).map(ShadowReplay::askOf).toList();
+    List<Others> first = gatherer.forTraining(plan, asks, snapshot, ticket);
+    List<Others> second = gatherer.forTraining(plan, asks, snapshot, ticket);
+    List<Asked> gathered = new ArrayList<>();
+    for (int i = 0; i < some.size(); i++) {
+      Decision request = requests.get(some.get(i));
+      Others faster = (first.get(i).nanos() <= second.get(i).nanos() ? first : second).get(i);
+      gathered.add(
+          new Asked(
+              request.entity(),
+              request.asOf(),
+              request.inputs(),
+              request.floatTypes(),
+              faster,
+              some.get(i)));
+    }
+    return gathered;
+  }
+
+  private void replay(
+      ModelVersion version, List<Asked> requests, long snapshot, Ticket ticket, Trial[] trials) {
     Map<Integer, List<Asked>> byShard =
-        IntStream.range(0, trials.length)
-            .mapToObj(
-                i ->
-                    new Asked(
-                        requests.get(i).entity(),
-                        requests.get(i).asOf(),
-                        requests.get(i).inputs(),
-                        requests.get(i).floatTypes(),
-                        i))
+        requests.stream()
             .collect(Collectors.groupingBy(asked -> asked.entity().shard(timeline.shardCount())));
     // One call at a time, so that the replay does not slow itself and then blame the model.
     byShard.forEach(
@@ -175,8 +228,6 @@ public final class ShadowReplay {
             }
           }
         });
-
-    return List.of(trials);
   }
 
   /**
@@ -214,7 +265,8 @@ public final class ShadowReplay {
               asked.entity(),
               asked.time(),
               order.snapshot(),
-              Inputs.parse(plan, asked.inputs(), asked.floatTypes(), /* isReplay= */ false));
+              Inputs.parse(plan, asked.inputs(), asked.floatTypes(), /* isReplay= */ false)
+                  .with(asked.others().values()));
       if (values.firstNotAvailable() >= 0) {
         throw FurrowException.refused(
             plan.refs().get(values.firstNotAvailable()) + " is not available");
@@ -225,7 +277,7 @@ public final class ShadowReplay {
             "no table had a row of the entity, and this version has `unknown_entity: refuse`");
       }
       double score = model.scorer() == null ? Double.NaN : model.scorer().score(values);
-      long nanos = System.nanoTime() - start;
+      long nanos = System.nanoTime() - start + asked.others().nanos();
       boolean known = evaluator.knows(plan, catalog, store, asked.entity(), order.snapshot());
       return new Trial(
           asked.index() < Observations.SAMPLE_ROWS ? numbers(values) : null,
@@ -234,10 +286,7 @@ public final class ShadowReplay {
           nanos,
           null);
     } catch (FurrowException e) {
-      if (e.code().retryable()) {
-        throw e; // The cluster's trouble is not the model's.
-      }
-      return new Trial(null, Double.NaN, false, 0, Refusals.withoutValues(e));
+      return Trial.failed(e);
     }
   }
 

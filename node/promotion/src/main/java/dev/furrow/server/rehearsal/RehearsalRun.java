@@ -8,6 +8,7 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.features.Evaluator;
 import dev.furrow.net.LocalNode;
@@ -16,9 +17,11 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Assessment;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.FirstMinute;
+import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Question;
 import dev.furrow.server.serving.RecentCalls;
 import dev.furrow.server.serving.Refusals;
@@ -146,6 +149,15 @@ final class RehearsalRun {
    */
   private record Costly(RecentCalls.Call call, Model model, Cast cast) {}
 
+  /** Another shard did not answer, which says nothing of a version. The request stays untried. */
+  private static final class Unheard extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unheard(FurrowException cause) {
+      super(cause);
+    }
+  }
+
   private record Player(ModelVersion version, CompletableFuture<LoadedModel> loading) {}
 
   private record Scene(Cast cast, Player holder, Player target) {}
@@ -163,6 +175,7 @@ final class RehearsalRun {
   private final Workers workers;
   private final Models models;
   private final Evaluators evaluators;
+  private final Gatherer gatherer;
   private final RecentCalls calls;
   private final FirstMinute firstMinute;
 
@@ -180,6 +193,7 @@ final class RehearsalRun {
       Workers workers,
       Models models,
       Evaluators evaluators,
+      Gatherer gatherer,
       RecentCalls calls,
       FirstMinute firstMinute) {
     this.self = self;
@@ -188,6 +202,7 @@ final class RehearsalRun {
     this.workers = workers;
     this.models = models;
     this.evaluators = evaluators;
+    this.gatherer = gatherer;
     this.calls = calls;
     this.firstMinute = firstMinute;
   }
@@ -253,7 +268,10 @@ final class RehearsalRun {
     }
     List<Audition> all = auditions.stream().flatMap(List::stream).toList();
     return CompletableFuture.runAsync(
-            () -> all.stream().takeWhile(_ -> isAhead(deadline)).forEach(one -> hear(one, purpose)),
+            () ->
+                all.stream()
+                    .takeWhile(_ -> isAhead(deadline))
+                    .forEach(one -> tryToHear(one, purpose)),
             purpose == Purpose.LOOK && !all.isEmpty() ? looks : workers.interactive())
         .completeOnTimeout(null, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
         .thenApply(
@@ -294,8 +312,8 @@ final class RehearsalRun {
     stores.forEach(
         (shard, store) -> {
           // The target first: lag only grows, so the holder can't seem better than it is.
-          Refusal target = refusal(scene.target(), store, plain, Assessment::requireServable);
-          Refusal holder = refusal(scene.holder(), store, plain, Assessment::requireServable);
+          Refusal target = refusal(scene.target(), store, plain, this::probe);
+          Refusal holder = refusal(scene.holder(), store, plain, this::probe);
           takes.add(new Take(shard, null, 0, tried, holder, target));
         });
     return takes;
@@ -313,6 +331,14 @@ final class RehearsalRun {
     return auditions;
   }
 
+  private void tryToHear(Audition one, Purpose purpose) {
+    try {
+      hear(one, purpose);
+    } catch (Unheard _) {
+      // Its take still says that it was not tried.
+    }
+  }
+
   private void hear(Audition one, Purpose purpose) {
     Scene scene = one.scene;
     Costly key = new Costly(one.call, timeline.catalog().model(scene.cast().model()), scene.cast());
@@ -322,8 +348,10 @@ final class RehearsalRun {
     }
     long began = THREADS.getCurrentThreadCpuTime();
     boolean tried = scene.target().loading().isDone();
-    Refusal target = refusal(scene.target(), one.store, one.question, Assessment::make);
-    Refusal holder = refusal(scene.holder(), one.store, one.question, Assessment::make);
+    BiConsumer<Assessment, Evaluator> answer =
+        (assessment, evaluator) -> gathered(assessment, purpose).make(evaluator);
+    Refusal target = refusal(scene.target(), one.store, one.question, answer);
+    Refusal holder = refusal(scene.holder(), one.store, one.question, answer);
     if (holder != null && holder.passes() && target != null && !target.passes()) {
       // Lag or a gap comes first, and may hide that the holder would not take this key either.
       Refusal ofKey =
@@ -333,6 +361,28 @@ final class RehearsalRun {
     one.take = new Take(null, one.take.way(), one.call.time(), tried, holder, target);
     if (tried && THREADS.getCurrentThreadCpuTime() - began > COSTLY.toNanos()) {
       costly.put(key, one.take);
+    }
+  }
+
+  private void probe(Assessment assessment, Evaluator evaluator) {
+    assessment
+        .with(
+            gatherer.probe(
+                assessment.model().plan(), assessment.store(), ANYONE, assessment.asOf()))
+        .requireServable(evaluator);
+  }
+
+  private Assessment gathered(Assessment assessment, Purpose purpose) {
+    if (!assessment.model().plan().hasParts()) {
+      return assessment;
+    }
+    try {
+      return Futures.await(
+          assessment
+              .gathered(gatherer, Ticket.CLUSTER)
+              .orTimeout(purpose.patience().toMillis(), TimeUnit.MILLISECONDS));
+    } catch (FurrowException e) {
+      throw e.code().retryable() ? new Unheard(e) : e;
     }
   }
 

@@ -22,6 +22,7 @@ import dev.furrow.server.node.Workers;
 import dev.furrow.server.serving.CallKeeping;
 import dev.furrow.server.serving.CallSharing;
 import dev.furrow.server.serving.Evaluators;
+import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.RecentCalls;
 import dev.furrow.server.serving.Scoring;
 import dev.furrow.timeline.Timeline;
@@ -70,6 +71,7 @@ public final class Rehearsals implements AutoCloseable {
       Workers workers,
       Models models,
       Evaluators evaluators,
+      Gatherer gatherer,
       Scoring scoring) {
     this.transport = transport;
     this.timeline = timeline;
@@ -79,7 +81,15 @@ public final class Rehearsals implements AutoCloseable {
     sharing = new CallSharing(self, transport, timeline, shards, workers, calls);
     RehearsalRun rehearsalRun =
         new RehearsalRun(
-            self, timeline, shards, workers, models, evaluators, calls, keeping.firstMinute());
+            self,
+            timeline,
+            shards,
+            workers,
+            models,
+            evaluators,
+            gatherer,
+            calls,
+            keeping.firstMinute());
     transport.on(
         REHEARSE,
         (_, body) ->
@@ -242,7 +252,7 @@ public final class Rehearsals implements AutoCloseable {
     return asked;
   }
 
-  /** The inputs that the target takes and the holder does not. */
+  /** The inputs and keys that the target takes and the holder does not. */
   private List<String> newInputs(RehearsalRun.Cast cast) {
     if (cast.target() == Alias.NONE) {
       return List.of();
@@ -257,7 +267,7 @@ public final class Rehearsals implements AutoCloseable {
 
   private static List<Field> inputsOf(CompletableFuture<LoadedModel> loading) {
     return loading.state() == Future.State.SUCCESS
-        ? loading.resultNow().plan().inputs()
+        ? loading.resultNow().plan().labelFields()
         : List.of();
   }
 

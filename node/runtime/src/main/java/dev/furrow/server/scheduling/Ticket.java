@@ -6,6 +6,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,10 @@ public final class Ticket {
 
   public void run(Runnable work) {
     ScopedValue.where(CURRENT, this).run(work);
+  }
+
+  public <T> T call(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
   }
 
   /** How much longer the caller said that it would wait, or 0 if it did not say. */

@@ -96,7 +96,7 @@ public final class DecisionRoutes implements RouteGroup {
     String entityColumn =
         search.model() == null
             ? null
-            : catalog.entityOf(catalog.model(search.model()).latest().spec().refs());
+            : catalog.subjectOf(catalog.model(search.model()).latest().spec());
     if (search.model() != null) {
       Restrictions.onInputs(catalog, catalog.model(search.model())).require(request.actor());
     }
@@ -163,7 +163,7 @@ public final class DecisionRoutes implements RouteGroup {
     Response answer =
         refused
             ? Response.json(Map.of("decision", decision))
-            : Response.of(Response.JSON, explainer.explain(decision, events));
+            : Response.of(Response.JSON, explainer.explain(decision, events, disclosures, grant));
     disclosures.record(grant, decision.entity());
     return answer;
   }

@@ -7,34 +7,54 @@ import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.catalog.tables.GapStanding;
+import dev.furrow.core.CompositeKey;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
+import dev.furrow.features.PlanPart;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
 import dev.furrow.scorers.Scorer;
 import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
+import dev.furrow.server.serving.Gatherer;
+import dev.furrow.server.serving.Others;
+import dev.furrow.server.serving.PartGrants;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 
 /** Replays a decision beside its entity's rows, and says what has changed since. */
 public final class Explainer {
-  private record Question(Decision decision, int events) {}
+  /**
+   * @param others the plan's parts for each of the three replays, in the order of a {@link Line}
+   * @param tables how many {@link RowsBehind} the explanation has
+   */
+  private record Question(
+      Decision decision, int events, long now, List<Others> others, int tables) {}
 
   @JsonInclude(JsonInclude.Include.ALWAYS)
   private record Value(
@@ -99,14 +119,41 @@ public final class Explainer {
     }
   }
 
+  /** Keeps a decimal's trailing zeros. */
+  private static final ObjectReader EXACT =
+      Json.MAPPER.reader().without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
   private final Timeline timeline;
   private final Evaluators evaluators;
+  private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> inShard;
+  private final ShardCall<byte[], byte[]> rowsOfPart;
 
   public Explainer(
-      Timeline timeline, ShardCalls calls, Workers workers, Models models, Evaluators evaluators) {
+      Timeline timeline,
+      ShardCalls calls,
+      Workers workers,
+      Models models,
+      Evaluators evaluators,
+      Gatherer gatherer) {
     this.timeline = timeline;
     this.evaluators = evaluators;
+    this.gatherer = gatherer;
+    rowsOfPart =
+        calls.cancellable(
+            "explain-part",
+            ShardCalls.Pace.BACKGROUND,
+            (_, store, body, ticket) ->
+                workers
+                    .heavy()
+                    .run(
+                        ticket,
+                        () ->
+                            Json.bytes(
+                                RowsBehind.of(
+                                    timeline.catalog(),
+                                    store,
+                                    Json.read(body, RowsBehind.Order.class)))));
     inShard =
         calls.async(
             "explain",
@@ -122,25 +169,93 @@ public final class Explainer {
   }
 
   /** The explanation of an answered decision, in JSON, with this many rows of each table. */
-  byte[] explain(Decision decision, int events) {
-    int shard = decision.entity().shard(timeline.shardCount());
-    return Futures.await(
-        inShard.on(shard, timeline.time(), Json.bytes(new Question(decision, events))));
+  byte[] explain(Decision decision, int events, Disclosures disclosures, Disclosures.Grant grant) {
+    // Another node may have made the decision at an instant that this one has yet to hear of.
+    long now =
+        timeline.time() >= decision.asOf() ? timeline.time() : Futures.await(timeline.barrier());
+    Catalog catalog = timeline.catalog();
+    Plan plan = Plan.compileWithTimes(catalog, versionToReplay(catalog, decision).spec());
+    List<Others> others =
+        Futures.awaitAll(
+            List.of(
+                gather(plan, decision, decision.asOf(), decision.asOf()),
+                gather(plan, decision, decision.asOf(), now),
+                gather(plan, decision, now, now)));
+    int tables =
+        (int) plan.tableIds().count()
+            + plan.parts().stream()
+                .mapToInt(part -> catalog.tablesBehind(part.refs()).size())
+                .sum();
+    Question question = new Question(decision, events, now, others, tables);
+    byte[] explanation =
+        Futures.await(inShard.on(shardOf(decision.entity()), now, Json.bytes(question)));
+    new PartGrants(disclosures, grant, catalog, plan).recordAll(others);
+    return plan.hasParts() ? withRowsOfParts(explanation, plan, question) : explanation;
+  }
+
+  private int shardOf(EntityKey key) {
+    return key.shard(timeline.shardCount());
+  }
+
+  private CompletableFuture<Others> gather(
+      Plan plan, Decision decision, long eventTime, long asOf) {
+    return gatherer.gatherElsewhere(
+        plan,
+        new Gatherer.Ask(decision.entity(), decision.entities(), eventTime, asOf),
+        Ticket.current());
+  }
+
+  /** Adds the rows of each key that the decision read besides its subject's. */
+  private byte[] withRowsOfParts(byte[] explanation, Plan plan, Question question) {
+    JsonNode whole = EXACT.readTree(explanation);
+    long then = question.decision().asOf();
+    for (int number = 0; number < plan.parts().size(); number++) {
+      PlanPart part = plan.parts().get(number);
+      if (question.others().getFirst().keys().get(number) instanceof EntityKey key) {
+        var whose =
+            new RowsBehind.Whose(
+                CompositeKey.typeOf(part.keyColumns()),
+                key,
+                part.link() == null ? null : part.link().feature(),
+                part.ago() == 0 ? null : Duration.of(part.ago(), ChronoUnit.MICROS));
+        var order =
+            new RowsBehind.Order(
+                key,
+                whose,
+                part.refs(),
+                then - part.ago(),
+                then,
+                question.now(),
+                question.events(),
+                question.tables());
+        byte[] rows = Futures.await(rowsOfPart.on(shardOf(key), question.now(), Json.bytes(order)));
+        EXACT.readTree(rows).forEach(whole.withArrayProperty("rows")::add);
+      }
+    }
+    return Json.bytes(whole);
   }
 
   private Explanation explainHere(ShardStore store, Question question, Judge judge) {
-    long now = store.readableAt();
     Catalog catalog = timeline.catalog();
     Decision decision = question.decision();
     ModelSpec spec = versionToReplay(catalog, decision).spec();
-    Plan plan = Plan.compileWithTimes(catalog, spec.refs());
+    Plan plan = Plan.compileWithTimes(catalog, spec);
+    long now = plan.hasParts() ? question.now() : store.readableAt();
     Inputs inputs = Inputs.parse(plan, decision.inputs(), true);
+    Iterator<Others> others = question.others().iterator();
     BiFunction<Long, Long, Replay> replay =
         (eventTime, acceptedBy) ->
             copy(
                 evaluators
                     .ofWorker()
-                    .read(plan, catalog, store, decision.entity(), eventTime, acceptedBy, inputs),
+                    .read(
+                        plan,
+                        catalog,
+                        store,
+                        decision.entity(),
+                        eventTime,
+                        acceptedBy,
+                        inputs.with(others.next().values())),
                 judge.scorer());
     Replay then = replay.apply(decision.asOf(), decision.asOf());
     Replay corrected = replay.apply(decision.asOf(), now);
@@ -168,12 +283,18 @@ public final class Explainer {
         lines,
         gapsBehind(catalog, spec, decision.asOf(), now),
         catalog.restores().unconfirmedAt(decision.asOf()),
-        catalog.tablesBehind(spec.refs()).stream()
-            .map(
-                table ->
-                    RowsBehind.of(
-                        catalog, store, decision, spec.refs(), table, now, question.events()))
-            .toList());
+        RowsBehind.of(
+            catalog,
+            store,
+            new RowsBehind.Order(
+                decision.entity(),
+                null,
+                plan.hasParts() ? plan.ownFeatures(catalog) : spec.refs(),
+                decision.asOf(),
+                decision.asOf(),
+                now,
+                question.events(),
+                question.tables())));
   }
 
   /** Each as the decision met it, or, if it was found later, as it is now. */

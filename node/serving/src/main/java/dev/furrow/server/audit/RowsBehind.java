@@ -5,15 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.serving.History;
 import dev.furrow.server.serving.Standings;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One table's rows behind a decision. Each list holds the newest of its rows, oldest first.
  *
+ * @param whose absent for the subject's own rows at the decision's instant
  * @param seen a source's events in the manifest's widest window, or a stored view's latest row,
  *     each with its standing today
  * @param later late rows and corrections for the same span, which the decision could not see, and
@@ -32,10 +34,35 @@ import org.jspecify.annotations.Nullable;
  */
 record RowsBehind(
     String target,
+    @Nullable Whose whose,
     long seenCount,
     List<History.Version> seen,
     long laterCount,
     List<History.Version> later) {
+
+  /**
+   * The key that a part of a decision was read for.
+   *
+   * @param via the feature that gave the key, if the request did not
+   */
+  record Whose(
+      String entityType, EntityKey entity, @Nullable FeatureRef via, @Nullable Duration ago) {}
+
+  /**
+   * Asks for the rows behind some features of one key.
+   *
+   * @param then the decision's instant
+   * @param tables how many the whole explanation has
+   */
+  record Order(
+      EntityKey entity,
+      @Nullable Whose whose,
+      List<FeatureRef> refs,
+      long eventTime,
+      long then,
+      long now,
+      int limit,
+      int tables) {}
 
   /** What tells one version of a row from every other. */
   private record Key(long eventTime, Object id, long acceptedAt, long loadId) {
@@ -74,32 +101,34 @@ record RowsBehind(
     }
   }
 
-  static RowsBehind of(
-      Catalog catalog,
-      ShardStore store,
-      Decision decision,
-      List<FeatureRef> refs,
-      Table table,
-      long now,
-      int limit) {
-    long then = decision.asOf();
+  static List<RowsBehind> of(Catalog catalog, ShardStore store, Order order) {
+    return catalog.tablesBehind(order.refs()).stream()
+        .map(table -> of(catalog, store, order, table))
+        .toList();
+  }
+
+  private static RowsBehind of(Catalog catalog, ShardStore store, Order order, Table table) {
+    long then = order.then();
+    long now = order.now();
+    long time = order.eventTime();
+    int limit = order.limit();
     boolean stored = table.kind() != Table.Kind.SOURCE;
-    long end = catalog.history(table.id()).at(then).windowEnd(then);
-    TimeRange span = new TimeRange(firstInstant(catalog, refs, table, end), then + 1);
+    long end = catalog.history(table.id()).at(then).windowEnd(time);
+    TimeRange span = new TimeRange(firstInstant(catalog, order.refs(), table, end), time + 1);
     // An explanation has two lists for each table.
-    long maxBytes = History.MAX_BYTES / 2 / Math.max(4, catalog.tablesBehind(refs).size());
+    long maxBytes = History.MAX_BYTES / 2 / Math.max(4, order.tables());
     Tail seen = new Tail(table, limit, maxBytes);
     Sight served = Sight.at(then, catalog::loadStates);
     Sight today = Sight.at(now, catalog::loadStates);
-    RowVersion latest = stored ? store.latest(table.id(), decision.entity(), then, served) : null;
-    RowVersion corrected = stored ? store.latest(table.id(), decision.entity(), then, today) : null;
+    RowVersion latest = stored ? store.latest(table.id(), order.entity(), time, served) : null;
+    RowVersion corrected = stored ? store.latest(table.id(), order.entity(), time, today) : null;
     // By place among a source's versions, as their keys might not fit in memory.
     BitSet countedThen = new BitSet();
     if (!stored) {
       AtomicInteger next = new AtomicInteger();
       store.history(
           table.id(),
-          decision.entity(),
+          order.entity(),
           span,
           served,
           row -> {
@@ -115,7 +144,7 @@ record RowsBehind(
       long first = Math.min(latest.eventTime(), requireNonNullElse(corrected, latest).eventTime());
       span = new TimeRange(first, span.to());
     }
-    Standings standings = Standings.of(store, table, decision.entity(), now, today);
+    Standings standings = Standings.of(store, table, order.entity(), now, today);
     Tail later = new Tail(table, limit, maxBytes);
     AtomicInteger place = new AtomicInteger();
     // A retraction or a revert may uncover a row that was there all along.
@@ -125,7 +154,7 @@ record RowsBehind(
             : row -> !countedThen.get(place.getAndIncrement()) && counts(row);
     store.history(
         table.id(),
-        decision.entity(),
+        order.entity(),
         span,
         today,
         row -> {
@@ -136,7 +165,8 @@ record RowsBehind(
           }
           return true;
         });
-    return new RowsBehind(table.name(), seen.count, seen.shown(), later.count, later.shown());
+    return new RowsBehind(
+        table.name(), order.whose(), seen.count, seen.shown(), later.count, later.shown());
   }
 
   private static boolean counts(RowVersion row) {

@@ -42,7 +42,7 @@ final class Subjects {
             model.versions().stream()
                 .filter(version -> number != null && version.version() == number),
             model.versions().reversed().stream())
-        .flatMap(version -> Stream.ofNullable(catalog.findEntityOf(version.spec().refs())))
+        .flatMap(version -> Stream.ofNullable(catalog.findSubjectOf(version.spec())))
         .findFirst();
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.server.decisions;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
@@ -22,6 +23,7 @@ import tools.jackson.databind.JsonNode;
  * One answer or refusal of a scoring request. Feature values are not kept: {@code asOf} replays
  * them.
  *
+ * @param entities the keys that the request gave of other types than its subject
  * @param asOf for a refusal, when it was refused
  * @param version null, like the digest, for a refusal
  * @param caller the name of the token that asked
@@ -33,6 +35,7 @@ import tools.jackson.databind.JsonNode;
 public record Decision(
     DecisionId id,
     EntityKey entity,
+    @Nullable Entities entities,
     @Micros long asOf,
     Outcome outcome,
     String model,
@@ -79,7 +82,8 @@ public record Decision(
               new Field("refusal", FieldType.STRING),
               new Field("batch_or_replay", FieldType.BOOLEAN),
               new Field("unknown_entity", FieldType.BOOLEAN),
-              new Field("float_types", FieldType.STRING)));
+              new Field("float_types", FieldType.STRING),
+              new Field("entities", FieldType.STRING)));
 
   private static final TypeReference<Map<String, FloatType>> FLOAT_TYPES = new TypeReference<>() {};
 
@@ -93,6 +97,7 @@ public record Decision(
     return 512L
         + (inputs == null ? 0 : inputs.toString().length())
         + (floatTypes == null ? 0 : floatTypes.toString().length())
+        + (entities == null ? 0 : entities.toString().length())
         + (refusal == null ? 0 : refusal.length());
   }
 
@@ -114,6 +119,7 @@ public record Decision(
       row.set(11, 1);
     }
     row.setString(13, floatTypes == null ? null : Json.MAPPER.writeValueAsString(floatTypes));
+    row.setString(14, entities == null ? null : Json.MAPPER.writeValueAsString(entities));
     row.set(6, lagMs).setString(7, caller).setString(8, reference);
     return row.setString(9, inputs == null ? null : inputs.toString()).setString(10, refusal);
   }
@@ -123,6 +129,7 @@ public record Decision(
     return new Decision(
         DecisionId.of(row),
         row.entity(),
+        row.value(14) instanceof String json ? Entities.of(Json.MAPPER.readTree(json)) : null,
         row.eventTime(),
         outcome,
         text(row, 1),

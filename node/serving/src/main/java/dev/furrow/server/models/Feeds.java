@@ -5,6 +5,7 @@ import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.Durations;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Level;
@@ -30,7 +31,7 @@ public final class Feeds {
    *     team set no limit, so that marks an answer but refuses none.
    */
   public record Lag(String table, long micros, boolean clocksLeapt, long late) {
-    static final Lag NONE = new Lag("", 0, false, 0);
+    public static final Lag NONE = new Lag("", 0, false, 0);
 
     public String describe() {
       if (table.isEmpty()) {
@@ -39,6 +40,26 @@ public final class Feeds {
       return micros == Long.MAX_VALUE
           ? table + " has delivered nothing yet"
           : table + " is " + Durations.formatMicros(micros) + " behind";
+    }
+
+    /** That of the feeds of both. */
+    public Lag worse(Lag other) {
+      Lag worst = other.micros > micros ? other : this;
+      return new Lag(worst.table, worst.micros, worst.clocksLeapt, Math.max(late, other.late));
+    }
+
+    /** How far the same feeds are behind an earlier event time. */
+    public Lag less(long ago) {
+      long rest = micros == Long.MAX_VALUE ? micros : Math.max(0, micros - ago);
+      return new Lag(table, rest, clocksLeapt, Math.max(0, late - ago));
+    }
+
+    public void writeTo(Bytes.Writer out) {
+      out.string(table).varint(micros).int8(clocksLeapt ? 1 : 0).varint(late);
+    }
+
+    public static Lag readFrom(Bytes.Reader in) {
+      return new Lag(in.string(), in.varint(), in.int8() != 0, in.varint());
     }
 
     private Lag with(Table feed, long lag, long lateBy) {

@@ -35,7 +35,7 @@ public record LoadedModel(
   /** Refuses a model that does not fit its manifest. */
   public static LoadedModel load(
       Catalog catalog, ModelSpec spec, Function<String, byte[]> artifacts, Trials trials) {
-    Plan plan = Plan.compile(catalog, spec.refs());
+    Plan plan = Plan.compile(catalog, spec);
     List<String> names = spec.features().stream().map(input -> input.label()).toList();
     Scorer scorer = Scorers.load(spec.model(), plan.refs(), plan::type, artifacts, trials);
     return new LoadedModel(

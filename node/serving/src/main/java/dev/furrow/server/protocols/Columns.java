@@ -3,8 +3,9 @@ package dev.furrow.server.protocols;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.core.Entities;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
-import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
@@ -14,9 +15,12 @@ import dev.furrow.server.scheduling.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -49,19 +53,47 @@ final class Columns {
    */
   static String keyColumn(
       Catalog catalog, Model model, String alias, ModelVersion version, Set<String> given) {
-    List<FeatureRef> refs = version.spec().refs();
-    String own = catalog.entityOf(refs);
+    String own = catalog.subjectOf(version.spec());
     if (given.contains(own)) {
       return own;
     }
-    boolean takesAny = catalog.findEntityOf(refs) == null;
+    boolean takesAny = catalog.findSubjectOf(version.spec()) == null;
     return model.alias(alias).moves().reversed().stream()
-        .map(move -> model.version(move.version()).spec().refs())
-        .filter(held -> takesAny || catalog.findEntityOf(held) == null)
-        .map(catalog::entityOf)
+        .map(move -> model.version(move.version()).spec())
+        .filter(held -> takesAny || catalog.findSubjectOf(held) == null)
+        .map(catalog::subjectOf)
         .filter(given::contains)
         .findFirst()
         .orElse(own);
+  }
+
+  /**
+   * The columns with the keys of other entity types than the subject. They are passed on whether or
+   * not the alias's holder reads them, so that a rehearsal or a shadow run of another version has
+   * them.
+   */
+  static List<String> otherTypes(Catalog catalog, String subject, Set<String> given) {
+    return catalog.tables().stream()
+        .flatMap(table -> table.schema().keyColumns().stream())
+        .filter(type -> given.contains(type) && !type.equals(subject))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Those keys of one row. The same column may be an input, so a value that is no key is left out,
+   * and refused only by a version that needs it.
+   */
+  static @Nullable Entities keysOf(ObjectNode row, List<String> types) {
+    SortedMap<String, @Nullable EntityKey> keys = new TreeMap<>();
+    for (String type : types) {
+      try {
+        keys.put(type, row.path(type).isNull() ? null : EntityKey.of(row.path(type)));
+      } catch (FurrowException _) {
+        // It is left out.
+      }
+    }
+    return keys.isEmpty() ? null : new Entities(keys);
   }
 
   /** The version behind some scoring answers, which these protocols can name only once. */

@@ -30,25 +30,33 @@ final class FeastAnswer {
   private final List<String> names = new ArrayList<>();
   private final List<Column> columns = new ArrayList<>();
 
-  private FeastAnswer(String entity, List<ObjectNode> rows, List<JsonNode> answers) {
-    add(
-        entity,
-        new Column(
-            rows.stream().map(row -> row.get(entity)).toList(),
-            answers.stream().map(one -> isUnknown(one) ? "NOT_FOUND" : "PRESENT").toList(),
-            Collections.nCopies(rows.size(), NO_TIME)));
+  /**
+   * @param keys the columns of the subject, and then of the other entity types
+   */
+  private FeastAnswer(List<String> keys, List<ObjectNode> rows, List<JsonNode> answers) {
+    for (String entity : keys) {
+      boolean isSubject = entity.equals(keys.getFirst());
+      add(
+          entity,
+          new Column(
+              rows.stream().map(row -> row.get(entity)).toList(),
+              answers.stream()
+                  .map(one -> isSubject && isUnknown(one) ? "NOT_FOUND" : "PRESENT")
+                  .toList(),
+              Collections.nCopies(rows.size(), NO_TIME)));
+    }
   }
 
   /**
    * @param isMark by place among the names; the readings have a value for each of the others
    */
   static Response ofReadings(
-      String entity,
+      List<String> keys,
       List<ObjectNode> rows,
       List<String> names,
       IntPredicate isMark,
       List<JsonNode> readings) {
-    FeastAnswer answer = new FeastAnswer(entity, rows, readings);
+    FeastAnswer answer = new FeastAnswer(keys, rows, readings);
     int read = 0;
     for (int i = 0; i < names.size(); i++) {
       answer.add(
@@ -90,8 +98,8 @@ final class FeastAnswer {
   }
 
   static Response ofScores(
-      String entity, List<ObjectNode> rows, boolean withMark, List<JsonNode> scores) {
-    FeastAnswer answer = new FeastAnswer(entity, rows, scores);
+      List<String> keys, List<ObjectNode> rows, boolean withMark, List<JsonNode> scores) {
+    FeastAnswer answer = new FeastAnswer(keys, rows, scores);
     if (scores.isEmpty()) {
       return answer.finish(false);
     }

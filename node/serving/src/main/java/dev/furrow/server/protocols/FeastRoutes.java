@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -78,13 +79,17 @@ public final class FeastRoutes implements RouteGroup {
     Map<String, List<JsonNode>> given = required(lookup.entities(), "entities");
     List<ObjectNode> rows = ColumnBodies.toRows(given, Columns.MAX_LOOKUPS);
     return lookup.featureService() == null
-        ? read(request.actor(), features, lookup.fullFeatureNames(), rows)
+        ? read(request.actor(), features, lookup.fullFeatureNames(), given.keySet(), rows)
         : score(lookup.featureService(), request.actor(), given.keySet(), rows);
   }
 
   /** It refuses the lag that a model would by default. */
   private Response read(
-      Actor caller, List<String> features, boolean fullNames, List<ObjectNode> rows) {
+      Actor caller,
+      List<String> features,
+      boolean fullNames,
+      Set<String> columns,
+      List<ObjectNode> rows) {
     List<FeatureRef> asked =
         features.stream().map(feature -> refOf(required(feature, "features"))).toList();
     List<FeatureRef> refs = asked.stream().filter(ref -> !isMark(ref)).toList();
@@ -92,6 +97,8 @@ public final class FeastRoutes implements RouteGroup {
       throw FurrowException.badInput("features must name a feature beside " + FeastAnswer.MARK);
     }
     String entity = timeline.catalog().entityOf(refs);
+    List<String> others = Columns.otherTypes(timeline.catalog(), entity, columns);
+    List<String> keys = keyColumns(entity, refs);
     List<String> spelled = refs.stream().map(FeatureRef::toString).toList();
     List<String> names =
         fullNames
@@ -105,10 +112,23 @@ public final class FeastRoutes implements RouteGroup {
             reading.readFresh(
                 caller,
                 new Reading.Query(
-                    keyOf(row, entity), spelled, Times.NEVER, Times.NEVER, row, null, null)),
+                    keyOf(row, entity),
+                    Columns.keysOf(row, others),
+                    spelled,
+                    Times.NEVER,
+                    Times.NEVER,
+                    row,
+                    null,
+                    null)),
         readings ->
-            FeastAnswer.ofReadings(
-                entity, rows, names, i -> !refs.contains(asked.get(i)), readings));
+            FeastAnswer.ofReadings(keys, rows, names, i -> !refs.contains(asked.get(i)), readings));
+  }
+
+  /** Feast's answers begin with every join key. */
+  private List<String> keyColumns(String subject, List<FeatureRef> refs) {
+    return Stream.concat(Stream.of(subject), timeline.catalog().keyTypes(refs).stream())
+        .distinct()
+        .toList();
   }
 
   /** A view may have a feature of that name itself. */
@@ -123,6 +143,8 @@ public final class FeastRoutes implements RouteGroup {
     ModelVersion version =
         Objects.requireNonNullElse(named.resolve(Alias.CHAMPION, Times.NEVER), named.latest());
     String entity = Columns.keyColumn(catalog, named, Alias.CHAMPION, version, columns);
+    List<String> others = Columns.otherTypes(catalog, entity, columns);
+    List<String> keys = keyColumns(entity, version.spec().refs());
     return Columns.lookUp(
         workers,
         rows,
@@ -139,8 +161,9 @@ public final class FeastRoutes implements RouteGroup {
                         true,
                         Times.NEVER,
                         false)
+                    .with(Columns.keysOf(row, others))
                     .among(rows.size())),
-        scores -> FeastAnswer.ofScores(entity, rows, columns.contains(FeastAnswer.MARK), scores));
+        scores -> FeastAnswer.ofScores(keys, rows, columns.contains(FeastAnswer.MARK), scores));
   }
 
   private static FeatureRef refOf(String feature) {

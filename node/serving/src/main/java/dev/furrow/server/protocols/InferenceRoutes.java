@@ -29,11 +29,14 @@ import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
 import dev.furrow.timeline.Timeline;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -151,8 +154,10 @@ public final class InferenceRoutes implements RouteGroup {
     Model model = timeline.catalog().model(request.parameter("name"));
     ModelVersion version =
         model.version(model.alias(aliasOf(request, model, Times.NEVER)).version());
+    Set<String> named = new HashSet<>(); // A key may be an input too.
     Stream<Tensor> inputs =
-        Futures.await(models.get(version)).plan().inputs().stream()
+        Futures.await(models.get(version)).plan().labelFields().stream()
+            .filter(input -> named.add(input.name()))
             .map(input -> new Tensor(input.name(), datatypeOf(input.type()), ANY_LENGTH));
     return new Metadata(
         model.name(),
@@ -181,14 +186,29 @@ public final class InferenceRoutes implements RouteGroup {
     if (columns.getOrDefault(entity, List.of()).isEmpty()) {
       throw FurrowException.badInput("the input " + ENTITY + " must hold at least one key");
     }
+
+    List<String> others =
+        new ArrayList<>(
+            Columns.otherTypes(
+                timeline.catalog(),
+                timeline.catalog().subjectOf(version.spec()),
+                columns.keySet()));
+    others.remove(entity);
     Map<String, FloatType> floatTypes = new HashMap<>();
     for (Tensor tensor : required(inference.inputs(), "inputs")) {
       String name = required(tensor.name(), "inputs.name");
       String datatype = tensor.datatype();
       List<JsonNode> values = Objects.requireNonNull(columns.get(name));
-      if (name.equals(entity)) {
-        requireIntact(name, datatype, values);
-      } else if (timeline.catalog().cluster().follows(Level.V0_3, asked.asOf())) {
+      if ((name.equals(entity) || others.contains(name)) && hasRounded(datatype, values)) {
+        if (name.equals(entity)
+            || timeline.catalog().keyTypes(version.spec().refs()).contains(name)) {
+          throw FurrowException.badInput(
+              "%s has probably rounded a value; send %s as INT64 or BYTES"
+                  .formatted(datatype, name));
+        }
+        others.remove(name);
+      }
+      if (!name.equals(entity) && timeline.catalog().cluster().follows(Level.V0_3, asked.asOf())) {
         columns.put(name, values.stream().map(value -> respelt(datatype, value)).toList());
       }
       if (FLOAT_TYPES.get(String.valueOf(datatype)) instanceof FloatType type) {
@@ -212,7 +232,9 @@ public final class InferenceRoutes implements RouteGroup {
                   asked.asOf(),
                   asked.durable());
           return scoring.score(
-              model.name(), request.actor(), one.heldAs(floatTypes).among(rows.size()));
+              model.name(),
+              request.actor(),
+              one.with(Columns.keysOf(row, others)).heldAs(floatTypes).among(rows.size()));
         },
         answers -> combine(request, inference.id(), outputs, answers));
   }
@@ -240,17 +262,17 @@ public final class InferenceRoutes implements RouteGroup {
   }
 
   /** A key that its tensor's type has rounded is another borrower's. */
-  private static void requireIntact(String name, @Nullable String datatype, List<JsonNode> keys) {
+  private static boolean hasRounded(@Nullable String datatype, List<JsonNode> keys) {
     FloatType type = FLOAT_TYPES.get(String.valueOf(datatype));
     for (JsonNode key : keys) {
       double value = key.asDouble(0);
       if (type == null
           ? FP64.equals(datatype) && Math.ulp(value) > 1
           : type.spacingAt((float) value) > 1) {
-        throw FurrowException.badInput(
-            "%s has probably rounded a value; send %s as INT64 or BYTES".formatted(datatype, name));
+        return true;
       }
     }
+    return false;
   }
 
   /** An input as Furrow's own clients spell it, which is also how it is judged and logged. */

@@ -20,8 +20,10 @@ import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One question put to one model version at one instant. */
@@ -33,7 +35,8 @@ public record Assessment(
     long asOf,
     ModelVersion version,
     LoadedModel model,
-    Feeds.Lag feeds) {
+    Feeds.Lag feeds,
+    Others others) {
   public record Answer(Decision decision, byte[] body, @Nullable Grant grant) {}
 
   /** The refusal for a feature that lacks history, which says nothing of the version itself. */
@@ -63,7 +66,25 @@ public record Assessment(
         model,
         question.request().isReplay()
             ? model.feeds().replayedLag(catalog, store, question.request().entity(), asOf)
-            : model.feeds().lag(catalog, store, question.request().entity(), asOf));
+            : model.feeds().lag(catalog, store, question.request().entity(), asOf),
+        Others.NONE);
+  }
+
+  /** A model whose plan has parts can only be assessed with their values. */
+  public Assessment with(Others found) {
+    return new Assessment(
+        timeline, catalog, store, question, asOf, version, model, feeds.worse(found.lag()), found);
+  }
+
+  /** See {@link Gatherer#gather}. */
+  public CompletableFuture<Assessment> gathered(Gatherer gatherer, Ticket ticket) {
+    return gatherer
+        .gather(model.plan(), ask(), question.request().isReplay(), ticket)
+        .thenApply(this::with);
+  }
+
+  private Gatherer.Ask ask() {
+    return new Gatherer.Ask(question.request().entity(), question.request().entities(), asOf, asOf);
   }
 
   /** Fetches what {@link #make} will read, unless that is sure to refuse. */
@@ -86,8 +107,12 @@ public record Assessment(
   public Answer make(Evaluator evaluator) {
     Grant grant = grant();
     ScoreRequest request = question.request();
+    if (request.entities() != null) {
+      ask().requireKeys(model.plan());
+    }
     Inputs inputs =
-        Inputs.parse(model.plan(), request.inputs(), request.floatTypes(), request.isReplay());
+        Inputs.parse(model.plan(), request.inputs(), request.floatTypes(), request.isReplay())
+            .with(others.values());
     // A node that is behind needs its time for catching up.
     requireWithinLag();
     Values values =
@@ -110,8 +135,8 @@ public record Assessment(
 
   /** Throws if the version would refuse this key even with no lag and no gap. */
   public void requireAcceptedKey(Evaluator evaluator) {
-    evaluator.read(
-        model.plan(), catalog, store, question.request().entity(), asOf, asOf, Inputs.NONE);
+    Inputs none = Inputs.NONE.with(Others.missing(model.plan()).values());
+    evaluator.read(model.plan(), catalog, store, question.request().entity(), asOf, asOf, none);
     knows(evaluator);
   }
 
@@ -129,10 +154,16 @@ public record Assessment(
 
   /** Throws if the streams' lag or a gap would refuse any entity of this shard. */
   public void requireServable(Evaluator evaluator) {
-    requireWithinLag(model.feeds().lag(catalog, store, null, asOf));
+    requireWithinLag(model.feeds().lag(catalog, store, null, asOf).worse(others.lag()));
     requireAvailable(
         evaluator.read(
-            model.plan(), catalog, store, question.request().entity(), asOf, asOf, Inputs.NONE));
+            model.plan(),
+            catalog,
+            store,
+            question.request().entity(),
+            asOf,
+            asOf,
+            Inputs.NONE.with(others.values())));
   }
 
   /** The lag in microseconds. A replay is never refused: it only reports its streams' lag then. */

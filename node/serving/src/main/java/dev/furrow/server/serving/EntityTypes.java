@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Borrower 25 and merchant 25 have one key, and no answer may mix what is known of them. */
 public final class EntityTypes {
@@ -19,7 +20,7 @@ public final class EntityTypes {
 
   public static SortedSet<String> all(Catalog catalog) {
     return catalog.tables().stream()
-        .map(EntityTypes::of)
+        .flatMap(table -> Stream.concat(Stream.of(of(table)), table.schema().keyColumns().stream()))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 

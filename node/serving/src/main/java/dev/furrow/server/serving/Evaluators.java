@@ -179,6 +179,11 @@ public final class Evaluators {
     }
   }
 
+  /** Runs work on this thread, and over again elsewhere if it would wait or take long. */
+  <T> CompletableFuture<T> hereIfQuick(Ticket ticket, Function<Evaluator, T> work) {
+    return attempt(work, ticket, null, 0);
+  }
+
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */
   <T> CompletableFuture<T> onWorker(Ticket ticket, Function<Evaluator, T> work) {
     return workers

@@ -6,6 +6,8 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.CompositeKey;
+import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
@@ -96,6 +98,7 @@ public final class History implements RouteGroup {
 
   private record Query(
       EntityKey entity,
+      @Nullable Entities entities,
       @Nullable String entityType,
       @Nullable String target,
       @Micros long from,
@@ -110,6 +113,23 @@ public final class History implements RouteGroup {
       if (limit < 0 || limit > MAX_ROWS) {
         throw FurrowException.badInput("limit must be from 1 to " + MAX_ROWS);
       }
+    }
+
+    /**
+     * Joins a composite key, of which {@code entity} is the part that {@code entities} leaves out.
+     */
+    Query withWholeKey(Catalog catalog) {
+      if (entities == null) {
+        return this;
+      }
+      List<String> columns = catalog.table(Bodies.required(target, "target")).schema().keyColumns();
+      List<@Nullable EntityKey> parts = new ArrayList<>();
+      columns.forEach(column -> parts.add(entities.keys().getOrDefault(column, entity)));
+      if (columns.stream().filter(entities.keys()::containsKey).count() < columns.size() - 1
+          || !(CompositeKey.of(parts) instanceof EntityKey whole)) {
+        throw FurrowException.badInput(target + " takes a key of each of " + columns);
+      }
+      return new Query(whole, null, entityType, target, from, to, asOf, limit);
     }
   }
 
@@ -169,7 +189,7 @@ public final class History implements RouteGroup {
         "/v1/history",
         Access.role(Role.READER),
         request -> {
-          Query query = request.json(Query.class);
+          Query query = request.json(Query.class).withWholeKey(timeline.catalog());
           int shard = query.entity().shard(timeline.shardCount());
           return Instants.unlessUncommitted(
                   timeline,

@@ -74,6 +74,7 @@ public record Question(
     return new Decision(
         DecisionId.next(request.entity(), time),
         request.entity(),
+        request.entities(),
         time,
         outcome,
         model,

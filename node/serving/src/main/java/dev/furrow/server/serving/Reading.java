@@ -7,6 +7,7 @@ import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
@@ -32,6 +33,7 @@ import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class Reading implements RouteGroup {
   /** The body of a read. A time that is {@link Times#NEVER} takes its default. */
   public record Query(
       EntityKey entity,
+      @Nullable Entities entities,
       List<String> features,
       @Micros long eventTime,
       @Micros long asOf,
@@ -86,20 +89,34 @@ public final class Reading implements RouteGroup {
 
   private record Order(Actor recipient, Query query) {}
 
+  private record Read(ShardStore store, Order order, Plan plan, boolean refusesLag) {
+    Query query() {
+      return order.query();
+    }
+  }
+
   private final Timeline timeline;
   private final Disclosures disclosures;
   private final ShardCalls calls;
+  private final Evaluators evaluators;
+  private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final ShardCall<byte[], byte[]> onAnyFreshCopy;
   private final Cache<List<String>, Plan> plans = PlanCaches.create(plan -> plan);
 
   public Reading(
-      Timeline timeline, ShardCalls calls, Evaluators evaluators, Disclosures disclosures) {
+      Timeline timeline,
+      ShardCalls calls,
+      Evaluators evaluators,
+      Gatherer gatherer,
+      Disclosures disclosures) {
     this.disclosures = disclosures;
+    this.evaluators = evaluators;
+    this.gatherer = gatherer;
     this.timeline = timeline;
     this.calls = calls;
-    onAnyCopy = call("read", evaluators, false);
-    onAnyFreshCopy = call("fresh-read", evaluators, true);
+    onAnyCopy = call("read", false);
+    onAnyFreshCopy = call("fresh-read", true);
   }
 
   @Override
@@ -112,16 +129,49 @@ public final class Reading implements RouteGroup {
                 .thenApply(answer -> Response.of(Response.JSON, answer)));
   }
 
-  private ShardCall<byte[], byte[]> call(String name, Evaluators evaluators, boolean refusesLag) {
+  private ShardCall<byte[], byte[]> call(String name, boolean refusesLag) {
     return calls.cancellable(
         name,
         ShardCalls.Pace.INTERACTIVE,
         (_, store, body, ticket) ->
-            evaluators.onWorker(
-                ticket,
-                evaluator ->
-                    Json.bytes(
-                        answer(evaluator, store, Json.read(body, Order.class), refusesLag))));
+            evaluators
+                .onWorker(
+                    ticket,
+                    evaluator ->
+                        begin(evaluator, store, Json.read(body, Order.class), refusesLag, ticket))
+                .thenCompose(answer -> answer));
+  }
+
+  private CompletableFuture<byte[]> begin(
+      Evaluator evaluator, ShardStore store, Order order, boolean refusesLag, Ticket ticket) {
+    Query query = order.query();
+    Gatherer.Ask ask = choose(store, query);
+    Plan plan =
+        plans.get(
+            query.features(),
+            features ->
+                Plan.compileWithTimes(
+                    timeline.catalog(), features.stream().map(FeatureRef::parse).toList()));
+    ask.requireKeys(plan);
+    Read read = new Read(store, order, plan, refusesLag);
+    if (!plan.hasParts()) {
+      return CompletableFuture.completedFuture(answer(evaluator, read, ask, Others.NONE));
+    }
+    return query.asOf() != Times.NEVER || ask.asOf() >= timeline.time()
+        ? gatherAndAnswer(read, ask, ticket)
+        : gatherer
+            .caughtUp(query.entity(), store)
+            .thenComposeAsync(
+                _ -> gatherAndAnswer(read, choose(store, query), ticket),
+                evaluators.threadsForForwarded(ticket));
+  }
+
+  private CompletableFuture<byte[]> gatherAndAnswer(Read read, Gatherer.Ask ask, Ticket ticket) {
+    return gatherer
+        .gather(read.plan(), ask, read.query().asOf() != Times.NEVER, ticket)
+        .thenCompose(
+            others ->
+                evaluators.onWorker(ticket, evaluator -> answer(evaluator, read, ask, others)));
   }
 
   /**
@@ -154,13 +204,15 @@ public final class Reading implements RouteGroup {
   }
 
   /** How far the slowest feed is behind the event time, as a score would have it of the present. */
-  private long lag(
-      Plan plan, ShardStore store, Query query, long eventTime, long asOf, boolean refusesLag) {
+  private long lag(Read read, Others others, long eventTime, long asOf) {
     Catalog catalog = timeline.catalog();
-    Feeds.Lag feeds = Feeds.of(catalog, plan).lag(catalog, store, query.entity(), asOf);
+    Feeds.Lag feeds =
+        Feeds.of(catalog, read.plan())
+            .lag(catalog, read.store(), read.query().entity(), asOf)
+            .worse(others.lag());
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());
-    if (refusesLag && lag > CatalogFreshness.STRICT_LAG) {
-      throw stale(feeds, store);
+    if (read.refusesLag() && lag > CatalogFreshness.STRICT_LAG) {
+      throw stale(feeds, read.store());
     }
     return Math.max(0, Math.max(lag, feeds.late()) - Math.max(0, asOf - eventTime));
   }
@@ -173,44 +225,51 @@ public final class Reading implements RouteGroup {
         : new FurrowException(ErrorCode.STALE, "this copy is not known to be current" + advice);
   }
 
-  private Answer answer(Evaluator evaluator, ShardStore store, Order order, boolean refusesLag) {
-    Query query = order.query();
+  private Gatherer.Ask choose(ShardStore store, Query query) {
     long asOf = Instants.toRead(timeline, store, query.asOf());
     long eventTime = query.eventTime() == Times.NEVER ? asOf : query.eventTime();
     if (query.eventTime() == Times.NEVER && query.asOf() == Times.NEVER) {
       requireThePresent(asOf);
     }
-    Plan plan =
-        plans.get(
-            query.features(),
-            features ->
-                Plan.compileWithTimes(
-                    timeline.catalog(), features.stream().map(FeatureRef::parse).toList()));
+    return new Gatherer.Ask(query.entity(), query.entities(), eventTime, asOf);
+  }
+
+  private byte[] answer(Evaluator evaluator, Read read, Gatherer.Ask ask, Others others) {
+    Query query = read.query();
+    Plan plan = read.plan();
+    long eventTime = ask.eventTime();
+    long asOf = ask.asOf();
     Grant grant =
         new Grant(
-            order.recipient(), Way.READ, Restrictions.on(timeline.catalog(), plan.refs()), asOf);
+            read.order().recipient(),
+            Way.READ,
+            Restrictions.on(timeline.catalog(), plan.refs()),
+            asOf);
     Inputs inputs =
-        Inputs.parse(plan, query.inputs(), query.floatTypes(), query.asOf() != Times.NEVER);
+        Inputs.parse(plan, query.inputs(), query.floatTypes(), query.asOf() != Times.NEVER)
+            .with(others.values());
     Values values =
-        evaluator.read(plan, timeline.catalog(), store, query.entity(), eventTime, asOf, inputs);
-    Long lag =
-        query.asOf() == Times.NEVER ? lag(plan, store, query, eventTime, asOf, refusesLag) : null;
+        evaluator.read(
+            plan, timeline.catalog(), read.store(), query.entity(), eventTime, asOf, inputs);
+    Long lag = query.asOf() == Times.NEVER ? lag(read, others, eventTime, asOf) : null;
     disclosures.record(grant, query.entity());
-    return new Answer(
-        eventTime,
-        asOf,
-        lag == null ? null : lag / Times.MILLISECOND,
-        lag != null && lag > CatalogFreshness.STRICT_LAG,
-        IntStream.range(0, plan.size())
-            .mapToObj(
-                i ->
-                    new Value(
-                        query.features().get(i),
-                        values.boxed(i),
-                        values.status(i),
-                        values.eventTime(i),
-                        values.acceptedAt(i),
-                        values.isDegraded(i)))
-            .toList());
+    new PartGrants(disclosures, grant, timeline.catalog(), plan).record(others);
+    return Json.bytes(
+        new Answer(
+            eventTime,
+            asOf,
+            lag == null ? null : lag / Times.MILLISECOND,
+            lag != null && lag > CatalogFreshness.STRICT_LAG,
+            IntStream.range(0, plan.size())
+                .mapToObj(
+                    i ->
+                        new Value(
+                            query.features().get(i),
+                            values.boxed(i),
+                            values.status(i),
+                            values.eventTime(i),
+                            values.acceptedAt(i),
+                            values.isDegraded(i)))
+                .toList()));
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.server.serving;
 
 import dev.furrow.catalog.models.Alias;
+import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
@@ -20,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The body of a scoring request.
  *
+ * @param entities the keys of the other entity types
  * @param asOf {@link Times#NEVER} for a live request
  * @param durable whether the answer waits until the decision log has stored it, so that no crash
  *     loses the record. Off by default, since the p50 is then 20.2 ms against 1.0. Turn it on where
@@ -30,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record ScoreRequest(
     EntityKey entity,
+    @Nullable Entities entities,
     String alias,
     @Nullable JsonNode inputs,
     @Nullable String reference,
@@ -73,13 +76,14 @@ public record ScoreRequest(
       boolean includeFeatures,
       long asOf,
       boolean durable) {
-    this(entity, alias, inputs, reference, includeFeatures, asOf, durable, false, null, null);
+    this(entity, null, alias, inputs, reference, includeFeatures, asOf, durable, false, null, null);
   }
 
   /** The same as one of a call's rows, which are a batch if there are several. */
   public ScoreRequest among(int rows) {
     return new ScoreRequest(
         entity,
+        entities,
         alias,
         inputs,
         reference,
@@ -93,7 +97,32 @@ public record ScoreRequest(
 
   public ScoreRequest heldAs(Map<String, FloatType> types) {
     return new ScoreRequest(
-        entity, alias, inputs, reference, includeFeatures, asOf, durable, batch, null, types);
+        entity,
+        entities,
+        alias,
+        inputs,
+        reference,
+        includeFeatures,
+        asOf,
+        durable,
+        batch,
+        null,
+        types);
+  }
+
+  public ScoreRequest with(@Nullable Entities others) {
+    return new ScoreRequest(
+        entity,
+        others,
+        alias,
+        inputs,
+        reference,
+        includeFeatures,
+        asOf,
+        durable,
+        batch,
+        null,
+        floatTypes);
   }
 
   /** Reads a body. One that is not plainly right goes to Jackson, which can say what is wrong. */

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Takes a scoring request to a copy of its entity's shard, has it answered there, and logs it. */
 public final class Scoring implements RouteGroup {
@@ -50,6 +51,7 @@ public final class Scoring implements RouteGroup {
   private final Accounts accounts;
   private final Models models;
   private final Evaluators evaluators;
+  private final Gatherer gatherer;
   private final ShardedLog<Decision> log;
   private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
@@ -66,6 +68,7 @@ public final class Scoring implements RouteGroup {
       MeterRegistry metrics,
       Models models,
       Evaluators evaluators,
+      Gatherer gatherer,
       ShardedLog<Decision> log,
       Disclosures disclosures) {
     this.timeline = timeline;
@@ -74,6 +77,7 @@ public final class Scoring implements RouteGroup {
     this.accounts = accounts;
     this.models = models;
     this.evaluators = evaluators;
+    this.gatherer = gatherer;
     this.log = log;
     this.disclosures = disclosures;
     forwardedInAll = metrics.counter("furrow.forwarded.scores");
@@ -156,18 +160,22 @@ public final class Scoring implements RouteGroup {
     long moved =
         model == null || model.moves().isEmpty() ? 0 : model.moves().getLast().acceptedAt();
     if (moved <= store.readableAt() || question.request().isReplay()) {
-      return answer(store, question, ticket);
+      return answer(store, question, ticket, question.request().isReplay());
     }
     // The old model would be within P7, but whoever just moved the alias expects the new one.
     return shards
         .awaitReadable(shard, moved, ALIAS_WAIT)
         .exceptionally(_ -> store)
         .thenComposeAsync(
-            current -> answer(current, question, ticket),
+            current -> answer(current, question, ticket, false),
             task -> workers.interactive().execute(ticket, task));
   }
 
-  private CompletableFuture<byte[]> answer(ShardStore store, Question question, Ticket ticket) {
+  /**
+   * @param isCaughtUp whether a model with parts has no need to wait for {@link Gatherer#caughtUp}
+   */
+  private CompletableFuture<byte[]> answer(
+      ShardStore store, Question question, Ticket ticket, boolean isCaughtUp) {
     ticket.check();
     long asOf = Instants.toRead(timeline, store, question.request().asOf());
     Catalog catalog = timeline.catalog();
@@ -180,18 +188,44 @@ public final class Scoring implements RouteGroup {
             loaded -> {
               Assessment assessment =
                   new Assessment(timeline, catalog, store, question, asOf, version, loaded);
-              if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
-                return Futures.refusal(stale);
-              }
-              return evaluators
-                  .assess(assessment, ticket)
-                  .thenCompose(answer -> logged(assessment, answer));
+              return loaded.plan().hasParts()
+                  ? gatherAndAssess(assessment, ticket, isCaughtUp)
+                  : assess(assessment, ticket);
             });
+  }
+
+  private CompletableFuture<byte[]> assess(Assessment assessment, Ticket ticket) {
+    if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
+      return Futures.refusal(stale);
+    }
+    return evaluators.assess(assessment, ticket).thenCompose(answer -> logged(assessment, answer));
+  }
+
+  private CompletableFuture<byte[]> gatherAndAssess(
+      Assessment assessment, Ticket ticket, boolean isCaughtUp) {
+    Question question = assessment.question();
+    ShardStore store = assessment.store();
+    return isCaughtUp || assessment.asOf() >= timeline.time()
+        ? after(assessment.gathered(gatherer, ticket), ticket, whole -> assess(whole, ticket))
+        : after(
+            gatherer.caughtUp(question.request().entity(), store),
+            ticket,
+            _ -> answer(store, question, ticket, true));
+  }
+
+  /** Goes on here if the step is done, and else never on the thread that completes it. */
+  private <T> CompletableFuture<byte[]> after(
+      CompletableFuture<T> step, Ticket ticket, Function<T, CompletableFuture<byte[]>> next) {
+    return step.isDone()
+        ? step.thenCompose(next)
+        : step.thenComposeAsync(next, evaluators.threadsForForwarded(ticket));
   }
 
   private CompletableFuture<byte[]> logged(Assessment assessment, Assessment.Answer answer) {
     if (answer.grant() instanceof Disclosures.Grant grant) {
       disclosures.record(grant, answer.decision().entity());
+      new PartGrants(disclosures, grant, assessment.catalog(), assessment.model().plan())
+          .record(assessment.others());
     }
     CompletableFuture<Void> stored = log.record(answer.decision());
     recentCalls.noteAnswered(assessment.question(), answer.decision().asOf());

@@ -152,7 +152,8 @@ public final class WarmUp implements AutoCloseable {
     Assessment assessment =
         new Assessment(
             timeline, timeline.catalog(), subject.store(), question, asOf, version, loaded);
-    evaluators.rehearse(assessment);
+    evaluators.rehearse(
+        loaded.plan().hasParts() ? assessment.with(Others.missing(loaded.plan())) : assessment);
   }
 
   /** The entities of a sample of recent rows, so that busy ones weigh as they do in traffic. */

@@ -1,5 +1,7 @@
 package dev.furrow.server.training;
 
+import dev.furrow.core.Entities;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.JsonRows;
@@ -7,8 +9,13 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.features.Plan;
 import dev.furrow.server.http.Bodies;
+import dev.furrow.server.serving.Gatherer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -16,8 +23,32 @@ import tools.jackson.databind.JsonNode;
 public final class Labels {
   private Labels() {}
 
+  /**
+   * Each label's keys, from its {@link Plan#labelFields}. An empty one is null, as a CSV file has
+   * it.
+   */
+  static List<Gatherer.Ask> asks(Plan plan, RowBatch labels) {
+    List<Gatherer.Ask> asks = new ArrayList<>(labels.size());
+    RowChecks.eachRow(
+        labels,
+        row -> {
+          SortedMap<String, @Nullable EntityKey> keys = new TreeMap<>();
+          for (String type : plan.otherTypes()) {
+            Object cell = labels.boxed(plan.inputs().size() + keys.size(), row);
+            keys.put(
+                type, cell instanceof String text && !text.isEmpty() ? EntityKey.of(text) : null);
+          }
+          long time = labels.eventTime(row);
+          asks.add(new Gatherer.Ask(labels.entity(row), new Entities(keys), time, time));
+        });
+    return asks;
+  }
+
   public static RowBatch read(
-      TableSchema schema, @Nullable JsonNode json, byte @Nullable [] encoded) {
+      TableSchema schema,
+      List<String> keyFields,
+      @Nullable JsonNode json,
+      byte @Nullable [] encoded) {
     if (encoded != null) {
       RowBatch labels = RowBatch.decode(encoded);
       RowChecks.requireValid(schema, labels);
@@ -30,7 +61,7 @@ public final class Labels {
             "every label needs the field " + field.name() + ", if only as null");
       }
     }
-    return new JsonRows(RowReader.forLabels(schema))
+    return new JsonRows(RowReader.forLabels(schema, keyFields))
         .readAll(labels.isArray() ? labels : List.of(labels));
   }
 }

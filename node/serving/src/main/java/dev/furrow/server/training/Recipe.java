@@ -18,15 +18,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that decides a training set but its labels.
  *
+ * @param subject the entity type of a label's own key; null for that of the first column
  * @param model whose manifest the columns are, if they are one
  * @param snapshot nothing accepted or published after it counts
  */
 public record Recipe(
-    List<ModelSpec.Input> columns, @Nullable String model, int version, @Micros long snapshot) {
+    List<ModelSpec.Input> columns,
+    @Nullable String subject,
+    @Nullable String model,
+    int version,
+    @Micros long snapshot) {
 
   public static Recipe ofModel(Catalog catalog, String model, int version, long snapshot) {
-    return new Recipe(
-        catalog.model(model).version(version).spec().features(), model, version, snapshot);
+    ModelSpec spec = catalog.model(model).version(version).spec();
+    return new Recipe(spec.features(), spec.subject(), model, version, snapshot);
   }
 
   /** Each feature is written {@code REF} or {@code NAME=REF}. */
@@ -38,11 +43,16 @@ public record Recipe(
         throw FurrowException.badInput("two columns would be named " + column.label());
       }
     }
-    return new Recipe(columns, null, 0, snapshot);
+    return new Recipe(columns, null, null, 0, snapshot);
   }
 
   public List<FeatureRef> refs() {
     return columns.stream().map(ModelSpec.Input::ref).toList();
+  }
+
+  /** The name of the labels' column with the subject's key. */
+  String entityColumn(Catalog catalog) {
+    return subject != null ? subject : catalog.entityOf(refs());
   }
 
   /** Microseconds of lag beyond which serving would have refused a request at {@code time}. */

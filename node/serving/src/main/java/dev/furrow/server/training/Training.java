@@ -3,6 +3,7 @@ package dev.furrow.server.training;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
@@ -26,13 +27,18 @@ import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
+import dev.furrow.server.serving.Gatherer;
+import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.PlanCaches;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates label rows inside their shards, each at its own time, with the serving evaluator. */
 public final class Training {
@@ -49,15 +55,24 @@ public final class Training {
   /** The room that a text is expected to take. */
   private static final int BYTES_PER_TEXT = 256;
 
+  private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject) {}
+
   private record Compiled(Plan plan, Feeds feeds) {}
 
   private final Timeline timeline;
   private final Workers workers;
   private final Evaluators evaluators;
+  private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> inShard;
-  private final Cache<List<FeatureRef>, Compiled> compiled = PlanCaches.create(Compiled::plan);
+  private final Cache<Columns, Compiled> compiled = PlanCaches.create(Compiled::plan);
 
-  public Training(Timeline timeline, ShardCalls calls, Workers workers, Evaluators evaluators) {
+  public Training(
+      Timeline timeline,
+      ShardCalls calls,
+      Workers workers,
+      Evaluators evaluators,
+      Gatherer gatherer) {
+    this.gatherer = gatherer;
     this.timeline = timeline;
     this.workers = workers;
     this.evaluators = evaluators;
@@ -68,8 +83,9 @@ public final class Training {
     return compile(recipe).plan();
   }
 
-  public static int maxRows(Recipe recipe) {
-    return Math.max(1, MAX_CELLS / Math.max(16, recipe.columns().size()));
+  public int maxRows(Recipe recipe) {
+    return Math.clamp(
+        MAX_CELLS / Math.max(16, recipe.columns().size()), 1, Gatherer.maxRows(plan(recipe)));
   }
 
   /** How many labels a client should send at a time: fewer, if there are texts. */
@@ -83,7 +99,8 @@ public final class Training {
   /**
    * Waits for one row for each label, or refuses them all.
    *
-   * @param labels at most {@link #maxRows}; their first fields are the plan's inputs
+   * @param labels at most {@link #maxRows}; their first fields are the plan's {@link
+   *     Plan#labelFields}
    */
   public TrainingRows evaluate(Recipe recipe, RowBatch labels) {
     return evaluate(recipe, labels, false);
@@ -117,28 +134,46 @@ public final class Training {
             .varint(findUnknown ? 1 : 0)
             .sized(Json.bytes(recipe))
             .toArray();
+    Plan plan = plan(recipe);
+    List<Others> found =
+        plan.hasParts()
+            ? gatherer.forTraining(
+                plan, Labels.asks(plan, labels), recipe.snapshot(), Ticket.current())
+            : List.of();
+    Map<Integer, Bytes.Writer> others = byShard(found, shardOfRow);
     List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     Ticket call = Ticket.current().forAttempt();
     try {
       call.run(
           () -> {
             for (RowBatch part : labels.splitByShard(timeline.shardCount())) {
-              answers.add(ask(answers.size(), recipe, head, part));
+              int shard = answers.size();
+              answers.add(
+                  ask(shard, recipe, head, part, others.getOrDefault(shard, new Bytes.Writer())));
             }
           });
-      return new TrainingRows(plan(recipe), Futures.awaitAll(answers), shardOfRow);
+      return new TrainingRows(plan, Futures.awaitAll(answers), shardOfRow, found);
     } finally {
       call.cancel(); // Once one shard has refused, the others work for nobody.
     }
   }
 
-  private CompletableFuture<byte[]> ask(int shard, Recipe recipe, byte[] head, RowBatch part) {
+  private static Map<Integer, Bytes.Writer> byShard(List<Others> found, int[] shardOfRow) {
+    Map<Integer, Bytes.Writer> byShard = new HashMap<>();
+    for (int row = 0; row < found.size(); row++) {
+      found.get(row).writeTo(byShard.computeIfAbsent(shardOfRow[row], _ -> new Bytes.Writer()));
+    }
+    return byShard;
+  }
+
+  private CompletableFuture<byte[]> ask(
+      int shard, Recipe recipe, byte[] head, RowBatch part, Bytes.Writer others) {
     return part.size() == 0
         ? CompletableFuture.completedFuture(Transport.EMPTY)
         : inShard.on(
             shard,
             recipe.snapshot(),
-            new Bytes.Writer().sized(head).sized(part.encode()).toArray());
+            new Bytes.Writer().sized(head).sized(part.encode()).sized(others.toArray()).toArray());
   }
 
   private CompletableFuture<byte[]> evaluateHere(
@@ -160,6 +195,7 @@ public final class Training {
     private final boolean findUnknown;
     private final Recipe recipe;
     private final RowBatch labels;
+    private final Bytes.Reader gathered;
     private final Compiled features;
     private final TrainingRows.Writer rows;
 
@@ -172,6 +208,7 @@ public final class Training {
       // The node that asks may have seen the snapshot, and not yet heard that it was lost.
       catalog.cluster().requireKnown(recipe.snapshot());
       labels = RowBatch.decode(request.sized());
+      gathered = new Bytes.Reader(request.sized());
       features = compile(recipe);
       rows =
           new TrainingRows.Writer(
@@ -184,6 +221,7 @@ public final class Training {
       Evaluator evaluator = evaluators.ofWorker();
       EntityKey entity = labels.entity(row);
       long time = labels.eventTime(row);
+      Others others = features.plan().hasParts() ? Others.readFrom(gathered) : Others.NONE;
       Values values =
           evaluator.train(
               features.plan(),
@@ -192,7 +230,7 @@ public final class Training {
               entity,
               time,
               recipe.snapshot(),
-              new Inputs(labels, row));
+              new Inputs(labels, row, others.values()));
       int unavailable = values.firstNotAvailable();
       if (unavailable >= 0) {
         FeatureRef ref = recipe.refs().get(unavailable);
@@ -207,7 +245,8 @@ public final class Training {
       Feeds.Lag lag =
           features
               .feeds()
-              .ofTrainingRow(evaluator, catalog, store, entity, time, recipe.snapshot());
+              .ofTrainingRow(evaluator, catalog, store, entity, time, recipe.snapshot())
+              .worse(others.lag());
       boolean stale = lag.micros() > 0 && lag.micros() > recipe.toleratedLag(catalog, time);
       rows.set(row, values, stale, values.isDegraded() || lag.late() > 0, unknown);
     }
@@ -225,9 +264,9 @@ public final class Training {
 
   private Compiled compile(Recipe recipe) {
     return compiled.get(
-        recipe.refs(),
-        refs -> {
-          Plan plan = Plan.compile(timeline.catalog(), refs);
+        new Columns(recipe.columns(), recipe.subject()),
+        columns -> {
+          Plan plan = Plan.compile(timeline.catalog(), columns.inputs(), columns.subject());
           return new Compiled(plan, Feeds.of(timeline.catalog(), plan));
         });
   }

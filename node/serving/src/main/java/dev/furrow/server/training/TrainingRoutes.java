@@ -28,6 +28,7 @@ import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.PartGrants;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +61,14 @@ public final class TrainingRoutes implements RouteGroup {
 
   private record Column(String name, String feature, ColumnType type) {}
 
+  /**
+   * @param entities the columns with the keys of the other entity types
+   * @param inputs the fields that a label needs, which end with those columns
+   */
   private record Outline(
       @Micros long snapshot,
       String entityColumn,
+      List<String> entities,
       List<Field> inputs,
       List<Column> columns,
       int maxRows) {}
@@ -121,8 +127,9 @@ public final class TrainingRoutes implements RouteGroup {
             .toList();
     return new Outline(
         recipe.snapshot(),
-        timeline.catalog().entityOf(recipe.refs()),
-        plan.inputs(),
+        recipe.entityColumn(timeline.catalog()),
+        plan.otherTypes(),
+        plan.labelFields(),
         columns,
         training.advisedRows(recipe));
   }
@@ -152,6 +159,8 @@ public final class TrainingRoutes implements RouteGroup {
             Futures.await(
                 workers.background().run(request.ticket(), () -> ArrowRows.encode(recipe, rows)));
         disclosures.recordAll(grant, IntStream.range(0, labels.size()).mapToObj(labels::entity));
+        new PartGrants(disclosures, grant, timeline.catalog(), training.plan(recipe))
+            .recordAll(rows.others());
         return Response.of(ArrowRows.MEDIA_TYPE, stream);
       }
     } finally {
@@ -198,8 +207,9 @@ public final class TrainingRoutes implements RouteGroup {
         TableSchema.view(
             0,
             "labels",
-            timeline.catalog().entityOf(recipe.refs()),
-            training.plan(recipe).inputs());
-    return Labels.read(schema, order.labels(), order.encodedLabels());
+            recipe.entityColumn(timeline.catalog()),
+            training.plan(recipe).labelFields());
+    return Labels.read(
+        schema, training.plan(recipe).otherTypes(), order.labels(), order.encodedLabels());
   }
 }

@@ -7,6 +7,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Values;
+import dev.furrow.server.serving.Others;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -42,13 +43,15 @@ public final class TrainingRows {
 
   private final ColumnType[] types;
   private final Answer[] answers;
+  private final List<Others> others;
   private final int[] shardOfRow;
   private final int[] indexOfRow;
 
   /**
    * @param shardOfRow for each label, the index of the answer that holds it
    */
-  TrainingRows(Plan plan, List<byte[]> answersByShard, int[] shardOfRow) {
+  TrainingRows(Plan plan, List<byte[]> answersByShard, int[] shardOfRow, List<Others> others) {
+    this.others = others;
     this.types = typesOf(plan);
     this.shardOfRow = shardOfRow;
     indexOfRow = new int[shardOfRow.length];
@@ -61,6 +64,11 @@ public final class TrainingRows {
     for (int row = 0; row < shardOfRow.length; row++) {
       answers[shardOfRow[row]].labels()[indexOfRow[row]] = row;
     }
+  }
+
+  /** What was gathered for each row; empty if the plan has no parts. */
+  List<Others> others() {
+    return others;
   }
 
   public int size() {

@@ -132,6 +132,7 @@ class ShardSearchTest {
                 new Decision(
                     new DecisionId(random.nextLong(), time, random.nextInt(4)),
                     entity,
+                    null,
                     time,
                     Decision.Outcome.ANSWERED,
                     random.nextInt(rarity) == 0 ? "wanted" : "other",

@@ -2,12 +2,19 @@ package dev.furrow.acceptance.ingest;
 
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.furrow.acceptance.Owner;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.ReadRequest;
+import dev.furrow.client.Reading;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +46,48 @@ class HarmlessRecordsTest {
       try (Accounts accounts = KAFKA.reading(topic)) {
         accounts.awaitTotals(1, events);
       }
+    }
+  }
+
+  @Test
+  void severalSourcesReadOneTopicAndMaySkipRecordsWithoutTheirKey() {
+    Owner owner = Owner.of(KAFKA.cluster);
+    try (TestTopic topic = KAFKA.topic("auths", 1);
+        FurrowClient client = owner.client()) {
+      Map.of("cards", "card", "devices", "device", "pairs", "[card, device]")
+          .forEach(
+              (name, key) ->
+                  owner.apply(
+                      """
+                      sources: [{name: NAME, team: cards, entity: %s, id: id, time: at, %s,
+                                 complete_from: 2020-01-01T00:00:00Z, fields: {%s}}]
+                      views: [{name: NAME, version: 1, team: cards, source: NAME, features: {n: {agg: count, window: 1d}}}]
+                      """
+                          .formatted(
+                              key,
+                              topic.stream(
+                                  "event_time", "skip_without_key: " + key.contains("device")),
+                              key.equals("device") ? "cores: long" : "")
+                          .replace("NAME", name)));
+      String auth = "{'id':%d,'at':'%s','card':7,'cores':%s}".replace('\'', '"');
+      topic.send(0, auth.formatted(1, Times.format(hourAgo), "2,\"device\":\"a|b\""));
+      topic.send(0, auth.formatted(2, Times.format(hourAgo), "\"many\",\"device\":null"));
+      topic.send(0, auth.formatted(3, Times.format(hourAgo), "\"many\",\"device\":9"));
+      topic.send(0, auth.formatted(4, Times.format(Times.wallClock()), "2"));
+
+      ReadRequest read =
+          ReadRequest.of(EntityKey.of(7), List.of("cards@v1:n", "devices@v1:n", "pairs@v1:n"))
+              .withEntity("device", EntityKey.of("a|b"));
+      // Only the last record, which has no device, can bring the devices' watermark so far.
+      await().atMost(Duration.ofMinutes(1)).until(() -> client.read(read).lagMs() < 600_000);
+      assertThat(client.read(read).values())
+          .noneMatch(Reading.Value::degraded)
+          .map(one -> one.value().asInt())
+          .containsExactly(4, 1, 1);
+      assertThat(client.get("/v1/rejects?target=devices").get("rejects"))
+          .map(one -> one.get("entity").asString())
+          .containsExactly("9");
+      assertThat(client.get("/v1/rejects?target=pairs").get("rejects")).isEmpty();
     }
   }
 

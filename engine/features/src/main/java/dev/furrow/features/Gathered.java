@@ -1,0 +1,147 @@
+package dev.furrow.features;
+
+import dev.furrow.core.Bytes;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a plan's {@link PlanPart parts} for one request, as they travel between nodes.
+ *
+ * <p>A value is a byte with its status, marks and form, then its bits, text or digits if it is
+ * present, and then its two times if it has them.
+ *
+ * @param parts the {@link #encode encoded} values of each
+ */
+@SuppressWarnings("EnumOrdinal") // Nodes at one level agree on them.
+public record Gathered(List<byte[]> parts) {
+  public static final Gathered NONE = new Gathered(List.of());
+
+  private static final Status[] STATUSES = Status.values();
+
+  private static final int STATUS = 7;
+  private static final int SIMULATED = 8;
+  private static final int DEGRADED = 16;
+  private static final int TEXT = 32;
+  private static final int WIDE = 64;
+  private static final int TIMED = 128;
+
+  public static byte[] encode(Values values) {
+    Bytes.Writer out = new Bytes.Writer(values.size() * (1 + Long.BYTES));
+    for (int index = 0; index < values.size(); index++) {
+      int head =
+          values.status(index).ordinal()
+              | (values.isSimulated(index) ? SIMULATED : 0)
+              | (values.isDegraded(index) ? DEGRADED : 0)
+              | (values.eventTime(index) != Times.NEVER ? TIMED : 0);
+      if (!values.isPresent(index)) {
+        out.int8(head);
+      } else if (values.hasBits(index)) {
+        out.int8(head).int64(values.bits(index));
+      } else if (values.boxed(index) instanceof BigDecimal wide) {
+        out.int8(head | WIDE).sized(wide.unscaledValue().toByteArray());
+      } else {
+        out.int8(head | TEXT).string(values.text(index));
+      }
+      if ((head & TIMED) != 0) {
+        out.int64(values.eventTime(index)).int64(values.acceptedAt(index));
+      }
+    }
+    return out.toArray();
+  }
+
+  /** The values of a part whose key the request gives as null. */
+  public static byte[] missing(PlanPart part) {
+    return nulls(part, Status.MISSING.ordinal());
+  }
+
+  /**
+   * The values of a part whose link has no key. One that is not available may well have had one.
+   */
+  public static byte[] unlinked(PlanPart part, PlanPart.Link link, byte[] ofLink) {
+    int status = seek(ofLink, link.column()).int8() & STATUS;
+    return STATUSES[status] == Status.NOT_AVAILABLE ? nulls(part, status) : missing(part);
+  }
+
+  private static byte[] nulls(PlanPart part, int head) {
+    byte[] values = new byte[part.places().length];
+    Arrays.fill(values, (byte) head);
+    return values;
+  }
+
+  /**
+   * The key that a link has among its part's values; null if no row can have its value as a key.
+   */
+  public static @Nullable EntityKey keyOf(PlanPart.Link link, byte[] values) {
+    Bytes.Reader in = seek(values, link.column());
+    int head = in.int8();
+    if (STATUSES[head & STATUS] != Status.PRESENT) {
+      return null;
+    }
+    if ((head & TEXT) == 0) {
+      return (head & WIDE) == 0
+          ? EntityKey.of(in.int64())
+          : EntityKey.of(new BigInteger(in.sized()).toString());
+    }
+    byte[] text = in.sized();
+    return text.length == 0 || text.length > EntityKey.MAX_BYTES
+        ? null
+        : EntityKey.of(new String(text, StandardCharsets.UTF_8));
+  }
+
+  private static Bytes.Reader seek(byte[] values, int column) {
+    Bytes.Reader in = new Bytes.Reader(values);
+    for (int passed = 0; passed < column; passed++) {
+      int head = in.int8();
+      if (STATUSES[head & STATUS] == Status.PRESENT) {
+        in.raw((head & (TEXT | WIDE)) == 0 ? Long.BYTES : in.count());
+      }
+      in.raw((head & TIMED) == 0 ? 0 : 2 * Long.BYTES);
+    }
+    return in;
+  }
+
+  /** Copies each value to its place. One that was found through a link has the link's marks too. */
+  void copyTo(Values values, List<PlanPart> planned) {
+    if (parts.size() != planned.size()) {
+      throw new IllegalStateException("the plan's parts were not gathered");
+    }
+    for (int number = 0; number < parts.size(); number++) {
+      PlanPart part = planned.get(number);
+      int marks = 0;
+      if (part.link() instanceof PlanPart.Link link) {
+        marks = seek(parts.get(link.part()), link.column()).int8() & (SIMULATED | DEGRADED);
+      }
+      Bytes.Reader in = new Bytes.Reader(parts.get(number));
+      for (int place : part.places()) {
+        copy(in.int8() | marks, in, values, place);
+      }
+    }
+  }
+
+  private static void copy(int head, Bytes.Reader in, Values values, int place) {
+    if (STATUSES[head & STATUS] != Status.PRESENT) {
+      values.setNull(place, STATUSES[head & STATUS]);
+    } else if ((head & TEXT) != 0) {
+      values.setText(place, in.string());
+    } else if ((head & WIDE) != 0) {
+      values.setWide(place, new BigInteger(in.sized()));
+    } else {
+      values.set(place, in.int64());
+    }
+    if ((head & TIMED) != 0) {
+      values.setTimes(place, in.int64(), in.int64());
+    }
+    if ((head & SIMULATED) != 0) {
+      values.markSimulated(place);
+    }
+    if ((head & DEGRADED) != 0) {
+      values.markDegraded(place);
+    }
+  }
+}

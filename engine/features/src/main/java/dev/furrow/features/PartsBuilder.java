@@ -1,0 +1,61 @@
+package dev.furrow.features;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
+import dev.furrow.core.FurrowException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts the features that a plan does not read for its subject into {@link PlanPart}s. */
+final class PartsBuilder {
+  /** Each is a call to a shard, for every request. */
+  private static final int MAX_PARTS = 64;
+
+  private record Role(List<String> keyColumns, PlanPart.@Nullable Link link, long ago) {}
+
+  private record Draft(int number, List<FeatureRef> refs, List<Integer> places) {}
+
+  private final Catalog catalog;
+  private final Map<Role, Draft> drafts = new LinkedHashMap<>();
+
+  PartsBuilder(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Has a feature of one key gathered to a place, and says where among the parts it is. */
+  PlanPart.Link add(FeatureRef ref, PlanPart.@Nullable Link link, int place) {
+    Role role = new Role(catalog.keyTypes(List.of(ref.plain())), link, ref.ago());
+    Draft draft =
+        drafts.computeIfAbsent(
+            role, _ -> new Draft(drafts.size(), new ArrayList<>(), new ArrayList<>()));
+    if (drafts.size() > MAX_PARTS) {
+      throw new FurrowException(
+          ErrorCode.TOO_LARGE,
+          "one read takes at most %d combinations of entity type, `via` and `ago`"
+              .formatted(MAX_PARTS));
+    }
+    draft.refs().add(ref.plain());
+    draft.places().add(place);
+    return new PlanPart.Link(ref, draft.number(), draft.refs().size() - 1);
+  }
+
+  /** Each comes after the part that has its link. */
+  List<PlanPart> build(PlanCompiler.Detail detail) {
+    List<PlanPart> parts = new ArrayList<>();
+    drafts.forEach(
+        (role, draft) ->
+            parts.add(
+                new PlanPart(
+                    role.keyColumns(),
+                    role.link(),
+                    role.ago(),
+                    List.copyOf(draft.refs()),
+                    draft.places().stream().mapToInt(i -> i).toArray(),
+                    PlanPart.specOf(detail, draft.refs()))));
+    return List.copyOf(parts);
+  }
+}

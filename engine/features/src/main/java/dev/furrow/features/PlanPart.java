@@ -1,0 +1,43 @@
+package dev.furrow.features;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.FeatureRef;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The features of a {@link Plan} that are read for another key than its subject's, or at an earlier
+ * event time. They are evaluated beside that key's rows, and come back as {@link Gathered} values.
+ *
+ * @param keyColumns the entity types whose keys make up its own
+ * @param link where its key comes from, if not from the request
+ * @param ago in microseconds
+ * @param refs all plain
+ * @param places for each of those, its place among the plan's values
+ * @param spec the text from which any node compiles it; see {@link #compile}
+ */
+public record PlanPart(
+    List<String> keyColumns,
+    @Nullable Link link,
+    long ago,
+    List<FeatureRef> refs,
+    int[] places,
+    String spec) {
+  /** A value of an earlier part. */
+  public record Link(FeatureRef feature, int part, int column) {}
+
+  static String specOf(PlanCompiler.Detail detail, List<FeatureRef> refs) {
+    return refs.stream()
+        .map(FeatureRef::toString)
+        .collect(Collectors.joining(",", detail + ",", ""));
+  }
+
+  /** The plan of a part, which has no parts itself. */
+  public static Plan compile(Catalog catalog, String spec) {
+    List<String> words = List.of(spec.split(","));
+    List<FeatureRef> refs = words.stream().skip(1).map(FeatureRef::parsePlain).toList();
+    return new Plan(
+        PlanCompiler.forOneKey(catalog, refs, PlanCompiler.Detail.valueOf(words.getFirst())));
+  }
+}

@@ -1,0 +1,246 @@
+package dev.furrow.server.serving;
+
+import dev.furrow.core.CompositeKey;
+import dev.furrow.core.Entities;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Futures;
+import dev.furrow.features.Gathered;
+import dev.furrow.features.Plan;
+import dev.furrow.features.PlanPart;
+import dev.furrow.replication.Shards;
+import dev.furrow.server.models.Feeds;
+import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.PartReader.Answer;
+import dev.furrow.server.serving.PartReader.Kind;
+import dev.furrow.server.serving.PartReader.Lookup;
+import dev.furrow.server.serving.PartReader.Order;
+import dev.furrow.store.ShardStore;
+import dev.furrow.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the {@link Plan#parts parts} of a plan, so that the subject's evaluator can finish it.
+ *
+ * <p>Parts whose keys the request gives are asked at once, and each linked part as soon as its link
+ * has answered. Invariants:
+ *
+ * <ul>
+ *   <li>The caller fixes the acceptance time. Every part and link is read at it, by a copy that has
+ *       it. A copy that is late is raced against another, and the time never moves.
+ *   <li>If any part fails, the whole does. A value is missing only if its key is null.
+ *   <li>Nothing is written, so any call may be repeated.
+ * </ul>
+ */
+public final class Gatherer {
+  /** One request's keys and times. For a training row, both times are the row's. */
+  public record Ask(EntityKey entity, @Nullable Entities entities, long eventTime, long asOf) {
+    /** Throws BAD_INPUT unless it has the keys that the plan needs. */
+    public void requireKeys(Plan plan) {
+      given().requireFor(plan.subject(), entity, plan.otherTypes());
+    }
+
+    private Entities given() {
+      return Objects.requireNonNullElse(entities, Entities.NONE);
+    }
+  }
+
+  /** One part's key and answer for each request. */
+  private record Column(@Nullable EntityKey[] keys, Answer[] answers) {}
+
+  /** Of all that one training call gathers. */
+  private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** What a value and a part are expected to take, on their way and in memory. */
+  private static final int BYTES_PER_VALUE = 32;
+
+  private static final int BYTES_PER_PART = 512;
+
+  private static final Duration CATCH_UP_WAIT = Duration.ofMillis(50);
+
+  private final Timeline timeline;
+  private final Shards shards;
+  private final PartReader reader;
+
+  public Gatherer(
+      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
+    this.timeline = timeline;
+    this.shards = shards;
+    reader = new PartReader(timeline, shards, calls, workers, evaluators);
+  }
+
+  /**
+   * Completes once the subject's copy has the newest instant that this node has heard of, or after
+   * a short wait. A write waits only for its own shards, and its writer expects the next read to
+   * see it.
+   */
+  CompletableFuture<?> caughtUp(EntityKey subject, ShardStore store) {
+    long newest = timeline.time();
+    return store.readableAt() >= newest
+        ? CompletableFuture.completedFuture(store)
+        : shards
+            .awaitReadable(subject.shard(timeline.shardCount()), newest, CATCH_UP_WAIT)
+            .exceptionally(_ -> store);
+  }
+
+  /**
+   * Never blocks, but evaluates what is quick and local. So it must not be called on a thread that
+   * talks to peers, where its future may complete.
+   */
+  public CompletableFuture<Others> gather(Plan plan, Ask ask, boolean isReplay, Ticket ticket) {
+    Order order = new Order(isReplay ? Kind.REPLAY : Kind.LIVE, ask.asOf(), 0);
+    return Futures.attempt(() -> gatherAll(plan, List.of(ask), order, ticket, true))
+        .thenApply(List::getFirst);
+  }
+
+  /** The same for a replay, from a thread that has no evaluator of its own. */
+  public CompletableFuture<Others> gatherElsewhere(Plan plan, Ask ask, Ticket ticket) {
+    return gatherAll(plan, List.of(ask), new Order(Kind.REPLAY, ask.asOf(), 0), ticket, false)
+        .thenApply(List::getFirst);
+  }
+
+  /** The most rows for one call of {@link #forTraining}. */
+  public static int maxRows(Plan plan) {
+    long row =
+        (long) BYTES_PER_VALUE * plan.gatheredCount() + (long) BYTES_PER_PART * plan.parts().size();
+    return plan.hasParts() ? Math.clamp(MAX_BYTES / row, 1, Integer.MAX_VALUE) : Integer.MAX_VALUE;
+  }
+
+  /** Waits for each row's parts, as serving saw them or would have. */
+  public List<Others> forTraining(Plan plan, List<Ask> rows, long snapshot, Ticket ticket) {
+    long values = Math.max(1, (long) rows.size() * plan.gatheredCount());
+    Ticket call = ticket.forAttempt();
+    try {
+      return Futures.await(
+          gatherAll(
+              plan, rows, new Order(Kind.TRAINING, snapshot, MAX_BYTES / values), call, false));
+    } finally {
+      call.cancel(); // Once one shard has refused, the others work for nobody.
+    }
+  }
+
+  /** Shows what would stop any request with a key in this shard: it reads every part here. */
+  public Others probe(Plan plan, ShardStore store, EntityKey anyone, long asOf) {
+    List<Column> columns = new ArrayList<>();
+    for (PlanPart part : plan.parts()) {
+      Answer answer = reader.probe(part, store, new Lookup(anyone, asOf - part.ago(), asOf));
+      columns.add(new Column(new EntityKey[] {anyone}, new Answer[] {answer}));
+    }
+    return join(plan, columns, 0);
+  }
+
+  private CompletableFuture<List<Others>> gatherAll(
+      Plan plan, List<Ask> asks, Order order, Ticket ticket, boolean mayEvaluate) {
+    asks.forEach(ask -> ask.requireKeys(plan));
+    List<CompletableFuture<Column>> columns = new ArrayList<>();
+    for (PlanPart part : plan.parts()) {
+      Column column = new Column(new EntityKey[asks.size()], new Answer[asks.size()]);
+      if (part.link() instanceof PlanPart.Link link) {
+        CompletableFuture<Column> source = columns.get(link.part());
+        boolean mayStill = mayEvaluate && source.isDone();
+        columns.add(
+            source.thenCompose(
+                links ->
+                    read(part, asks, follow(part, link, links, column), order, ticket, mayStill)));
+      } else {
+        columns.add(
+            read(part, asks, takeKeys(plan, part, asks, column), order, ticket, mayEvaluate));
+      }
+    }
+    return CompletableFuture.allOf(columns.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> {
+              List<Column> all = columns.stream().map(CompletableFuture::join).toList();
+              return IntStream.range(0, asks.size()).mapToObj(row -> join(plan, all, row)).toList();
+            });
+  }
+
+  private static Column takeKeys(Plan plan, PlanPart part, List<Ask> asks, Column column) {
+    for (int row = 0; row < asks.size(); row++) {
+      Ask ask = asks.get(row);
+
+      List<@Nullable EntityKey> keys = new ArrayList<>(part.keyColumns().size());
+      for (String type : part.keyColumns()) {
+        keys.add(type.equals(plan.subject()) ? ask.entity() : ask.given().keys().get(type));
+      }
+      column.keys()[row] = CompositeKey.of(keys);
+      if (column.keys()[row] == null) {
+        column.answers()[row] = new Answer(Gathered.missing(part), Feeds.Lag.NONE, 0);
+      }
+    }
+    return column;
+  }
+
+  private static Column follow(PlanPart part, PlanPart.Link link, Column links, Column column) {
+    for (int row = 0; row < links.answers().length; row++) {
+      byte[] values = links.answers()[row].values();
+      column.keys()[row] = Gathered.keyOf(link, values);
+      if (column.keys()[row] == null) {
+        column.answers()[row] =
+            new Answer(Gathered.unlinked(part, link, values), Feeds.Lag.NONE, 0);
+      }
+    }
+    return column;
+  }
+
+  /** Fills in the answers of the rows that have a key, with one call for each of their shards. */
+  private CompletableFuture<Column> read(
+      PlanPart part,
+      List<Ask> asks,
+      Column column,
+      Order order,
+      Ticket ticket,
+      boolean mayEvaluate) {
+    record Share(List<Integer> rows, List<Lookup> lookups) {}
+    Map<Integer, Share> byShard = new HashMap<>();
+    for (int row = 0; row < asks.size(); row++) {
+      if (column.keys()[row] instanceof EntityKey key) {
+        Share share =
+            byShard.computeIfAbsent(
+                key.shard(timeline.shardCount()),
+                _ -> new Share(new ArrayList<>(), new ArrayList<>()));
+        share.rows().add(row);
+        share
+            .lookups()
+            .add(new Lookup(key, asks.get(row).eventTime() - part.ago(), asks.get(row).asOf()));
+      }
+    }
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    byShard.forEach(
+        (shard, share) ->
+            calls.add(
+                reader
+                    .read(part, shard, order, share.lookups(), ticket, mayEvaluate)
+                    .thenAccept(
+                        answers -> {
+                          for (int i = 0; i < share.rows().size(); i++) {
+                            column.answers()[share.rows().get(i)] = answers.get(i);
+                          }
+                        })));
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenApply(_ -> column);
+  }
+
+  private static Others join(Plan plan, List<Column> columns, int row) {
+    List<byte[]> values = new ArrayList<>(columns.size());
+    List<@Nullable EntityKey> keys = new ArrayList<>(columns.size());
+    Feeds.Lag lag = Feeds.Lag.NONE;
+    long nanos = 0;
+    for (int part = 0; part < columns.size(); part++) {
+      Answer answer = columns.get(part).answers()[row];
+      values.add(answer.values());
+      keys.add(columns.get(part).keys()[row]);
+      lag = lag.worse(answer.lag().less(plan.parts().get(part).ago()));
+      nanos += answer.nanos();
+    }
+    return new Others(new Gathered(values), lag, keys, nanos);
+  }
+}

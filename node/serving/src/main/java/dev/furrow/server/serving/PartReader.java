@@ -1,0 +1,220 @@
+package dev.furrow.server.serving;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.Bytes;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import dev.furrow.features.Evaluator;
+import dev.furrow.features.Gathered;
+import dev.furrow.features.Inputs;
+import dev.furrow.features.Plan;
+import dev.furrow.features.PlanPart;
+import dev.furrow.features.Values;
+import dev.furrow.replication.Shards;
+import dev.furrow.server.models.Feeds;
+import dev.furrow.server.node.ShardCall;
+import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.FairPool;
+import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.store.ShardStore;
+import dev.furrow.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Evaluates one part of a plan for some keys, on copies of their shards. */
+final class PartReader {
+  /** Which evaluation and which lag a caller wants. */
+  enum Kind {
+    LIVE,
+    REPLAY,
+    TRAINING
+  }
+
+  /**
+   * What all the reads of one gathering share.
+   *
+   * @param instant what a copy must have: the acceptance time, or the snapshot of training
+   * @param bytesPerValue the most that training's values may take on average
+   */
+  record Order(Kind kind, long instant, long bytesPerValue) {}
+
+  record Lookup(EntityKey key, long eventTime, long asOf) {}
+
+  /**
+   * @param values see {@link Gathered#encode}
+   */
+  record Answer(byte[] values, Feeds.Lag lag, long nanos) {}
+
+  private record Compiled(Plan plan, Feeds feeds) {}
+
+  /** So that a shard with few of the keys has room for a few long texts. */
+  private static final long SPARE_BYTES = 256 << 10;
+
+  private final Timeline timeline;
+  private final Shards shards;
+  private final Workers workers;
+  private final Evaluators evaluators;
+  private final ShardCall<byte[], byte[]> promptly;
+  private final ShardCall<byte[], byte[]> inBackground;
+  private final Cache<String, Compiled> plans = PlanCaches.create(Compiled::plan);
+
+  PartReader(
+      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
+    this.timeline = timeline;
+    this.shards = shards;
+    this.workers = workers;
+    this.evaluators = evaluators;
+    promptly = calls.cancellable("part", ShardCalls.Pace.INTERACTIVE, this::answerPromptly);
+    inBackground =
+        calls.cancellable("training-part", ShardCalls.Pace.BACKGROUND, this::answerInSlices);
+  }
+
+  /**
+   * One answer for each lookup, all of which are in one shard.
+   *
+   * @param mayEvaluate whether this thread may do the work, as one that talks to peers may not
+   */
+  CompletableFuture<List<Answer>> read(
+      PlanPart part,
+      int shard,
+      Order order,
+      List<Lookup> lookups,
+      Ticket ticket,
+      boolean mayEvaluate) {
+    if (mayEvaluate
+        && lookups.size() == 1
+        && shards.local(shard) instanceof ShardStore store
+        && store.readableAt() >= order.instant()
+        && plans.getIfPresent(part.spec()) instanceof Compiled compiled) {
+      return evaluators.hereIfQuick(
+          ticket,
+          evaluator -> List.of(evaluate(evaluator, compiled, store, order, lookups.getFirst())));
+    }
+    Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
+    out.string(order.kind().name()).int64(order.instant()).varint(order.bytesPerValue());
+    out.varint(lookups.size());
+    lookups.forEach(one -> out.sized(one.key().bytes()).int64(one.eventTime()).int64(one.asOf()));
+    ShardCall<byte[], byte[]> call = order.kind() == Kind.TRAINING ? inBackground : promptly;
+    return ticket
+        .call(() -> call.on(shard, order.instant(), out.toArray()))
+        .thenApply(PartReader::decode);
+  }
+
+  private static List<Answer> decode(byte[] body) {
+    List<Answer> answers = new ArrayList<>();
+    for (Bytes.Reader in = new Bytes.Reader(body); in.remaining() > 0; ) {
+      answers.add(new Answer(in.sized(), Feeds.Lag.readFrom(in), in.varint()));
+    }
+    return answers;
+  }
+
+  /** As if the key were in this shard, with the lag of the shard's slowest key. It may wait. */
+  Answer probe(PlanPart part, ShardStore store, Lookup lookup) {
+    Compiled compiled = compile(part.spec());
+    Order order = new Order(Kind.LIVE, lookup.asOf(), 0);
+    return new Answer(
+        evaluate(evaluators.ofWorker(), compiled, store, order, lookup).values(),
+        compiled.feeds().lag(timeline.catalog(), store, null, lookup.asOf()),
+        0);
+  }
+
+  private CompletableFuture<byte[]> answerPromptly(
+      int shard, ShardStore store, byte[] body, Ticket ticket) {
+    return evaluators.onWorker(
+        ticket,
+        evaluator -> {
+          Call call = new Call(store, body);
+          call.answerNext(evaluator);
+          return call.out.toArray();
+        });
+  }
+
+  private CompletableFuture<byte[]> answerInSlices(
+      int shard, ShardStore store, byte[] body, Ticket ticket) {
+    FairPool threads = workers.background();
+    return threads
+        .run(ticket, () -> new Call(store, body))
+        .thenCompose(
+            call ->
+                threads
+                    .runInSlices(ticket, call.count, _ -> call.answerNext(evaluators.ofWorker()))
+                    .thenApply(_ -> call.out.toArray()));
+  }
+
+  /** Another node's lookups, and their answers so far. Only training has more than one. */
+  private final class Call {
+    final int count;
+    final Bytes.Writer out = new Bytes.Writer();
+    private final ShardStore store;
+    private final Bytes.Reader in;
+    private final Compiled compiled;
+    private final Order order;
+    private long valueBytes;
+
+    Call(ShardStore store, byte[] body) {
+      this.store = store;
+      in = new Bytes.Reader(body);
+      compiled = compile(in.string());
+      order = new Order(Kind.valueOf(in.string()), in.int64(), in.varint());
+      count = in.count();
+      // The node that asks may have seen the instant, and not yet heard that it was lost.
+      timeline.catalog().cluster().requireKnown(order.instant());
+    }
+
+    void answerNext(Evaluator evaluator) {
+      Lookup lookup = new Lookup(EntityKey.ofCanonical(in.sized()), in.int64(), in.int64());
+      Answer answer = evaluate(evaluator, compiled, store, order, lookup);
+      answer.lag().writeTo(out.sized(answer.values()));
+      out.varint(answer.nanos());
+      valueBytes += answer.values().length;
+      if (order.kind() == Kind.TRAINING
+          && valueBytes > order.bytesPerValue() * count * compiled.plan().size() + SPARE_BYTES) {
+        throw new FurrowException(
+            ErrorCode.TOO_LARGE,
+            "these labels' texts are too long for one call; send fewer at a time");
+      }
+    }
+  }
+
+  private Compiled compile(String spec) {
+    return plans.get(
+        spec,
+        _ -> {
+          Plan plan = PlanPart.compile(timeline.catalog(), spec);
+          return new Compiled(plan, Feeds.of(timeline.catalog(), plan));
+        });
+  }
+
+  private Answer evaluate(
+      Evaluator evaluator, Compiled part, ShardStore store, Order order, Lookup lookup) {
+    long began = System.nanoTime();
+    Catalog catalog = timeline.catalog();
+    EntityKey key = lookup.key();
+    long asOf = lookup.asOf();
+    Values values =
+        order.kind() == Kind.TRAINING
+            ? evaluator.train(
+                part.plan(),
+                catalog,
+                store,
+                key,
+                lookup.eventTime(),
+                asOf,
+                order.instant(),
+                Inputs.NONE)
+            : evaluator.read(
+                part.plan(), catalog, store, key, lookup.eventTime(), asOf, Inputs.NONE);
+    Feeds.Lag lag =
+        switch (order.kind()) {
+          case LIVE -> part.feeds().lag(catalog, store, key, asOf);
+          case REPLAY -> part.feeds().replayedLag(catalog, store, key, asOf);
+          case TRAINING ->
+              part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant());
+        };
+    return new Answer(Gathered.encode(values), lag, System.nanoTime() - began);
+  }
+}
