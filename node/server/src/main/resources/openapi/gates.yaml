@@ -165,6 +165,7 @@ components:
         callers: {type: object, additionalProperties: {type: integer}, description: The live requests of each token.}
         recorded_at: {$ref: '#/components/schemas/Time'}
         expires_at: {$ref: '#/components/schemas/Time'}
+        annex: {type: string, description: 'Only if its evidence, metrics and charts are left out, since the shard with this page of the annex is out of reach.'}
     Chart:
       type: object
       required: [title, kind, x_label, y_label, categories, series]

@@ -1,5 +1,7 @@
 package dev.furrow.server;
 
+import dev.furrow.server.node.Annex;
+import dev.furrow.server.jobs.AnnexMover;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
@@ -100,6 +102,7 @@ final class Node implements AutoCloseable {
   private final Accounts accounts;
   private final ShardCalls calls;
   private final Changes changes;
+  private final Annex annex;
   private final LargeBodies largeBodies;
   private final Routes routes;
 
@@ -144,6 +147,8 @@ final class Node implements AutoCloseable {
     accounts = new Accounts(metrics);
     calls = new ShardCalls(self, transport, timeline, shards, workers, accounts);
     changes = new Changes(timeline, new ChangeRate(System::nanoTime));
+    annex = new Annex(timeline, shards, calls, workers);
+    own(new AnnexMover(transport, timeline, shards, annex));
     largeBodies = new LargeBodies(workers);
     routes = new Routes(new NotFoundCheck(timeline));
     DailyUpkeep daily =
@@ -198,7 +203,7 @@ final class Node implements AutoCloseable {
     Training training = new Training(timeline, calls, workers, evaluators, gatherer);
     serve(new TrainingRoutes(timeline, largeBodies, workers, training, disclosures));
     DecisionSearch decisions = new DecisionSearch(timeline, calls, workers);
-    Explainer explainer = new Explainer(timeline, calls, workers, models, evaluators, gatherer);
+    Explainer explainer = new Explainer(timeline, annex, calls, workers, models, evaluators, gatherer);
     serve(new DecisionRoutes(timeline, decisions, explainer, disclosures));
     serve(new DisclosureRoutes(timeline, calls, workers));
     serve(new FeastRoutes(timeline, workers, reading, scoring));
@@ -218,8 +223,8 @@ final class Node implements AutoCloseable {
                 evaluators,
                 gatherer,
                 scoring));
-    serve(new ModelRoutes(timeline, changes, largeBodies, models, rehearsals));
-    serve(new AliasRoutes(timeline, calls, changes, models, rehearsals, kafka::rejectWarnings));
+    serve(new ModelRoutes(timeline, changes, largeBodies, models, rehearsals, annex));
+    serve(new AliasRoutes(timeline, calls, changes, models, rehearsals, annex, kafka::rejectWarnings));
     serve(new ManifestRoutes(timeline));
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
     ShadowReplay shadow =
@@ -270,6 +275,7 @@ final class Node implements AutoCloseable {
             metrics,
             visibility,
             disclosures,
+            annex,
             foresight::prepareFor,
             hasServed));
     serve(new TableRoutes(timeline, calls, kafka::report));
@@ -282,7 +288,7 @@ final class Node implements AutoCloseable {
     serve(new DefinitionRoutes(transport, timeline, calls, changes, largeBodies));
     serve(new ConsoleRoutes());
     serve(new OpenApi());
-    serve(new AccessRoutes(self, timeline, changes));
+    serve(new AccessRoutes(self, timeline, changes, annex));
     serve(new UpgradeRoutes(timeline, changes));
     serve(new ClusterRoutes(self, transport, timeline, shards, changes, rehearsals));
     serve(new HealthRoutes(self, timeline, shards, warmUp::isDone));

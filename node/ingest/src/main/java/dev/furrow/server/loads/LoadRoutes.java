@@ -1,5 +1,6 @@
 package dev.furrow.server.loads;
 
+import dev.furrow.server.node.Annex;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
@@ -80,6 +81,8 @@ public final class LoadRoutes implements RouteGroup {
 
   private final Timeline timeline;
   private final Changes changes;
+  private final Annex annex;
+  private final Reports reports;
   private final Stager stager;
   private final Publisher publisher;
   private final Visibility visibility;
@@ -97,16 +100,19 @@ public final class LoadRoutes implements RouteGroup {
       MeterRegistry metrics,
       Visibility visibility,
       Disclosures disclosures,
+      Annex annex,
       LongConsumer prepareCopies,
       BooleanSupplier hasServed) {
     this.timeline = timeline;
     this.changes = changes;
     this.visibility = visibility;
     this.disclosures = disclosures;
+    this.annex = annex;
+    reports = new Reports(timeline, shards, calls, annex);
     stager =
         new Stager(
             timeline, shards, changes, workers, metrics, new Pace(new ThisMachine(hasServed)));
-    publisher = new Publisher(timeline, calls, changes, workers, visibility, prepareCopies);
+    publisher = new Publisher(timeline, calls, changes, workers, visibility, reports, prepareCopies);
   }
 
   @Override
@@ -207,11 +213,12 @@ public final class LoadRoutes implements RouteGroup {
     boolean maySee =
         (actor.has(Role.READER) && restrictionsOn(load).admit(actor))
             || (actor.has(Role.WRITER) && actor.team().equals(tableOf(load).team()));
-    LoadReport report = maySee ? load.report() : null;
+    Load details = annex.detailsOf(load);
+    LoadReport report = maySee && details.report() != null ? reports.of(details) : null;
     if (report != null) {
       disclose(actor, load, report);
     }
-    return describe(load, load.files(), report);
+    return describe(load, details, report);
   }
 
   private Load owned(Request request) {
@@ -227,7 +234,7 @@ public final class LoadRoutes implements RouteGroup {
   }
 
   private Described describe(
-      Load load, @Nullable List<Load.File> files, @Nullable LoadReport report) {
+      Load load, @Nullable Load details, @Nullable LoadReport report) {
     LoadState state = load.state();
     return new Described(
         load.id(),
@@ -243,8 +250,8 @@ public final class LoadRoutes implements RouteGroup {
         state.publishedAt(),
         state.revertedAt(),
         load.count() == null ? null : load.count().rows(),
-        files,
-        files == null ? null : load.options(),
+        details == null ? null : details.files(),
+        details == null ? null : details.options(),
         report);
   }
 }

@@ -62,6 +62,7 @@ final class Publisher {
   private final Changes changes;
   private final Visibility visibility;
   private final Reconciler reconciler;
+  private final Reports reports;
   private final LongConsumer prepareCopies;
 
   Publisher(
@@ -70,7 +71,9 @@ final class Publisher {
       Changes changes,
       Workers workers,
       Visibility visibility,
+      Reports reports,
       LongConsumer prepareCopies) {
+    this.reports = reports;
     this.prepareCopies = prepareCopies;
     this.timeline = timeline;
     this.changes = changes;
@@ -92,7 +95,7 @@ final class Publisher {
     visibility.awaitAll(publishedAt);
     // An earlier call may have published it, so the report is the one that the registry recorded.
     return new Reply(
-        id, publishedAt, null, Objects.requireNonNull(timeline.catalog().load(id).report()));
+        id, publishedAt, null, reports.of(timeline.catalog().load(id)));
   }
 
   private Result.LoadChanged publishOrRecall(
@@ -130,15 +133,15 @@ final class Publisher {
       Reconciler.Findings found = reconciler.compare(load, time);
       Load compared = timeline.catalog().load(load.id());
       if (compared.pending()) {
-        return checked(compared, found, options);
+        return reports.setExamplesAside(load.id(), time, checked(compared, found, options));
       }
     }
     Load ended = timeline.catalog().load(load.id());
-    if (ended.status() != Load.Status.PUBLISHED || ended.report() == null) {
+    if (ended.status() != Load.Status.PUBLISHED) {
       throw FurrowException.refused("load " + load.id() + " was abandoned or reverted");
     }
     Completeness.requirePublishedWith(ended, options.rows());
-    return ended.report();
+    return LoadReport.EMPTY; // The registry keeps the first.
   }
 
   private static LoadReport checked(Load load, Reconciler.Findings found, Options options) {

@@ -1,5 +1,7 @@
 package dev.furrow.server.promotion;
 
+import dev.furrow.server.node.Annex;
+import java.util.function.UnaryOperator;
 import static dev.furrow.server.http.Bodies.required;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -102,6 +104,7 @@ public final class AliasRoutes implements RouteGroup {
   private final Changes changes;
   private final Models models;
   private final Rehearsals rehearsals;
+  private final Annex annex;
   private final Function<List<Table>, List<String>> rejectWarnings;
   private final ShardCall<int[], long[]> watermarks;
 
@@ -111,10 +114,12 @@ public final class AliasRoutes implements RouteGroup {
       Changes changes,
       Models models,
       Rehearsals rehearsals,
+      Annex annex,
       Function<List<Table>, List<String>> rejectWarnings) {
     this.timeline = timeline;
     this.changes = changes;
     this.models = models;
+    this.annex = annex;
     this.rehearsals = rehearsals;
     this.rejectWarnings = rejectWarnings;
     watermarks =
@@ -157,6 +162,7 @@ public final class AliasRoutes implements RouteGroup {
     long asOf = committedTime(request);
     Model model = timeline.catalog().model(request.parameter("name"));
     GateHistory results = new GateHistory(model);
+    UnaryOperator<List<GateResult>> whole = annex.resultsAtHand();
     return Map.of(
         "moves",
         model.moves().stream()
@@ -166,7 +172,7 @@ public final class AliasRoutes implements RouteGroup {
                     Move.of(
                         move,
                         results,
-                        all -> GateResult.shownTo(request.actor(), timeline.catalog(), all)))
+                        all -> GateResult.shownTo(request.actor(), timeline.catalog(), whole.apply(all))))
             .toList());
   }
 

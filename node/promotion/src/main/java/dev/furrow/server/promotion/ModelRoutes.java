@@ -1,5 +1,7 @@
 package dev.furrow.server.promotion;
 
+import dev.furrow.server.node.Annex;
+import java.util.function.UnaryOperator;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
@@ -77,13 +79,16 @@ public final class ModelRoutes implements RouteGroup {
   private final LargeBodies largeBodies;
   private final Models models;
   private final Rehearsals rehearsals;
+  private final Annex annex;
 
   public ModelRoutes(
       Timeline timeline,
       Changes changes,
       LargeBodies largeBodies,
       Models models,
-      Rehearsals rehearsals) {
+      Rehearsals rehearsals,
+      Annex annex) {
+    this.annex = annex;
     this.timeline = timeline;
     this.changes = changes;
     this.largeBodies = largeBodies;
@@ -170,13 +175,14 @@ public final class ModelRoutes implements RouteGroup {
     ModelVersion version =
         catalog.model(request.parameter("name")).version(request.intParameter("version"));
     GateVerdict verdict = GateVerdict.of(catalog, version, timeline.time());
+    UnaryOperator<List<GateResult>> whole = annex.wholeResults();
     return new Standing(
         verdict.objections(),
-        GateResult.shownTo(request.actor(), catalog, verdict.passed()),
+        GateResult.shownTo(request.actor(), catalog, whole.apply(verdict.passed())),
         GateResult.shownTo(
             request.actor(),
             catalog,
-            new GateHistory(catalog.model(version.spec().name())).of(version.version())));
+            whole.apply(new GateHistory(catalog.model(version.spec().name())).of(version.version()))));
   }
 
   private Detail detail(Request request) {
@@ -188,7 +194,7 @@ public final class ModelRoutes implements RouteGroup {
         holders(model),
         model.versions(),
         catalog.findGate(model.name()),
-        GateResult.shownTo(request.actor(), catalog, model.results()),
+        GateResult.shownTo(request.actor(), catalog, annex.resultsAtHand().apply(model.results())),
         model.overrides(),
         rehearsals.complete(
             model.aliases().keySet().stream()

@@ -1,5 +1,6 @@
 package dev.furrow.server.admin;
 
+import dev.furrow.server.node.Annex;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.access.Actor;
@@ -48,8 +49,10 @@ public final class AccessRoutes implements RouteGroup {
   private final LocalNode self;
   private final Timeline timeline;
   private final Changes changes;
+  private final Annex annex;
 
-  public AccessRoutes(LocalNode self, Timeline timeline, Changes changes) {
+  public AccessRoutes(LocalNode self, Timeline timeline, Changes changes, Annex annex) {
+    this.annex = annex;
     this.self = self;
     this.timeline = timeline;
     this.changes = changes;
@@ -112,13 +115,8 @@ public final class AccessRoutes implements RouteGroup {
   }
 
   private Map<String, List<AuditEntry>> audit(Request request) {
-    String subject = request.query("subject");
     List<AuditEntry> newestFirst =
-        timeline.catalog().audit().reversed().stream()
-            .filter(entry -> subject == null || entry.subject().equals(subject))
-            .skip(request.intQuery("skip", 0))
-            .limit(request.intQuery("limit", DEFAULT_AUDIT_ENTRIES))
-            .toList();
+        annex.audit(request.query("subject"), request.intQuery("skip", 0), request.intQuery("limit", DEFAULT_AUDIT_ENTRIES));
     return Map.of("entries", newestFirst);
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.server.audit;
 
+import java.util.function.UnaryOperator;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
@@ -30,7 +31,7 @@ record Approvals(
     List<GateResult> results,
     List<GateResult> earlierFailures) {
 
-  static Approvals of(Model model, Decision decision) {
+  static Approvals of(Model model, Decision decision, UnaryOperator<List<GateResult>> whole) {
     Alias alias = model.alias(decision.alias());
     AliasMove move = Objects.requireNonNull(alias.moveAt(decision.asOf()));
     AliasMove promotion =
@@ -51,7 +52,7 @@ record Approvals(
         version.registeredAt(),
         move,
         promotion,
-        history.reliedOnBy(promotion),
-        history.failuresBefore(move.version(), promotion.acceptedAt()));
+        whole.apply(history.reliedOnBy(promotion)),
+        whole.apply(history.failuresBefore(move.version(), promotion.acceptedAt())));
   }
 }

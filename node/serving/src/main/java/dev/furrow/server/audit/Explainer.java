@@ -1,5 +1,6 @@
 package dev.furrow.server.audit;
 
+import dev.furrow.server.node.Annex;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Restores;
@@ -54,7 +55,7 @@ public final class Explainer {
    * @param tables how many {@link RowsBehind} the explanation has
    */
   private record Question(
-      Decision decision, int events, long now, List<Others> others, int tables) {}
+      Decision decision, Approvals approvals, int events, long now, List<Others> others, int tables) {}
 
   @JsonInclude(JsonInclude.Include.ALWAYS)
   private record Value(
@@ -124,6 +125,7 @@ public final class Explainer {
       Json.MAPPER.reader().without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
   private final Timeline timeline;
+  private final Annex annex;
   private final Evaluators evaluators;
   private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> inShard;
@@ -131,12 +133,14 @@ public final class Explainer {
 
   public Explainer(
       Timeline timeline,
+      Annex annex,
       ShardCalls calls,
       Workers workers,
       Models models,
       Evaluators evaluators,
       Gatherer gatherer) {
     this.timeline = timeline;
+    this.annex = annex;
     this.evaluators = evaluators;
     this.gatherer = gatherer;
     rowsOfPart =
@@ -186,7 +190,9 @@ public final class Explainer {
             + plan.parts().stream()
                 .mapToInt(part -> catalog.tablesBehind(part.refs()).size())
                 .sum();
-    Question question = new Question(decision, events, now, others, tables);
+    // Not beside the shard, where a wait for the annex would hold a thread that scores need.
+    Approvals approvals = Approvals.of(catalog.model(decision.model()), decision, annex.wholeResults());
+    Question question = new Question(decision, approvals, events, now, others, tables);
     byte[] explanation =
         Futures.await(inShard.on(shardOf(decision.entity()), now, Json.bytes(question)));
     new PartGrants(disclosures, grant, catalog, plan).recordAll(others);
@@ -274,7 +280,7 @@ public final class Explainer {
             .toList();
     return new Explanation(
         decision,
-        Approvals.of(catalog.model(decision.model()), decision),
+        question.approvals(),
         now,
         spec.model() instanceof Predictor.Weighted weighted ? weighted.bias() : null,
         judge.absence() == null && Objects.equals(then.score(), decision.score()),

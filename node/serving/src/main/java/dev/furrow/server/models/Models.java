@@ -1,5 +1,6 @@
 package dev.furrow.server.models;
 
+import dev.furrow.server.node.Blobs;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
@@ -49,7 +50,7 @@ public final class Models implements AutoCloseable {
 
   private final Transport transport;
   private final Timeline timeline;
-  private final Artifacts artifacts;
+  private final Blobs artifacts;
   private final Map<Trials, Executor> loaders =
       Map.of(
           Trials.OF_NEW_MODELS,
@@ -70,7 +71,7 @@ public final class Models implements AutoCloseable {
       MeterRegistry metrics) {
     this.transport = transport;
     this.timeline = timeline;
-    artifacts = new Artifacts(timeline, shards, calls, workers);
+    artifacts = Artifacts.in(timeline, shards, calls, workers);
     sweeper =
         new Periodic(
             "unload-models",
