@@ -82,10 +82,11 @@ const isHealthy = ({ state, role }) =>
   state === "current" && (role === "primary" || role === "follower");
 
 /** @param {NodeStatus} node */
-function stateOf({ live, draining, leader, seated }) {
+function stateOf({ live, draining, disk, leader, seated }) {
   return [
     live ? badge("good", "live") : badge("bad", "down"),
     draining && [" ", badge("warn", "draining")],
+    disk !== "ample" && [" ", badge("warn", `disk ${disk}`)],
     seated && [" ", badge("plain", leader ? "registry leader" : "registry member")],
   ];
 }

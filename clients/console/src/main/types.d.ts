@@ -287,6 +287,7 @@ export interface NodeStatus {
   leader: boolean;
   seated: boolean;
   draining: boolean;
+  disk: "ample" | "low" | "full";
   copies: Copy[];
 }
 

@@ -25,7 +25,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [name, url, zone, live, leader, seated, draining, newest_level, copies]
+                      required: [name, url, zone, live, leader, seated, draining, disk, newest_level, copies]
                       properties:
                         name: {type: string}
                         url: {type: string}
@@ -34,6 +34,7 @@ paths:
                         leader: {type: boolean}
                         seated: {type: boolean, description: Whether it is a member of the registry.}
                         draining: {type: boolean}
+                        disk: {enum: [ample, low, full], description: 'A low disk has no room for loads, and a full one none for streams.'}
                         newest_level: {type: integer, description: The newest that its release knows; 0 until it has said.}
                         copies: {type: array, items: {$ref: '#/components/schemas/Copy'}}
                   shard_problems:

@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
@@ -211,6 +212,15 @@ public final class Catalog {
 
   public ShardPlacement placement(int shard) {
     return placements.values().get(shard);
+  }
+
+  /** Whether the members with less room than this leave a shard no majority. */
+  public boolean lacksRoom(ShardPlacement placement, DiskRoom needed) {
+    int lacking = 0;
+    for (String member : placement.members()) {
+      lacking += findNode(member) instanceof NodeRecord node && !node.disk().isAtLeast(needed) ? 1 : 0;
+    }
+    return lacking > 0 && placement.members().size() - lacking < placement.majority();
   }
 
   public List<Partitions> partitions() {

@@ -43,6 +43,10 @@ final class StatusCommand extends Subcommand implements Runnable {
     Stream.of("leader", "seated", "draining")
         .filter(flag -> node.path(flag).asBoolean())
         .forEach(states::add);
+    String disk = node.path("disk").asString("ample");
+    if (!disk.equals("ample")) {
+      states.add("disk " + disk);
+    }
     Map<String, Integer> copies = new TreeMap<>();
     node.path("copies")
         .forEach(copy -> copies.merge(copy.path("state").asString(), 1, Integer::sum));

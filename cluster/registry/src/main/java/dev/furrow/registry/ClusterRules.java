@@ -1,5 +1,7 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.shards.DiskRoom;
+import java.util.Locale;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClockHistory;
@@ -79,7 +81,8 @@ final class ClusterRules {
             command.port(),
             command.zone(),
             before != null && before.draining(),
-            before == null ? 0 : before.newestLevel());
+            before == null ? 0 : before.newestLevel(),
+            before == null ? DiskRoom.AMPLE : before.disk());
     if (!node.equals(before)) {
       decision.change(new Change.PutNode(node));
       decision.audit(
@@ -87,6 +90,15 @@ final class ClusterRules {
           node.name(),
           "at %s:%d, zone '%s'".formatted(node.host(), node.port(), node.zone()),
           null);
+    }
+    return decision.done();
+  }
+
+  static Result report(Decision decision, Command.ReportDisk report) {
+    NodeRecord node = decision.catalog.node(report.node());
+    if (node.disk() != report.room()) {
+      decision.change(new Change.PutNode(node.withDisk(report.room())));
+      decision.audit("report_disk", node.name(), report.room().name().toLowerCase(Locale.ROOT), null);
     }
     return decision.done();
   }

@@ -1,5 +1,6 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.shards.DiskRoom;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.catalog.AnnexPage;
@@ -224,6 +225,8 @@ public sealed interface Command {
           catalog.auditLog().pages().size(), moves.stream().map(AnnexPage.Move::change).toList());
     }
   }
+
+  record ReportDisk(String node, DiskRoom room) implements Internal {}
 
   /** Audits an act outside the registry, which the caller has authorized. */
   record Note(String action, String subject, String detail, @Nullable String reason)

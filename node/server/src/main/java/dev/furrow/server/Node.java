@@ -1,5 +1,6 @@
 package dev.furrow.server;
 
+import dev.furrow.server.jobs.DiskWatch;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.jobs.AnnexMover;
 import dev.furrow.core.backup.RestorePoint;
@@ -141,6 +142,7 @@ final class Node implements AutoCloseable {
                     settings.tick(), RestorePoint.read(settings.identityFolder()))));
     timeline.subscribe(shards::onUpdate);
     timeline.reportFrom(shards::reports);
+    own(new DiskWatch(self.name(), dataFolder, timeline, shards, storage));
 
     workers = own(new Workers());
     metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

@@ -1,5 +1,10 @@
 package dev.furrow.acceptance;
 
+import static org.awaitility.Awaitility.await;
+import java.nio.file.StandardOpenOption;
+import dev.furrow.core.Json;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -24,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Needs root, to mount a disk that is small enough to fill. */
 class FullDiskTest {
   @Test
-  void theNightlyJobIsUnavailableUntilThereIsRoom(@TempDir Path disk) throws Exception {
+  void loadsThenStreamsThenTheNightlyJobAreRefusedUntilThereIsRoom(@TempDir Path disk) throws Exception {
     assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk.toString()));
     try {
       LocalCluster.Options options =
@@ -41,14 +46,33 @@ class FullDiskTest {
         Object row = Map.of("borrower", 1, "id", 1, "at", "2021-01-01T00:00:00Z", "device", "a");
         client.write("logins", Body.json(List.of(row)));
         Path filler = disk.resolve("filler");
-        assertThatIOException().isThrownBy(() -> fill(filler));
+        Body rows = Body.json(List.of(row));
+        Load patch = client.begin(LoadRequest.patch("logins"));
+        String staging = "/v1/loads/" + patch.id() + "/rows";
+        String json = Json.MAPPER.writeValueAsString(List.of(row));
 
-        HttpResponse<String> refused = runNightly(cluster);
+        fill(filler, 100 << 20);
+        awaitDisk(client, "low");
+        assertThat(post(cluster, staging, json).body()).contains("too full for loads");
+        client.write("logins", rows);
+
+        fill(filler, 40 << 20);
+        awaitDisk(client, "full");
+        HttpResponse<String> streamed = post(cluster, "/v1/sources/logins/events", json);
+        assertThat(streamed.statusCode()).isEqualTo(503);
+        assertThat(streamed.body()).contains("too full for more rows");
+        assertThat(client.get("/v1/status").toString()).contains("most of its disks are full");
+
+        assertThatIOException().isThrownBy(() -> fill(filler, -1));
+
+        HttpResponse<String> refused = post(cluster, "/v1/nightly", "{}");
         Files.delete(filler);
 
         assertThat(refused.statusCode()).as(refused.body()).isEqualTo(503);
         assertThat(refused.body()).contains("disk");
-        assertThat(runNightly(cluster).statusCode()).isEqualTo(200);
+        assertThat(post(cluster, "/v1/nightly", "{}").statusCode()).isEqualTo(200);
+        awaitDisk(client, "ample");
+        patch.stage(rows);
       } finally {
         cluster.stop();
       }
@@ -57,21 +81,25 @@ class FullDiskTest {
     }
   }
 
-  private static HttpResponse<String> runNightly(LocalCluster cluster) throws Exception {
+  private static void awaitDisk(FurrowClient client, String room) {
+    await().until(() -> client.get("/v1/status").at("/nodes/0/disk").asString(), room::equals);
+  }
+
+  private static HttpResponse<String> post(LocalCluster cluster, String path, String body) throws Exception {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return http.send(
-          HttpRequest.newBuilder(URI.create(cluster.urls().getFirst() + "/v1/nightly"))
+          HttpRequest.newBuilder(URI.create(cluster.urls().getFirst() + path))
               .header("Authorization", "Bearer " + cluster.token())
               .timeout(Duration.ofMinutes(1))
-              .POST(HttpRequest.BodyPublishers.ofString("{}"))
+              .POST(HttpRequest.BodyPublishers.ofString(body))
               .build(),
           HttpResponse.BodyHandlers.ofString());
     }
   }
 
-  private static void fill(Path file) throws IOException {
-    try (OutputStream out = Files.newOutputStream(file)) {
-      while (true) {
+  private static void fill(Path file, long bytesToLeave) throws IOException {
+    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      while (file.toFile().getUsableSpace() > bytesToLeave) {
         out.write(new byte[1 << 16]);
       }
     }

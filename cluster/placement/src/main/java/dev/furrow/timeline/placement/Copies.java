@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round's choices of where copies go. In order of importance: off nodes that are leaving,
- * across zones, and evenly over nodes.
+ * across zones, off disks that stop a shard, and evenly over nodes.
  */
 final class Copies {
   /** More at once would only share the same disk and network. */
@@ -83,6 +83,7 @@ final class Copies {
     List<String> members = placement.members();
     boolean wanting =
         members.size() < catalog.cluster().copies()
+            || needsRescue(placement)
             || members.stream().anyMatch(m -> isLeaving(m) || sharing(m, members) > 0);
     // Don't shuffle the copies of a shard that is one short for the moment.
     if ((!wanting && !members.stream().allMatch(roster::isLive)) || !hasSource(placement)) {
@@ -187,7 +188,21 @@ final class Copies {
     List<String> rest = without(placement.members(), out);
     int spread = sharing(out, rest) - sharing(newcomer, rest);
     boolean evens = load.of(newcomer) + 1 < load.of(out) && !keepsItsCopies.test(out);
-    return spread > 0 || (spread == 0 && evens);
+    boolean rescues = needsRescue(placement) && isStuck(out, placement) && !isAiling(newcomer);
+    return spread > 0 || (spread == 0 && (evens || rescues));
+  }
+
+  /** Whether full or failing disks leave the shard no majority. It may take several moves. */
+  boolean needsRescue(ShardPlacement placement) {
+    return placement.members().stream().filter(node -> !isStuck(node, placement)).count() < placement.majority();
+  }
+
+  private boolean isStuck(String node, ShardPlacement placement) {
+    return isFull(node) || roster.isFailing(node, placement.shard());
+  }
+
+  private boolean isFull(String node) {
+    return catalog.findNode(node) instanceof NodeRecord known && known.disk() == DiskRoom.FULL;
   }
 
   /** Whether the shard has a place to fill, and this node is in the wrong zone for it. */
@@ -218,6 +233,7 @@ final class Copies {
     }
     List<String> all = new ArrayList<>(placement.members());
     all.add(newcomer);
+    boolean rescue = needsRescue(placement);
     List<String> replaceable =
         placement.members().stream()
             .filter(
@@ -228,6 +244,7 @@ final class Copies {
             comparing((String node) -> replaceable.contains(node))
                 .thenComparing(node -> replaceable.contains(node) && !roster.isLive(node))
                 .thenComparingInt(node -> sharing(node, all))
+                .thenComparing(node -> rescue && isStuck(node, placement))
                 .thenComparing(node -> !keepsItsCopies.test(node))
                 .thenComparingInt(load::of))
         .orElseThrow();
@@ -260,7 +277,7 @@ final class Copies {
   }
 
   private void offer(String node) {
-    if (roster.isSettled(node) && !isLeaving(node) && incoming.of(node) < MAX_INCOMING) {
+    if (roster.isSettled(node) && !isLeaving(node) && !isFull(node) && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
   }

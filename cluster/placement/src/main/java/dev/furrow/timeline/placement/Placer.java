@@ -271,8 +271,10 @@ public final class Placer {
       if (!placement.learners().isEmpty()) {
         return finishMove(placement, epoch, watch);
       }
-      PlacementStep step =
-          placement.retiring().isEmpty() ? startMove(placement) : release(placement, epoch);
+      PlacementStep step = placement.retiring().isEmpty() ? null : release(placement, epoch);
+      if (step == null && (placement.retiring().isEmpty() || copies().needsRescue(placement))) {
+        step = startMove(placement);
+      }
       return step != null ? step : balancePrimary(placement, epoch, watch);
     }
 
@@ -301,11 +303,17 @@ public final class Placer {
               .filter(m -> primaries.held(m, shard) >= watch.caughtUpAt)
               .filter(m -> primaries.isHealthy(m, shard) || m.equals(epoch.primary()))
               .count();
-      if (!primaries.isCurrent(learner, shard, watch.caughtUpAt) || ready <= members.size() / 2) {
+      if (!primaries.isCurrent(learner, shard, watch.caughtUpAt) || (ready <= members.size() / 2 && !isRescue(placement, members))) {
         return null;
       }
       boolean stays = members.contains(epoch.primary());
       return newEpoch(placement, stays ? epoch.primary() : primaries.best(shard, members), members);
+    }
+
+    /** The shard has no such majority to lose, and a member that fails makes way. */
+    private boolean isRescue(ShardPlacement placement, List<String> next) {
+      return copies().needsRescue(placement)
+          && placement.members().stream().anyMatch(old -> !next.contains(old) && roster.isFailing(old, placement.shard()));
     }
 
     /** The one that fails keeps trying until another node can take its place. */

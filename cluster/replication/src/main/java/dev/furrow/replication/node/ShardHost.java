@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -220,6 +221,12 @@ public final class ShardHost implements Shards, AutoCloseable {
       return refuse(ErrorCode.TOO_LARGE, "one write to a shard may not be over 64 MiB");
     }
     WriteKind kind = WriteKind.of(write);
+    if (lacksRoom(shard, write, kind)) {
+      return refuse(
+          ErrorCode.UNAVAILABLE,
+          "the disks of shard %d are too full for %s; add nodes or disk space (see `furrow status`)"
+              .formatted(shard, kind == WriteKind.STREAMED ? "more rows" : "loads"));
+    }
     ShardBudget queued = kind == WriteKind.STREAMED ? queuedStreamed : queuedStaged;
     int weight = WriteRouter.weightOf(payload);
     if (!queued.tryAdd(shard, weight)) {
@@ -227,6 +234,13 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
     return this.<Receipt>ask(caller -> router.write(shard, kind, payload, caller))
         .whenComplete((_, _) -> queued.add(shard, -weight));
+  }
+
+  /** Watermarks and Furrow's own tables may use the reserve. */
+  private boolean lacksRoom(int shard, ShardWrite write, WriteKind kind) {
+    return write.tableId() >= TableSchema.FIRST_USER_ID
+        && write.rows().size() > 0
+        && peers.catalog().lacksRoom(peers.placement(shard), kind.roomNeeded());
   }
 
   private CompletableFuture<Receipt> attempt(

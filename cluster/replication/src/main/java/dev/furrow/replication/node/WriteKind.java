@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.net.MessageType;
@@ -20,6 +21,10 @@ enum WriteKind {
 
   static WriteKind of(ShardWrite write) {
     return write.loadId() == LoadState.STREAMED ? STREAMED : STAGED;
+  }
+
+  DiskRoom roomNeeded() {
+    return this == STREAMED ? DiskRoom.LOW : DiskRoom.AMPLE;
   }
 
   /** How long a write may wait and be retried. */

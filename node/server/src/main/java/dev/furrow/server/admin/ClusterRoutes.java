@@ -1,5 +1,6 @@
 package dev.furrow.server.admin;
 
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.NightlyRun;
@@ -47,6 +48,7 @@ public final class ClusterRoutes implements RouteGroup {
       boolean leader,
       boolean seated,
       boolean draining,
+      DiskRoom disk,
       int newestLevel,
       List<CopyStatus> copies) {}
 
@@ -192,6 +194,7 @@ public final class ClusterRoutes implements RouteGroup {
         report != null && report.leader(),
         seated,
         member.draining(),
+        member.disk(),
         member.newestLevel(),
         report == null ? List.of() : report.copies());
   }

@@ -1,5 +1,6 @@
 package dev.furrow.server.admin;
 
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.replication.CopyStatus;
@@ -36,6 +37,7 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
                 of(
                     placement,
                     catalog.cluster().copies(),
+                    catalog.lacksRoom(placement, DiskRoom.LOW),
                     live,
                     node ->
                         reports.getOrDefault(node, List.of()).stream()
@@ -57,6 +59,7 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
   private static @Nullable ShardProblem of(
       ShardPlacement placement,
       int copies,
+      boolean full,
       Set<String> live,
       Function<String, @Nullable CopyStatus> copyOn) {
     String primary = placement.primary();
@@ -75,7 +78,7 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
     boolean cutOff =
         placement.hosts().stream()
             .anyMatch(node -> copyOn.apply(node) instanceof CopyStatus copy && copy.cutOff());
-    String stop = whyUnwritable(placement, live, lead, cutOff);
+    String stop = full ? "most of its disks are full" : whyUnwritable(placement, live, lead, cutOff);
     if (stop != null) {
       return new ShardProblem(placement.shard(), Kind.UNWRITABLE, stop, lacking);
     }
