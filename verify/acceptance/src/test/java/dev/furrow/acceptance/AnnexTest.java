@@ -1,9 +1,11 @@
 package dev.furrow.acceptance;
 
+import java.io.InputStream;
+import java.util.zip.InflaterInputStream;
+import java.nio.charset.StandardCharsets;
 import dev.furrow.client.Promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import dev.furrow.catalog.Catalog;
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
@@ -33,6 +35,8 @@ class AnnexTest {
   private static final String MODEL =
       "features: ['spend@v1:total']\nmodel: {kind: linear, bias: 0, weights: [2], missing: 0}";
 
+  private static final List<String> OLD_TEXTS = List.of("fast enough", "resume here");
+
   private int backups;
 
   @Test
@@ -46,7 +50,7 @@ class AnnexTest {
       List<JsonNode> audit = audit(client, "limit=10000");
 
       addNewerRecords(owner);
-      await().atMost(Duration.ofMinutes(1)).until(() -> hasMovedEachKind(backedUpCatalog()));
+      await().atMost(Duration.ofMinutes(1)).until(() -> OLD_TEXTS.stream().noneMatch(backedUpCatalog()::contains));
 
       answers.forEach((path, answer) -> assertThat(client.get(path)).as(path).isEqualTo(answer));
       assertThat(client.get(explain).get("provenance")).isEqualTo(provenance);
@@ -89,8 +93,9 @@ class AnnexTest {
     patch.stage(payment(2));
     patch.publish();
     assertThat(client.get("/v1/loads/1").at("/report/fields/0/examples/0/entity").asString()).isEqualTo("ada-lovelace");
-    assertThat(Json.MAPPER.writeValueAsString(backedUpCatalog().asChanges())).doesNotContain("ada-lovelace");
-    return List.of("/v1/loads/1", abandonedLoad(client, "resume here"), "/v1/models/risk/history",
+    String abandoned = abandonedLoad(client, "resume here");
+    assertThat(backedUpCatalog()).contains(OLD_TEXTS).doesNotContain("ada-lovelace");
+    return List.of("/v1/loads/1", abandoned, "/v1/models/risk/history",
         "/v1/models/risk/versions/1/gate-results", "/v1/audit?subject=risk");
   }
 
@@ -104,16 +109,13 @@ class AnnexTest {
     }
   }
 
-  private static boolean hasMovedEachKind(Catalog catalog) {
-    return catalog.load(2).annex() != null
-        && catalog.model("risk").results().getLast().annex() != null
-        && !catalog.auditLog().pages().isEmpty();
-  }
-
-  private Catalog backedUpCatalog() throws IOException {
+  private String backedUpCatalog() throws IOException {
     backups++;
     CLUSTER.cli().json("backup", backup());
-    return Catalog.decode(Files.readAllBytes(backup().resolve("catalog")));
+    try (InputStream file = Files.newInputStream(backup().resolve("catalog"))) {
+      file.skipNBytes(1);
+      return new String(new InflaterInputStream(file).readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   private Path backup() {
