@@ -1,6 +1,5 @@
 package dev.furrow.catalog;
 
-import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
@@ -11,6 +10,7 @@ import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -218,7 +218,8 @@ public final class Catalog {
   public boolean lacksRoom(ShardPlacement placement, DiskRoom needed) {
     int lacking = 0;
     for (String member : placement.members()) {
-      lacking += findNode(member) instanceof NodeRecord node && !node.disk().isAtLeast(needed) ? 1 : 0;
+      lacking +=
+          findNode(member) instanceof NodeRecord node && !node.disk().isAtLeast(needed) ? 1 : 0;
     }
     return lacking > 0 && placement.members().size() - lacking < placement.majority();
   }

@@ -1,7 +1,5 @@
 package dev.furrow.registry;
 
-import dev.furrow.catalog.shards.DiskRoom;
-import java.util.Locale;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClockHistory;
@@ -11,6 +9,7 @@ import dev.furrow.catalog.NightlyRun;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -19,6 +18,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** The cluster's creation, and its nodes' coming and going. */
@@ -98,7 +98,8 @@ final class ClusterRules {
     NodeRecord node = decision.catalog.node(report.node());
     if (node.disk() != report.room()) {
       decision.change(new Change.PutNode(node.withDisk(report.room())));
-      decision.audit("report_disk", node.name(), report.room().name().toLowerCase(Locale.ROOT), null);
+      decision.audit(
+          "report_disk", node.name(), report.room().name().toLowerCase(Locale.ROOT), null);
     }
     return decision.done();
   }

@@ -1,6 +1,5 @@
 package dev.furrow.registry;
 
-import dev.furrow.catalog.shards.DiskRoom;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.catalog.AnnexPage;
@@ -15,6 +14,7 @@ import dev.furrow.catalog.gates.Chart;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;

@@ -1,8 +1,5 @@
 package dev.furrow.server;
 
-import dev.furrow.server.jobs.DiskWatch;
-import dev.furrow.server.node.Annex;
-import dev.furrow.server.jobs.AnnexMover;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
@@ -37,8 +34,10 @@ import dev.furrow.server.ingest.IngestRoutes;
 import dev.furrow.server.ingest.LagGauges;
 import dev.furrow.server.ingest.PostSurvey;
 import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.jobs.AnnexMover;
 import dev.furrow.server.jobs.Backfills;
 import dev.furrow.server.jobs.DailyUpkeep;
+import dev.furrow.server.jobs.DiskWatch;
 import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.jobs.Nightly;
 import dev.furrow.server.kafka.KafkaIngest;
@@ -47,6 +46,7 @@ import dev.furrow.server.loads.GapRoutes;
 import dev.furrow.server.loads.LoadRoutes;
 import dev.furrow.server.loads.TableRoutes;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ChangeRate;
 import dev.furrow.server.node.NotFoundCheck;
 import dev.furrow.server.node.ShardCalls;
@@ -205,7 +205,8 @@ final class Node implements AutoCloseable {
     Training training = new Training(timeline, calls, workers, evaluators, gatherer);
     serve(new TrainingRoutes(timeline, largeBodies, workers, training, disclosures));
     DecisionSearch decisions = new DecisionSearch(timeline, calls, workers);
-    Explainer explainer = new Explainer(timeline, annex, calls, workers, models, evaluators, gatherer);
+    Explainer explainer =
+        new Explainer(timeline, annex, calls, workers, models, evaluators, gatherer);
     serve(new DecisionRoutes(timeline, decisions, explainer, disclosures));
     serve(new DisclosureRoutes(timeline, calls, workers));
     serve(new FeastRoutes(timeline, workers, reading, scoring));
@@ -226,7 +227,9 @@ final class Node implements AutoCloseable {
                 gatherer,
                 scoring));
     serve(new ModelRoutes(timeline, changes, largeBodies, models, rehearsals, annex));
-    serve(new AliasRoutes(timeline, calls, changes, models, rehearsals, annex, kafka::rejectWarnings));
+    serve(
+        new AliasRoutes(
+            timeline, calls, changes, models, rehearsals, annex, kafka::rejectWarnings));
     serve(new ManifestRoutes(timeline));
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
     ShadowReplay shadow =

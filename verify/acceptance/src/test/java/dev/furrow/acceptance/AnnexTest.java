@@ -1,26 +1,26 @@
 package dev.furrow.acceptance;
 
-import java.io.InputStream;
-import java.util.zip.InflaterInputStream;
-import java.nio.charset.StandardCharsets;
-import dev.furrow.client.Promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
+import dev.furrow.client.Promotion;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.Json;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
@@ -45,26 +45,37 @@ class AnnexTest {
     try (FurrowClient client = owner.client()) {
       Map<String, JsonNode> answers = new LinkedHashMap<>();
       makeRecords(owner).forEach(path -> answers.put(path, client.get(path)));
-      String explain = "/v1/decisions/" + client.score(ScoreRequest.of("risk", EntityKey.of(7))).decisionId();
-      JsonNode provenance = await().ignoreExceptions().until(() -> client.get(explain), JsonNode::isObject).get("provenance");
+      String explain =
+          "/v1/decisions/" + client.score(ScoreRequest.of("risk", EntityKey.of(7))).decisionId();
+      JsonNode provenance =
+          await()
+              .ignoreExceptions()
+              .until(() -> client.get(explain), JsonNode::isObject)
+              .get("provenance");
       List<JsonNode> audit = audit(client, "limit=10000");
 
       addNewerRecords(owner);
-      await().atMost(Duration.ofMinutes(1)).until(() -> OLD_TEXTS.stream().noneMatch(backedUpCatalog()::contains));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> OLD_TEXTS.stream().noneMatch(backedUpCatalog()::contains));
 
       answers.forEach((path, answer) -> assertThat(client.get(path)).as(path).isEqualTo(answer));
       assertThat(client.get(explain).get("provenance")).isEqualTo(provenance);
-      assertThat(client.get("/v1/models/risk").get("results")).isEqualTo(client.get("/v1/models/risk/versions/1/gate-results").get("results"));
+      assertThat(client.get("/v1/models/risk").get("results"))
+          .isEqualTo(client.get("/v1/models/risk/versions/1/gate-results").get("results"));
       List<JsonNode> all = audit(client, "limit=10000");
       assertThat(all.subList(all.size() - audit.size(), all.size())).isEqualTo(audit);
       for (int skip = 0; skip < all.size(); skip += 97) {
-        assertThat(audit(client, "limit=150&skip=" + skip)).isEqualTo(all.subList(skip, Math.min(all.size(), skip + 150)));
+        assertThat(audit(client, "limit=150&skip=" + skip))
+            .isEqualTo(all.subList(skip, Math.min(all.size(), skip + 150)));
       }
 
       CLUSTER.nodes().stop();
-      LocalCluster nodes = LocalCluster.start(CLUSTER.dir().resolve("restored"), SMALL.nodes(1).restore(backup()));
+      LocalCluster nodes =
+          LocalCluster.start(CLUSTER.dir().resolve("restored"), SMALL.nodes(1).restore(backup()));
       try (FurrowClient restored = FurrowClient.connect(nodes.urls().getFirst(), nodes.token())) {
-        answers.forEach((path, answer) -> assertThat(restored.get(path)).as(path).isEqualTo(answer));
+        answers.forEach(
+            (path, answer) -> assertThat(restored.get(path)).as(path).isEqualTo(answer));
       } finally {
         nodes.stop();
       }
@@ -92,11 +103,16 @@ class AnnexTest {
     Load patch = client.begin(LoadRequest.patch("payments"));
     patch.stage(payment(2));
     patch.publish();
-    assertThat(client.get("/v1/loads/1").at("/report/fields/0/examples/0/entity").asString()).isEqualTo("ada-lovelace");
+    assertThat(client.get("/v1/loads/1").at("/report/fields/0/examples/0/entity").asString())
+        .isEqualTo("ada-lovelace");
     String abandoned = abandonedLoad(client, "resume here");
     assertThat(backedUpCatalog()).contains(OLD_TEXTS).doesNotContain("ada-lovelace");
-    return List.of("/v1/loads/1", abandoned, "/v1/models/risk/history",
-        "/v1/models/risk/versions/1/gate-results", "/v1/audit?subject=risk");
+    return List.of(
+        "/v1/loads/1",
+        abandoned,
+        "/v1/models/risk/history",
+        "/v1/models/risk/versions/1/gate-results",
+        "/v1/audit?subject=risk");
   }
 
   private static void addNewerRecords(Owner owner) {
@@ -124,18 +140,32 @@ class AnnexTest {
 
   private static String abandonedLoad(FurrowClient client, String text) {
     List<?> files = List.of(Map.of("name", "day.csv", "sha256", "0".repeat(64)));
-    Map<String, ?> begin = Map.of("target", "payments", "kind", "patch", "files", files, "options", text, "reason", text);
+    Map<String, ?> begin =
+        Map.of(
+            "target", "payments", "kind", "patch", "files", files, "options", text, "reason", text);
     String path = "/v1/loads/" + client.post("/v1/loads", begin).get("id").asLong();
     client.post(path + "/abandon", Map.of());
     return path;
   }
 
   private static void review(FurrowClient client, String model, boolean passed, String evidence) {
-    client.post("/v1/models/" + model + "/versions/1/gate-results", Map.of("check", "review", "passed", passed, "evidence", evidence));
+    client.post(
+        "/v1/models/" + model + "/versions/1/gate-results",
+        Map.of("check", "review", "passed", passed, "evidence", evidence));
   }
 
   private static Body payment(int amount) {
-    return Body.json(List.of(Map.of("borrower", "ada-lovelace", "id", 1, "at", "2021-01-01T00:00:00Z", "amount", amount)));
+    return Body.json(
+        List.of(
+            Map.of(
+                "borrower",
+                "ada-lovelace",
+                "id",
+                1,
+                "at",
+                "2021-01-01T00:00:00Z",
+                "amount",
+                amount)));
   }
 
   private static List<JsonNode> audit(FurrowClient client, String query) {

@@ -1,16 +1,15 @@
 package dev.furrow.acceptance;
 
-import static org.awaitility.Awaitility.await;
-import java.nio.file.StandardOpenOption;
-import dev.furrow.core.Json;
-import dev.furrow.client.Load;
-import dev.furrow.client.LoadRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
+import dev.furrow.core.Json;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Needs root, to mount a disk that is small enough to fill. */
 class FullDiskTest {
   @Test
-  void loadsThenStreamsThenTheNightlyJobAreRefusedUntilThereIsRoom(@TempDir Path disk) throws Exception {
+  void loadsThenStreamsThenTheNightlyJobAreRefusedUntilThereIsRoom(@TempDir Path disk)
+      throws Exception {
     assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk.toString()));
     try {
       LocalCluster.Options options =
@@ -85,7 +86,8 @@ class FullDiskTest {
     await().until(() -> client.get("/v1/status").at("/nodes/0/disk").asString(), room::equals);
   }
 
-  private static HttpResponse<String> post(LocalCluster cluster, String path, String body) throws Exception {
+  private static HttpResponse<String> post(LocalCluster cluster, String path, String body)
+      throws Exception {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return http.send(
           HttpRequest.newBuilder(URI.create(cluster.urls().getFirst() + path))
@@ -98,7 +100,8 @@ class FullDiskTest {
   }
 
   private static void fill(Path file, long bytesToLeave) throws IOException {
-    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+    try (OutputStream out =
+        Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (file.toFile().getUsableSpace() > bytesToLeave) {
         out.write(new byte[1 << 16]);
       }

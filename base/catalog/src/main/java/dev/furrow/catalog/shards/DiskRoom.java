@@ -1,6 +1,5 @@
 package dev.furrow.catalog.shards;
 
-
 /**
  * What a node's disk has room for, from most to least. The last of it is kept for what must go on
  * if the cluster is to be rescued: the registry, flushes, moves of copies, and decisions.

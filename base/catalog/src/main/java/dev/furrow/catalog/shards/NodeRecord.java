@@ -9,7 +9,13 @@ package dev.furrow.catalog.shards;
  * @param newestLevel the number of the newest level that its release knows; 0 until it has said
  */
 public record NodeRecord(
-    String name, String host, int port, String zone, boolean draining, int newestLevel, DiskRoom disk) {
+    String name,
+    String host,
+    int port,
+    String zone,
+    boolean draining,
+    int newestLevel,
+    DiskRoom disk) {
   public NodeRecord {
     disk = disk == null ? DiskRoom.AMPLE : disk;
   }

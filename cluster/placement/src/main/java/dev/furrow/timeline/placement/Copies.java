@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -194,11 +195,12 @@ final class Copies {
 
   /** Whether full or failing disks leave the shard no majority. It may take several moves. */
   boolean needsRescue(ShardPlacement placement) {
-    return placement.members().stream().filter(node -> !isStuck(node, placement)).count() < placement.majority();
+    return placement.members().stream().filter(node -> !isStuck(node, placement)).count()
+        < placement.majority();
   }
 
   private boolean isStuck(String node, ShardPlacement placement) {
-    return isFull(node) || roster.isFailing(node, placement.shard());
+    return isFull(node) || roster.keepsFailing(node, placement.shard());
   }
 
   private boolean isFull(String node) {
@@ -277,7 +279,11 @@ final class Copies {
   }
 
   private void offer(String node) {
-    if (roster.isSettled(node) && !isLeaving(node) && !isFull(node) && incoming.of(node) < MAX_INCOMING) {
+    if (roster.isSettled(node)
+        && !isLeaving(node)
+        && !isFull(node)
+        && !roster.isBroken(node)
+        && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
   }

@@ -303,7 +303,8 @@ public final class Placer {
               .filter(m -> primaries.held(m, shard) >= watch.caughtUpAt)
               .filter(m -> primaries.isHealthy(m, shard) || m.equals(epoch.primary()))
               .count();
-      if (!primaries.isCurrent(learner, shard, watch.caughtUpAt) || (ready <= members.size() / 2 && !isRescue(placement, members))) {
+      if (!primaries.isCurrent(learner, shard, watch.caughtUpAt)
+          || (ready <= members.size() / 2 && !isRescue(placement, members))) {
         return null;
       }
       boolean stays = members.contains(epoch.primary());
@@ -313,7 +314,8 @@ public final class Placer {
     /** The shard has no such majority to lose, and a member that fails makes way. */
     private boolean isRescue(ShardPlacement placement, List<String> next) {
       return copies().needsRescue(placement)
-          && placement.members().stream().anyMatch(old -> !next.contains(old) && roster.isFailing(old, placement.shard()));
+          && placement.members().stream()
+              .anyMatch(old -> !next.contains(old) && roster.isFailing(old, placement.shard()));
     }
 
     /** The one that fails keeps trying until another node can take its place. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,16 @@ public final class Roster {
   /** How long a node must be up before it is handed work that others are doing well. */
   private static final Duration SETTLED_AFTER = Duration.ofSeconds(5);
 
+  /** Copying stores because disks stalled for a moment would only stall them again. */
+  private static final Duration LASTING_FAILURE = Duration.ofSeconds(30);
+
   private static final class Entry {
     long processId;
     long disk;
     Duration heardAt = Duration.ZERO;
     Duration followedAt = Duration.ZERO;
     Duration upSince = Duration.ZERO;
+    Duration soundAt = Duration.ZERO;
     Duration inherited = Duration.ZERO;
     boolean hasFollowed;
     Map<Integer, ShardReport> reports = Map.of();
@@ -83,6 +88,9 @@ public final class Roster {
       entry.followedAt = now;
       entry.hasFollowed = follows;
     }
+    if (returned || reports.stream().noneMatch(ShardReport::failing)) {
+      entry.soundAt = now;
+    }
     entry.processId = processId;
     entry.disk = disk;
     entry.heardAt = now;
@@ -134,6 +142,17 @@ public final class Roster {
   /** Whether its copy of that shard fails, as when there is no room for it. */
   public boolean isFailing(String node, int shard) {
     return report(node, shard) instanceof ShardReport report && report.failing();
+  }
+
+  /** The same, and the node has not been without a failing copy for a while. */
+  boolean keepsFailing(String node, int shard) {
+    return isFailing(node, shard) && now.minus(entry(node).soundAt).compareTo(LASTING_FAILURE) >= 0;
+  }
+
+  /** Whether it has copies, and each of them keeps failing. */
+  boolean isBroken(String node) {
+    Set<Integer> shards = entry(node).reports.keySet();
+    return !shards.isEmpty() && shards.stream().allMatch(shard -> keepsFailing(node, shard));
   }
 
   /** 0 if the node has not been heard. */

@@ -303,7 +303,7 @@ class PlacerTest {
   }
 
   @Test
-  void noCopyMovesToTheLeaderWhileSomeWritesGetThroughOrForFailingDisks() {
+  void noCopyMovesToTheLeaderWhileSomeWritesGetThroughOrForBrieflyFailingDisks() {
     var cluster = new PlacedCluster(5, 0, 10);
     long hosted = cluster.hosted(PlacedCluster.LEADER);
     cluster.onlyTheLeaderIsReached = true;
@@ -315,8 +315,16 @@ class PlacerTest {
 
     cluster.onlyTheLeaderIsReached = false;
     cluster.unhealthy.addAll(List.of("n1", "n2", "n3"));
-    cluster.run(ofSeconds(60));
+    List<ShardPlacement> working =
+        cluster.placements().stream().filter(cluster::takesWrites).toList();
+    cluster.run(ofSeconds(29));
     assertThat(cluster.hosted(PlacedCluster.LEADER)).isEqualTo(hosted);
+
+    cluster.run(ofSeconds(31));
+    assertThat(cluster.placements()).allMatch(cluster::takesWrites);
+    assertThat(working)
+        .isNotEmpty()
+        .allMatch(old -> cluster.catalog().placement(old.shard()).hosts().equals(old.hosts()));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.furrow.timeline.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.registry.Command;
 import java.time.Duration;
@@ -21,7 +22,9 @@ class RescueTest {
 
     grow(cluster, zones);
 
-    assertThat(cluster.placements()).allMatch(cluster::takesWrites).allMatch(shard -> shard.retiring().isEmpty());
+    assertThat(cluster.placements())
+        .allMatch(cluster::takesWrites)
+        .allMatch(shard -> shard.retiring().isEmpty());
     assertThat(cluster.isAtRest()).isTrue();
   }
 
@@ -30,11 +33,13 @@ class RescueTest {
   void andAfterAllHaveReachedTheirReserve(int zones) {
     PlacedCluster cluster = new PlacedCluster(3, zones, 12);
     OLD.forEach(node -> cluster.apply(new Command.ReportDisk(node, DiskRoom.FULL)));
-    assertThat(cluster.placements()).allMatch(shard -> cluster.catalog().lacksRoom(shard, DiskRoom.LOW));
+    assertThat(cluster.placements())
+        .allMatch(shard -> cluster.catalog().lacksRoom(shard, DiskRoom.LOW));
 
     grow(cluster, zones);
 
-    assertThat(cluster.placements()).noneMatch(shard -> cluster.catalog().lacksRoom(shard, DiskRoom.LOW));
+    assertThat(cluster.placements())
+        .noneMatch(shard -> cluster.catalog().lacksRoom(shard, DiskRoom.LOW));
     assertThat(cluster.isAtRest()).isTrue();
   }
 

@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.core.rows.TableSchema;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -9,6 +8,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.CopyStatus;

@@ -1,6 +1,5 @@
 package dev.furrow.server.loads;
 
-import dev.furrow.server.node.Annex;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
@@ -29,6 +28,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.RowBodies;
 import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.timeline.Timeline;
@@ -112,7 +112,8 @@ public final class LoadRoutes implements RouteGroup {
     stager =
         new Stager(
             timeline, shards, changes, workers, metrics, new Pace(new ThisMachine(hasServed)));
-    publisher = new Publisher(timeline, calls, changes, workers, visibility, reports, prepareCopies);
+    publisher =
+        new Publisher(timeline, calls, changes, workers, visibility, reports, prepareCopies);
   }
 
   @Override
@@ -233,8 +234,7 @@ public final class LoadRoutes implements RouteGroup {
     return timeline.catalog().table(load.tableId());
   }
 
-  private Described describe(
-      Load load, @Nullable Load details, @Nullable LoadReport report) {
+  private Described describe(Load load, @Nullable Load details, @Nullable LoadReport report) {
     LoadState state = load.state();
     return new Described(
         load.id(),

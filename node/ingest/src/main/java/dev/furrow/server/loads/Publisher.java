@@ -94,8 +94,7 @@ final class Publisher {
     long publishedAt = publishOrRecall(request, id, owned, options).acceptedAt();
     visibility.awaitAll(publishedAt);
     // An earlier call may have published it, so the report is the one that the registry recorded.
-    return new Reply(
-        id, publishedAt, null, reports.of(timeline.catalog().load(id)));
+    return new Reply(id, publishedAt, null, reports.of(timeline.catalog().load(id)));
   }
 
   private Result.LoadChanged publishOrRecall(

@@ -1,8 +1,5 @@
 package dev.furrow.server.loads;
 
-import java.util.Map;
-import java.util.Comparator;
-import java.util.stream.Collectors;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.LoadReport.Example;
@@ -28,11 +25,13 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the examples of loads' reports, which are entities' keys and values, in a system table. The
@@ -41,7 +40,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reports {
   private static final TableSchema TABLE =
-      TableSchema.source(TableSchema.LOAD_EXAMPLES_ID, "(load examples)", "load", List.of(new Field("json", FieldType.STRING)));
+      TableSchema.source(
+          TableSchema.LOAD_EXAMPLES_ID,
+          "(load examples)",
+          "load",
+          List.of(new Field("json", FieldType.STRING)));
 
   private record Question(long loadId, @Micros long publishedAt) {}
 
@@ -56,7 +59,13 @@ final class Reports {
     this.timeline = timeline;
     this.shards = shards;
     this.annex = annex;
-    examples = calls.json("load-examples", ShardCalls.Pace.INTERACTIVE, Question.class, Kept[].class, (_, store, question) -> findHere(store, question));
+    examples =
+        calls.json(
+            "load-examples",
+            ShardCalls.Pace.INTERACTIVE,
+            Question.class,
+            Kept[].class,
+            (_, store, question) -> findHere(store, question));
   }
 
   /** Returns the report without its examples, once they are stored. */
@@ -72,7 +81,8 @@ final class Reports {
       }
     }
     if (rank > 0) {
-      Futures.await(shards.write(shardOf(loadId), ShardWrite.streamed(TABLE.id(), rows.build(), List.of())));
+      Futures.await(
+          shards.write(shardOf(loadId), ShardWrite.streamed(TABLE.id(), rows.build(), List.of())));
     }
     return with(report, List.of());
   }
@@ -81,12 +91,14 @@ final class Reports {
   LoadReport of(Load load) {
     LoadReport report = Objects.requireNonNull(annex.detailsOf(load).report());
     // Releases up to 0.3.0 left the examples in it.
-    if (report.fields().isEmpty() || report.fields().stream().anyMatch(field -> !field.examples().isEmpty())) {
+    if (report.fields().isEmpty()
+        || report.fields().stream().anyMatch(field -> !field.examples().isEmpty())) {
       return report;
     }
     long publishedAt = load.state().publishedAt();
     Question question = new Question(load.id(), publishedAt);
-    return with(report, List.of(Futures.await(examples.on(shardOf(load.id()), publishedAt, question))));
+    return with(
+        report, List.of(Futures.await(examples.on(shardOf(load.id()), publishedAt, question))));
   }
 
   private int shardOf(long loadId) {
@@ -95,11 +107,19 @@ final class Reports {
 
   private static LoadReport with(LoadReport report, List<Kept> kept) {
     Map<String, List<Example>> byField =
-        kept.stream().sorted(Comparator.comparingInt(Kept::rank))
-            .collect(Collectors.groupingBy(Kept::field, Collectors.mapping(Kept::example, Collectors.toList())));
+        kept.stream()
+            .sorted(Comparator.comparingInt(Kept::rank))
+            .collect(
+                Collectors.groupingBy(
+                    Kept::field, Collectors.mapping(Kept::example, Collectors.toList())));
     return report.withFields(
         report.fields().stream()
-            .map(each -> new FieldDifference(each.field(), each.changed(), byField.getOrDefault(each.field(), List.of())))
+            .map(
+                each ->
+                    new FieldDifference(
+                        each.field(),
+                        each.changed(),
+                        byField.getOrDefault(each.field(), List.of())))
             .toList());
   }
 
@@ -112,11 +132,16 @@ final class Reports {
         TimeRange.ALL,
         Sight.at(question.publishedAt(), Loads.NONE),
         row -> {
-          if (row.standing() == RowVersion.Standing.CURRENT && row.value(0) instanceof String json) {
-            byComparison.computeIfAbsent(row.eventTime(), _ -> new ArrayList<>()).add(Json.MAPPER.readValue(json, Kept.class));
+          if (row.standing() == RowVersion.Standing.CURRENT
+              && row.value(0) instanceof String json) {
+            byComparison
+                .computeIfAbsent(row.eventTime(), _ -> new ArrayList<>())
+                .add(Json.MAPPER.readValue(json, Kept.class));
           }
           return true;
         });
-    return byComparison.isEmpty() ? new Kept[0] : byComparison.lastEntry().getValue().toArray(Kept[]::new);
+    return byComparison.isEmpty()
+        ? new Kept[0]
+        : byComparison.lastEntry().getValue().toArray(Kept[]::new);
   }
 }

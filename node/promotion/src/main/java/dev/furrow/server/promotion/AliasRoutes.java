@@ -1,7 +1,5 @@
 package dev.furrow.server.promotion;
 
-import dev.furrow.server.node.Annex;
-import java.util.function.UnaryOperator;
 import static dev.furrow.server.http.Bodies.required;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -31,6 +29,7 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Watermarks;
@@ -172,7 +171,9 @@ public final class AliasRoutes implements RouteGroup {
                     Move.of(
                         move,
                         results,
-                        all -> GateResult.shownTo(request.actor(), timeline.catalog(), whole.apply(all))))
+                        all ->
+                            GateResult.shownTo(
+                                request.actor(), timeline.catalog(), whole.apply(all))))
             .toList());
   }
 

@@ -1,7 +1,5 @@
 package dev.furrow.server.promotion;
 
-import dev.furrow.server.node.Annex;
-import java.util.function.UnaryOperator;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
@@ -33,12 +31,14 @@ import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Artifacts;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.node.Annex;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -182,7 +182,8 @@ public final class ModelRoutes implements RouteGroup {
         GateResult.shownTo(
             request.actor(),
             catalog,
-            whole.apply(new GateHistory(catalog.model(version.spec().name())).of(version.version()))));
+            whole.apply(
+                new GateHistory(catalog.model(version.spec().name())).of(version.version()))));
   }
 
   private Detail detail(Request request) {

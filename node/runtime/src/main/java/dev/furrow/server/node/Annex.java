@@ -1,8 +1,8 @@
 package dev.furrow.server.node;
 
-import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.AnnexPage;
 import dev.furrow.catalog.AuditLog;
+import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.tables.Load;
@@ -30,7 +30,15 @@ public final class Annex {
 
   public Annex(Timeline timeline, Shards shards, ShardCalls calls, Workers workers) {
     this.timeline = timeline;
-    pages = new Blobs(TableSchema.ANNEX_ID, "annex page", timeline, shards, calls, ShardCalls.Pace.INTERACTIVE, workers.interactive());
+    pages =
+        new Blobs(
+            TableSchema.ANNEX_ID,
+            "annex page",
+            timeline,
+            shards,
+            calls,
+            ShardCalls.Pace.INTERACTIVE,
+            workers.interactive());
   }
 
   public int shardOf(AnnexPage.Move page) {
@@ -73,7 +81,9 @@ public final class Annex {
       } else if (page == null || subject == null || page.mayHave(subject)) {
         List<AuditEntry> entries = page == null ? log.recent() : read(page.digest()).audit();
         List<AuditEntry> matching =
-            entries.reversed().stream().filter(entry -> subject == null || entry.subject().equals(subject)).toList();
+            entries.reversed().stream()
+                .filter(entry -> subject == null || entry.subject().equals(subject))
+                .toList();
         matching.stream().skip(toSkip).limit(limit - found.size()).forEachOrdered(found::add);
         toSkip = Math.max(0, toSkip - matching.size());
       }

@@ -1,6 +1,7 @@
 package dev.furrow.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.furrow.catalog.Sha256;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -14,6 +15,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -22,7 +24,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import tools.jackson.core.util.ByteArrayBuilder;
-import dev.furrow.server.scheduling.FairPool;
 
 /** Files, kept by digest as rows of a system table, and so replicated and backed up as any. */
 public final class Blobs {
@@ -38,13 +39,28 @@ public final class Blobs {
   private final Shards shards;
   private final ShardCall<byte[], byte[]> fetch;
 
-  /** @param kind what one file is called */
-  public Blobs(int tableId, String kind, Timeline timeline, Shards shards, ShardCalls calls, ShardCalls.Pace pace, FairPool threads) {
-    table = TableSchema.source(tableId, "(" + kind + "s)", "digest", List.of(new Field("base64", FieldType.STRING)));
+  /**
+   * @param kind what one file is called
+   */
+  public Blobs(
+      int tableId,
+      String kind,
+      Timeline timeline,
+      Shards shards,
+      ShardCalls calls,
+      ShardCalls.Pace pace,
+      FairPool threads) {
+    table =
+        TableSchema.source(
+            tableId, "(" + kind + "s)", "digest", List.of(new Field("base64", FieldType.STRING)));
     this.kind = kind;
     this.timeline = timeline;
     this.shards = shards;
-    fetch = calls.cancellable(kind, pace, (_, store, digest, ticket) -> threads.run(ticket, () -> assemble(store, digest)));
+    fetch =
+        calls.cancellable(
+            kind,
+            pace,
+            (_, store, digest, ticket) -> threads.run(ticket, () -> assemble(store, digest)));
   }
 
   /** Returns once every chunk is synced. Storing the same file again is harmless. */

@@ -1,6 +1,5 @@
 package dev.furrow.server.admin;
 
-import dev.furrow.server.node.Annex;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.access.Actor;
@@ -16,6 +15,7 @@ import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.node.Annex;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -116,7 +116,10 @@ public final class AccessRoutes implements RouteGroup {
 
   private Map<String, List<AuditEntry>> audit(Request request) {
     List<AuditEntry> newestFirst =
-        annex.audit(request.query("subject"), request.intQuery("skip", 0), request.intQuery("limit", DEFAULT_AUDIT_ENTRIES));
+        annex.audit(
+            request.query("subject"),
+            request.intQuery("skip", 0),
+            request.intQuery("limit", DEFAULT_AUDIT_ENTRIES));
     return Map.of("entries", newestFirst);
   }
 }

@@ -1,10 +1,10 @@
 package dev.furrow.server.admin;
 
-import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.NightlyRun;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Micros;

@@ -1,7 +1,7 @@
 package dev.furrow.server.admin;
 
-import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.CopyStatus.State;
@@ -78,7 +78,8 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
     boolean cutOff =
         placement.hosts().stream()
             .anyMatch(node -> copyOn.apply(node) instanceof CopyStatus copy && copy.cutOff());
-    String stop = full ? "most of its disks are full" : whyUnwritable(placement, live, lead, cutOff);
+    String stop =
+        full ? "most of its disks are full" : whyUnwritable(placement, live, lead, cutOff);
     if (stop != null) {
       return new ShardProblem(placement.shard(), Kind.UNWRITABLE, stop, lacking);
     }

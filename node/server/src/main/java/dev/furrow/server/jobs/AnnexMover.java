@@ -47,7 +47,9 @@ public final class AnnexMover implements AutoCloseable {
         CONFIRM,
         (_, body) -> {
           Bytes.Reader in = new Bytes.Reader(body);
-          return shards.awaitReadable(in.count(), in.int64(), PATIENCE).thenApply(_ -> Transport.EMPTY);
+          return shards
+              .awaitReadable(in.count(), in.int64(), PATIENCE)
+              .thenApply(_ -> Transport.EMPTY);
         });
     schedule = new Periodic("annex", PAUSE, this::moveWhatIsDue);
   }
@@ -67,7 +69,8 @@ public final class AnnexMover implements AutoCloseable {
       // Asked first too, or the pages would be stored again and again while a node is down.
       due.forEach(page -> confirm(new Blobs.Stored(annex.shardOf(page), timeline.time())));
       due.forEach(page -> confirm(annex.store(page)));
-      Futures.await(timeline.submit(Actor.CLUSTER, null, Command.MoveToAnnex.of(catalog, due))).result(Result.Done.class);
+      Futures.await(timeline.submit(Actor.CLUSTER, null, Command.MoveToAnnex.of(catalog, due)))
+          .result(Result.Done.class);
     }
   }
 
@@ -75,7 +78,8 @@ public final class AnnexMover implements AutoCloseable {
     Catalog catalog = timeline.catalog();
     byte[] question = new Bytes.Writer().varint(page.shard()).int64(page.acceptedAt()).toArray();
     for (String member : catalog.placement(page.shard()).members()) {
-      Futures.await(transport.call(Addresses.of(catalog.node(member)), CONFIRM, question, PATIENCE));
+      Futures.await(
+          transport.call(Addresses.of(catalog.node(member)), CONFIRM, question, PATIENCE));
     }
   }
 

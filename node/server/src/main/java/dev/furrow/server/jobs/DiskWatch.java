@@ -1,6 +1,5 @@
 package dev.furrow.server.jobs;
 
-import dev.furrow.store.engine.Storage;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
@@ -8,13 +7,11 @@ import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.scheduling.Periodic;
-import dev.furrow.store.ShardStore;
-import dev.furrow.store.StoreStats;
+import dev.furrow.store.engine.Storage;
 import dev.furrow.timeline.Timeline;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.Stream;
 
 /** Tells the registry how much room this node's disk has. Writers and the placer go by that. */
@@ -33,7 +30,8 @@ public final class DiskWatch implements AutoCloseable {
   private long reports;
   private long stored;
 
-  public DiskWatch(String node, Path dataFolder, Timeline timeline, Shards shards, Storage storage) {
+  public DiskWatch(
+      String node, Path dataFolder, Timeline timeline, Shards shards, Storage storage) {
     this.storage = storage;
     this.node = node;
     this.folder = dataFolder.toFile();
@@ -45,7 +43,11 @@ public final class DiskWatch implements AutoCloseable {
   private void report() {
     if (timeline.catalog().findNode(node) instanceof NodeRecord known) {
       if (reports++ % REPORTS_BETWEEN_COUNTS == 0) {
-        stored = shards.status().stream().flatMap(copy -> Stream.ofNullable(shards.local(copy.shard()))).mapToLong(store -> store.stats().segmentBytes()).sum();
+        stored =
+            shards.status().stream()
+                .flatMap(copy -> Stream.ofNullable(shards.local(copy.shard())))
+                .mapToLong(store -> store.stats().segmentBytes())
+                .sum();
       }
       // What is in memory is as good as written.
       long free = folder.getUsableSpace() - storage.memoryTableBytes();

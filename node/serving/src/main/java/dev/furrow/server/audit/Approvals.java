@@ -1,6 +1,5 @@
 package dev.furrow.server.audit;
 
-import java.util.function.UnaryOperator;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
@@ -12,6 +11,7 @@ import dev.furrow.core.Micros;
 import dev.furrow.server.decisions.Decision;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
  * Who stood behind the model that made a decision.

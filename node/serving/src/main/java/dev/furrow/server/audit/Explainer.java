@@ -1,6 +1,5 @@
 package dev.furrow.server.audit;
 
-import dev.furrow.server.node.Annex;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Restores;
@@ -24,6 +23,7 @@ import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -55,7 +55,12 @@ public final class Explainer {
    * @param tables how many {@link RowsBehind} the explanation has
    */
   private record Question(
-      Decision decision, Approvals approvals, int events, long now, List<Others> others, int tables) {}
+      Decision decision,
+      Approvals approvals,
+      int events,
+      long now,
+      List<Others> others,
+      int tables) {}
 
   @JsonInclude(JsonInclude.Include.ALWAYS)
   private record Value(
@@ -191,7 +196,8 @@ public final class Explainer {
                 .mapToInt(part -> catalog.tablesBehind(part.refs()).size())
                 .sum();
     // Not beside the shard, where a wait for the annex would hold a thread that scores need.
-    Approvals approvals = Approvals.of(catalog.model(decision.model()), decision, annex.wholeResults());
+    Approvals approvals =
+        Approvals.of(catalog.model(decision.model()), decision, annex.wholeResults());
     Question question = new Question(decision, approvals, events, now, others, tables);
     byte[] explanation =
         Futures.await(inShard.on(shardOf(decision.entity()), now, Json.bytes(question)));

@@ -16,6 +16,13 @@ public final class Artifacts {
   private Artifacts() {}
 
   static Blobs in(Timeline timeline, Shards shards, ShardCalls calls, Workers workers) {
-    return new Blobs(TableSchema.ARTIFACTS_ID, "artifact", timeline, shards, calls, ShardCalls.Pace.BACKGROUND, workers.heavy());
+    return new Blobs(
+        TableSchema.ARTIFACTS_ID,
+        "artifact",
+        timeline,
+        shards,
+        calls,
+        ShardCalls.Pace.BACKGROUND,
+        workers.heavy());
   }
 }

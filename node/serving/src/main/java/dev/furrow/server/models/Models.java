@@ -1,6 +1,5 @@
 package dev.furrow.server.models;
 
-import dev.furrow.server.node.Blobs;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
@@ -15,6 +14,7 @@ import dev.furrow.registry.ArtifactCheck;
 import dev.furrow.replication.Shards;
 import dev.furrow.scorers.onnx.Trials;
 import dev.furrow.server.node.Addresses;
+import dev.furrow.server.node.Blobs;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Periodic;
