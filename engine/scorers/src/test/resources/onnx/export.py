@@ -15,6 +15,8 @@ from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler
 
+from furrow._export import _lightgbm
+
 random = np.random.default_rng(1)
 whole = random.normal(size=(400, 3)).astype(np.float32)
 labels = (whole @ [1, -2, 0.5] + random.normal(size=400) > 0).astype(int)
@@ -65,3 +67,7 @@ save(
     graded,
     model.predict_proba(graded)[:, 1],
 )
+
+model = lightgbm.LGBMClassifier(n_estimators=4, num_leaves=6, verbose=-1).fit(holed, labels)
+exported = _lightgbm(model, ["a", "b", "c"]).graph
+(Path(__file__).parent / "lightgbm-in-doubles.onnx").write_bytes(exported.SerializeToString())

@@ -48,7 +48,7 @@ public interface Scorer extends AutoCloseable {
     return "";
   }
 
-  /** Frees native memory once the calls under way have ended. Later ones are refused. */
+  /** Frees native memory once the calls under way have ended. Later ones may be refused. */
   @Override
   default void close() {}
 }

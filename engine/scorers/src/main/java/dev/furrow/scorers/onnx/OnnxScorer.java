@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ONNX model. Each is first tried in a {@link ModelProcess}. One that is {@linkplain PlainGraphs
- * plain} and proved cheap there then runs in this process, and any other stays in its own.
+ * plain} and proved cheap there then runs in this process, and any other stays in its own. A {@link
+ * TreeModel} needs the runtime only to accept its file.
  */
 public final class OnnxScorer implements Scorer {
 
@@ -24,6 +26,9 @@ public final class OnnxScorer implements Scorer {
   private static final Semaphore ROOM =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 0, Integer.MAX_VALUE));
 
+  /** The heap, in KiB, for trees. Those that find no room are left to the runtime. */
+  private static final Semaphore TREE_ROOM = new Semaphore(ROOM.availablePermits() / 16);
+
   private final int width;
   private final ToDoubleFunction<double[]> run;
   private final Runnable unload;
@@ -32,9 +37,16 @@ public final class OnnxScorer implements Scorer {
   private final String failureOnZeros;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private OnnxScorer(OnnxSession.Signature signature, byte[] file) {
-    Proto model = new Proto(UnsafeByteOperations.unsafeWrap(file));
-    OnnxScreen.check(model);
+  private OnnxScorer(int width, Proto model, TreeModel inJava) {
+    this.width = width;
+    run = inJava::score;
+    unload = () -> TREE_ROOM.release(inJava.trees().kib());
+    isolated = false;
+    guessesAtNulls = OnnxScreen.guessesAtNulls(model);
+    failureOnZeros = "";
+  }
+
+  private OnnxScorer(OnnxSession.Signature signature, Proto model, byte[] file) {
     width = signature.width();
     guessesAtNulls = OnnxScreen.guessesAtNulls(model);
     ModelProcess trial = ModelProcess.start(file.length);
@@ -72,7 +84,35 @@ public final class OnnxScorer implements Scorer {
   /** Waits for a process to start. Refuses, as bad input, a graph that fails its trial. */
   public static Scorer load(Predictor.Onnx model, int width, byte[] file, Trials trials) {
     var signature = new OnnxSession.Signature(width, model.output(), model.index());
-    return trials.inTurn(file.length, () -> new OnnxScorer(signature, file));
+    return trials.inTurn(
+        file.length, () -> load(signature, file, trials.equals(Trials.OF_HOLDERS)));
+  }
+
+  private static Scorer load(OnnxSession.Signature signature, byte[] file, boolean wasAccepted) {
+    Proto model = new Proto(UnsafeByteOperations.unsafeWrap(file));
+    OnnxScreen.check(model);
+    if (wasAccepted) {
+      Scorer trees = asTrees(signature, model);
+      return trees != null ? trees : new OnnxScorer(signature, model, file);
+    }
+    Scorer tried = new OnnxScorer(signature, model, file);
+    if (tried.failureOnZeros().isEmpty() && asTrees(signature, model) instanceof Scorer trees) {
+      tried.close();
+      return trees;
+    }
+    return tried;
+  }
+
+  private static @Nullable Scorer asTrees(OnnxSession.Signature signature, Proto model) {
+    // Reading them takes about as much heap as their file.
+    if (model.bytes().size() >> 10 > TREE_ROOM.availablePermits() || !PlainGraphs.isPlain(model)) {
+      return null;
+    }
+    Graph graph = new Graph(model.all(OnnxScreen.GRAPH).findFirst().orElseThrow());
+    TreeModel inJava = TreeModel.of(graph, signature);
+    return inJava != null && TREE_ROOM.tryAcquire(inJava.trees().kib())
+        ? new OnnxScorer(signature.width(), model, inJava)
+        : null;
   }
 
   private static OnnxSession openHere(OnnxSession.Signature signature, byte[] file, int kib) {

@@ -1,7 +1,5 @@
 package dev.furrow.scorers.onnx;
 
-import static dev.furrow.scorers.onnx.Graph.Attribute.INTEGERS;
-
 import java.util.Iterator;
 import java.util.PrimitiveIterator;
 
@@ -24,18 +22,21 @@ final class PlainTrees {
   /** Whether any branch says where a null goes. Otherwise each compares it, and finds it false. */
   static boolean routesNulls(Graph.Node node) {
     return node.attribute("nodes_missing_value_tracks_true")
-        .message()
-        .numbers(INTEGERS)
+        .integers()
         .anyMatch(tracks -> tracks != 0);
   }
 
-  private static boolean isClassifier(Graph.Node node) {
+  static String prefixOfWeights(Graph.Node node) {
+    return isClassifier(node) ? "class_" : "target_";
+  }
+
+  static boolean isClassifier(Graph.Node node) {
     return node.operator().equals("TreeEnsembleClassifier");
   }
 
   private static long classes(Graph.Node node) {
     long texts = node.attribute("classlabels_strings").texts().count();
-    long numbers = node.attribute("classlabels_int64s").message().numbers(INTEGERS).count();
+    long numbers = node.attribute("classlabels_int64s").integers().count();
     return texts > 0 && numbers > 0 ? 0 : texts + numbers;
   }
 
@@ -74,7 +75,7 @@ final class PlainTrees {
   }
 
   private static boolean hasWeight(Graph.Node node, long leaf) {
-    String prefix = isClassifier(node) ? "class_" : "target_";
+    String prefix = prefixOfWeights(node);
     PrimitiveIterator.OfLong trees = integers(node, prefix + "treeids");
     PrimitiveIterator.OfLong ids = integers(node, prefix + "nodeids");
     while (trees.hasNext()) {
@@ -86,7 +87,7 @@ final class PlainTrees {
   }
 
   private static PrimitiveIterator.OfLong integers(Graph.Node node, String attribute) {
-    return node.attribute(attribute).message().eachNumber(INTEGERS);
+    return node.attribute(attribute).integers().iterator();
   }
 
   /** -1 if there is none, or the runtime would cut it down to an int. */

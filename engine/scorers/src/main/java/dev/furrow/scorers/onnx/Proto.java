@@ -5,8 +5,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.FloatBuffer;
 import java.util.Objects;
-import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,11 +38,23 @@ record Proto(ByteString bytes) {
 
   LongStream numbers(int field) {
     Cursor cursor = new Cursor(bytes, field);
-    return Stream.generate(cursor::nextNumber).takeWhile(Objects::nonNull).mapToLong(n -> n);
+    return Stream.generate(
+            () -> cursor.next(WireFormat.WIRETYPE_VARINT, CodedInputStream::readInt64))
+        .takeWhile(Objects::nonNull)
+        .mapToLong(n -> n);
   }
 
-  PrimitiveIterator.OfLong eachNumber(int field) {
-    return numbers(field).iterator();
+  float[] floats(int field) {
+    float[] floats = new float[(int) eachFloat(field).count()];
+    eachFloat(field).forEachOrdered(FloatBuffer.wrap(floats)::put);
+    return floats;
+  }
+
+  private Stream<Float> eachFloat(int field) {
+    Cursor cursor = new Cursor(bytes, field);
+    return Stream.generate(
+            () -> cursor.next(WireFormat.WIRETYPE_FIXED32, CodedInputStream::readFloat))
+        .takeWhile(Objects::nonNull);
   }
 
   /** Whether these fields come at most once. Protobuf would merge the parts of a message. */
@@ -60,6 +72,10 @@ record Proto(ByteString bytes) {
   boolean hasValidTexts(int... fields) {
     return IntStream.of(fields)
         .allMatch(field -> all(field).allMatch(text -> text.bytes.isValidUtf8()));
+  }
+
+  private interface Scalar<T> {
+    T read(CodedInputStream in) throws IOException;
   }
 
   private static final class Cursor {
@@ -87,22 +103,23 @@ record Proto(ByteString bytes) {
       }
     }
 
-    @Nullable Long nextNumber() {
+    <T> @Nullable T next(int wireType, Scalar<T> scalar) {
       try {
         while (packed.isAtEnd()) {
           int tag = seek();
           if (tag == 0) {
             return null;
           }
-          switch (WireFormat.getTagWireType(tag)) {
-            case WireFormat.WIRETYPE_VARINT -> {
-              return in.readInt64();
-            }
-            case WireFormat.WIRETYPE_LENGTH_DELIMITED -> packed = in.readBytes().newCodedInput();
-            default -> in.skipField(tag);
+          int found = WireFormat.getTagWireType(tag);
+          if (found == wireType) {
+            return scalar.read(in);
+          } else if (found == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+            packed = in.readBytes().newCodedInput();
+          } else {
+            in.skipField(tag);
           }
         }
-        return packed.readInt64();
+        return scalar.read(packed);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -73,7 +73,9 @@ class ScorerTest {
     Scorer scorer = load(XGBOOST, THREE);
     assertThat(scorer.score(values())).isEqualTo(scorer.score(new double[] {2.5, Double.NaN, 1}));
     scorer.close();
-    assertThatThrownBy(() -> scorer.score(values())).hasMessageContaining("unloaded");
+    Scorer inRuntime = load(new Predictor.Onnx("linear.onnx", null, null), THREE);
+    inRuntime.close();
+    assertThatThrownBy(() -> inRuntime.score(values())).hasMessageContaining("unloaded");
   }
 
   @Test
