@@ -258,3 +258,14 @@ def test_a_restricted_read_is_listed(client: furrow.Client) -> None:
     client.training_set(labels, ["ids@v1:ssn"])
     listed = [entry["entity"] for entry in client.disclosures(target="ids@v1")]
     assert sorted(map(int, listed)) == list(range(2_500))
+
+
+def test_a_canary_takes_some_keys_and_a_withdrawal_all(client: furrow.Client, rows: pd.DataFrame) -> None:
+    model = xgboost.XGBRegressor(n_estimators=2, n_jobs=1).fit(rows[COLUMNS], rows["label"])
+    serve(client, "tried", model, rows)
+    serve(client, "tried", model, rows)
+    assert client.promote("tried", 1, share=0.5).share == 0.5
+    assert {client.score("tried", key).version for key in range(30)} == {1, 2}
+    assert client.withdraw("tried", alias="champion").previous == 2
+    with pytest.raises(furrow.FurrowError, match="withdrawn"):
+        client.score("tried", 1)

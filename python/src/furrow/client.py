@@ -302,11 +302,13 @@ class Client:
         alias: str | None = None,
         expect: int | None = None,
         reason: str | None = None,
+        share: float | None = None,
         accept_refusals: bool = False,
         dry_run: bool = False,
     ) -> Move:
         """Moves an alias through the gate. A refusal's `reasons` say what stands in the way.
 
+        With a `share`, such as 0.05, the version is a canary for that much of the keys.
         `accept_refusals`, with a `reason`, lets through a version that would refuse requests which
         the holder answers. The gate still applies.
         """
@@ -315,6 +317,7 @@ class Client:
             "alias": alias,
             "expect": expect,
             "reason": reason,
+            "share": share,
             "accept_refusals": accept_refusals,
             "dry_run": dry_run,
         }
@@ -331,7 +334,7 @@ class Client:
         force: bool = False,
         dry_run: bool = False,
     ) -> Move:
-        """Moves an alias back to its previous holder, or to a named earlier one."""
+        """Ends an alias's canary, or else moves it back to its previous holder, or a named earlier one."""
         body = {
             "to": to,
             "alias": alias,
@@ -341,6 +344,19 @@ class Client:
             "dry_run": dry_run,
         }
         return parse(Move, self.post(path("models", model, "rollback"), body))
+
+    def withdraw(
+        self,
+        model: str,
+        *,
+        alias: str,
+        expect: int | None = None,
+        reason: str | None = None,
+        dry_run: bool = False,
+    ) -> Move:
+        """Makes an alias refuse requests until a version is promoted to it."""
+        body = {"alias": alias, "expect": expect, "reason": reason, "dry_run": dry_run}
+        return parse(Move, self.post(path("models", model, "withdraw"), body))
 
     def score(
         self,

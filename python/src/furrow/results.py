@@ -73,7 +73,7 @@ class LoadReport:
 
 @dataclass(frozen=True)
 class Move:
-    """A promotion or rollback. A dry run has no `accepted_at`.
+    """A promotion, a rollback, or a withdrawal, whose version is 0. A dry run has no `accepted_at`.
 
     `warnings` has a promoted version's earlier failures, and what the version would refuse.
     """
@@ -82,6 +82,7 @@ class Move:
     previous: int | None = None
     accepted_at: datetime | None = None
     warnings: list[str] = field(default_factory=list)
+    share: float | None = None
 
 
 @dataclass(frozen=True)

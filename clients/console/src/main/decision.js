@@ -195,7 +195,9 @@ function provenanceCard({
     facts([
       ["Registered", [time(registered_at), ` by ${author}`]],
       [
-        move.kind === "promote" ? "Promoted" : "Rolled back to",
+        move.kind === "rollback"
+          ? "Rolled back to"
+          : `Promoted${move.canary ? " as a canary" : ""}`,
         [time(move.accepted_at), ` by ${move.author}`],
       ],
       ["Reason", move.reason],

@@ -23,7 +23,9 @@ export function gateReport(model, version, verdict) {
     );
   }
   const lines = linesOf(model, version);
-  const serving = Object.values(model.aliases).includes(version);
+  const serving =
+    Object.values(model.aliases).includes(version) ||
+    Object.values(model.canaries ?? {}).some((canary) => canary.version === version);
   const objected = verdict.objections.length > 0;
   const charts = distinctCharts(lines.flatMap(({ result }) => result?.charts ?? []));
   return card(

@@ -51,7 +51,13 @@ function registryCard({ models, rollbacks }) {
           "Serving",
           (model) =>
             aliasesOf(model).map((held) =>
-              h("div", {}, `v${held.version} `, muted(held.alias), refusingBadge(held)),
+              h(
+                "div",
+                {},
+                `v${held.version}${withCanary(held)} `,
+                muted(held.alias),
+                refusingBadge(held),
+              ),
             ),
         ],
         [
@@ -73,6 +79,10 @@ function registryCard({ models, rollbacks }) {
     ),
   );
 }
+
+/** @param {Readiness | Move} state */
+const withCanary = ({ canary }) =>
+  canary ? `, and v${canary.version} for ${measure(canary.share * 100)}% of keys` : "";
 
 /** @param {Readiness} readiness */
 const refusingBadge = ({ holder_refusals }) =>
@@ -116,6 +126,7 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
     ),
     live.region(loadAliases, ({ model, moves, override }) => [
       rolledBackNotice(state, moves),
+      withdrawnNotices(moves),
       model.rollbacks.map(refusingNotice),
       override &&
         notice("warn", [
@@ -154,10 +165,14 @@ function versionOf(model, chosen) {
   return version;
 }
 
-/** @param {Readiness} readiness */
-const refusingNotice = ({ alias, version, holder_refusals }) =>
-  holder_refusals.length > 0 &&
-  notice("bad", `The ${alias}, v${version}, is refusing requests.`, holder_refusals);
+/** @param {Readiness} held */
+const refusingNotice = (held) =>
+  held.holder_refusals.length > 0 &&
+  notice(
+    "bad",
+    `The ${held.alias}, v${held.version}${withCanary(held)}, is refusing requests.`,
+    held.holder_refusals,
+  );
 
 /**
  * @param {Model} model
@@ -165,12 +180,14 @@ const refusingNotice = ({ alias, version, holder_refusals }) =>
  */
 function aliasFigures(model, moves) {
   return model.rollbacks.map((readiness) => {
-    const move = moves.findLast(({ alias }) => alias === readiness.alias);
+    const move = moves.findLast(
+      ({ alias, kind }) => alias === readiness.alias && ["promote", "rollback"].includes(kind),
+    );
     const spec = model.versions.find(({ version }) => version === readiness.version)?.spec;
     return figures([
       [
         capitalized(readiness.alias),
-        [`v${readiness.version}`, refusingBadge(readiness)],
+        [`v${readiness.version}${withCanary(readiness)}`, refusingBadge(readiness)],
         spec && `${capitalized(spec.model.kind)}, ${plural(spec.features.length, "feature")}`,
       ],
       [
@@ -201,6 +218,37 @@ function versionTab(model, version, current) {
 }
 
 /** @param {Move[]} moves */
+const withdrawnNotices = (moves) =>
+  [...new Map(moves.map((move) => [move.alias, move])).values()]
+    .filter(({ kind }) => kind === "withdraw")
+    .map(({ alias, author }) =>
+      notice("warn", `${author} withdrew the ${alias}, so it refuses requests.`),
+    );
+
+const MOVES = {
+  promote: "promotion",
+  canary: "canary",
+  end_canary: "canary ended",
+  rollback: "rollback",
+  withdraw: "withdrawal",
+};
+
+/** @param {Move} move */
+function moveBadge({ kind, forced }) {
+  const forward = kind === "promote" || kind === "canary";
+  if (forced) {
+    return badge("warn", forward ? `${MOVES[kind]} accepting refusals` : "forced rollback");
+  }
+  return badge(forward ? "plain" : "warn", MOVES[kind]);
+}
+
+/** @param {Move} move */
+function change(move) {
+  const from = move.previous && !move.canary ? `v${move.previous} → ` : "";
+  return `${move.alias}: ${from}${move.version ? `v${move.version}` : "none"}${withCanary(move)}`;
+}
+
+/** @param {Move[]} moves */
 function historyCard(moves) {
   return card(
     "Alias history",
@@ -209,24 +257,8 @@ function historyCard(moves) {
       moves.toReversed(),
       [
         ["When", (move) => [time(move.accepted_at), h("div", { class: "muted" }, move.author)]],
-        [
-          "Move",
-          ({ kind, forced }) =>
-            kind === "promote"
-              ? badge(
-                  forced ? "warn" : "plain",
-                  forced ? "promotion accepting refusals" : "promotion",
-                )
-              : badge("warn", forced ? "forced rollback" : "rollback"),
-        ],
-        [
-          "Change",
-          (move) => [
-            `${move.alias}: ${move.previous ? `v${move.previous} → ` : ""}v${move.version}`,
-            h("div", { class: "muted" }, move.reason),
-          ],
-          "wide",
-        ],
+        ["Move", moveBadge],
+        ["Change", (move) => [change(move), h("div", { class: "muted" }, move.reason)], "wide"],
       ],
       "No version has been promoted.",
     ),

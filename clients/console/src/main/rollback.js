@@ -31,7 +31,10 @@ export const obstacles = ({ missing_feeds, refusals, warnings }) => [
 
 /** @param {Readiness} readiness */
 export function readinessDetail(readiness) {
-  const { target, targets, resumes } = readiness;
+  const { target, targets, resumes, canary } = readiness;
+  if (canary) {
+    return `Only ends the canary, v${canary.version}`;
+  }
   if (target === undefined) {
     return targets.length > 0
       ? `Can return to ${targets.map((held) => `v${held}`).join(" or ")}, which a rollback passed over`
@@ -95,7 +98,8 @@ export function rollbackButton(model, readiness, actor, live) {
  * @param {Readiness} readiness
  * @param {Watch} live
  */
-function openDialog({ model, alias, version: expect, target, targets }, live) {
+function openDialog({ model, alias, version, canary, target, targets }, live) {
+  const expect = canary?.version ?? version;
   const path = url`/v1/models/${model}/rollback`;
   const to = select(
     targets.map((held) => [String(held), `v${held}`]),

@@ -127,8 +127,14 @@ export interface Verdict {
   results: GateResult[];
 }
 
+export interface Canary {
+  version: number;
+  share: number;
+}
+
 export interface Readiness {
   model: string;
+  canary?: Canary;
   alias: string;
   version: number;
   target?: number;
@@ -165,6 +171,7 @@ export interface Model {
   name: string;
   team: string;
   aliases: Record<string, number>;
+  canaries?: Record<string, Canary>;
   versions: ModelVersion[];
   gate?: { definition: { checks: Check[] } };
   results: GateResult[];
@@ -174,7 +181,8 @@ export interface Model {
 
 export interface Move {
   alias: string;
-  kind: "promote" | "rollback";
+  kind: "promote" | "rollback" | "canary" | "end_canary" | "withdraw";
+  canary?: Canary;
   version: number;
   previous: number;
   accepted_at: string;

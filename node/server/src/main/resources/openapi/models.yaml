@@ -55,6 +55,7 @@ paths:
                         team: {type: string}
                         versions: {type: integer}
                         aliases: {type: object, additionalProperties: {type: integer}}
+                        canaries: {type: object, additionalProperties: {$ref: '#/components/schemas/Canary'}}
   /v1/models/{name}:
     get:
       operationId: getModel
@@ -73,6 +74,7 @@ paths:
                   name: {type: string}
                   team: {type: string}
                   aliases: {type: object, additionalProperties: {type: integer}}
+                  canaries: {type: object, additionalProperties: {$ref: '#/components/schemas/Canary'}}
                   versions: {type: array, items: {$ref: '#/components/schemas/ModelVersion'}}
                   gate: {$ref: '#/components/schemas/Gate'}
                   results: {type: array, items: {$ref: '#/components/schemas/GateResult'}}
@@ -157,7 +159,7 @@ paths:
               schema:
                 type: object
                 required: [version, digest, since]
-                properties: {version: {type: integer}, digest: {type: string}, since: {$ref: '#/components/schemas/Time'}}
+                properties: {version: {type: integer}, digest: {type: string}, since: {$ref: '#/components/schemas/Time'}, canary: {$ref: '#/components/schemas/Canary'}}
   /v1/models/{name}/history:
     get:
       operationId: getAliasHistory
@@ -199,6 +201,7 @@ paths:
                 alias: {type: string, description: 'Default: champion.'}
                 expect: {type: integer, description: 'The version believed to hold the alias, or 0 for none.'}
                 reason: {type: string}
+                share: {type: number, description: 'From 0 to 1: a canary for that share of the keys. Lowering it needs no gate.'}
                 accept_refusals:
                   type: boolean
                   description: Even if the version would refuse requests that the holder answers. It needs a reason, and waives nothing else.
@@ -231,6 +234,31 @@ paths:
       responses:
         '200':
           description: The alias has moved, or would.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Moved'}}}
+  /v1/models/{name}/withdraw:
+    post:
+      operationId: withdraw
+      tags: [Models]
+      summary: Make an alias refuse requests until the next promotion
+      security: [{token: [model_owner]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [alias]
+              properties:
+                alias: {type: string}
+                expect: {type: integer, description: The version believed to hold the alias.}
+                reason: {type: string}
+                dry_run: {type: boolean}
+      responses:
+        '200':
+          description: The alias is withdrawn, or would be. The version is 0.
           content: {application/json: {schema: {$ref: '#/components/schemas/Moved'}}}
   /v1/models/{name}/override:
     post:
@@ -303,6 +331,10 @@ components:
         digest: {type: string}
         author: {type: string}
         registered_at: {$ref: '#/components/schemas/Time'}
+    Canary:
+      type: object
+      required: [version, share, salt]
+      properties: {version: {type: integer}, share: {type: number}, salt: {type: integer}}
     Moved:
       type: object
       required: [version, resumed, warnings]
@@ -310,6 +342,7 @@ components:
         version: {type: integer}
         previous: {type: [integer, 'null'], description: Null if no version held the alias.}
         accepted_at: {$ref: '#/components/schemas/Time', description: Absent from a dry run.}
+        share: {type: number, description: 'Of the keys, if the version is a canary. The rest stay with `previous`.'}
         dry_run: {type: boolean}
         resumed: {type: array, items: {$ref: '#/components/schemas/ViewId'}}
         warnings: {type: array, items: {type: string}}
@@ -319,8 +352,9 @@ components:
       properties:
         model: {type: string}
         alias: {type: string}
-        kind: {enum: [promote, rollback]}
-        version: {type: integer}
+        kind: {enum: [promote, rollback, canary, end_canary, withdraw]}
+        version: {type: integer, description: 'The holder afterwards, or 0.'}
+        canary: {$ref: '#/components/schemas/Canary'}
         previous: {type: integer, description: '0 for none.'}
         accepted_at: {$ref: '#/components/schemas/Time'}
         author: {type: string}
@@ -341,6 +375,7 @@ components:
         model: {type: string}
         alias: {type: string}
         version: {type: integer}
+        canary: {$ref: '#/components/schemas/Canary'}
         target: {type: integer}
         targets: {type: array, items: {type: integer}, description: Every version that a rollback may name.}
         ready: {type: boolean, description: Whether a rollback would go through without force.}

@@ -246,10 +246,10 @@ components:
             durable: {type: boolean, description: Waits for the decision log.}
     Inferred:
       type: object
-      required: [model_name, model_version, outputs, parameters]
+      required: [model_name, outputs, parameters]
       properties:
         model_name: {type: string}
-        model_version: {type: string}
+        model_version: {type: string, description: Absent if a canary answered for only some rows.}
         id: {type: string}
         outputs: {type: array, items: {$ref: '#/components/schemas/Tensor'}}
         parameters:

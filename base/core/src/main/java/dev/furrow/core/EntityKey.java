@@ -99,6 +99,14 @@ public final class EntityKey {
     return hash;
   }
 
+  /**
+   * From 0 up to 1, and unrelated between salts. Replays of canaries depend on it, so it never
+   * changes.
+   */
+  public double draw(long salt) {
+    return (double) (HASHER.hashLongLongToLong(hash, salt) >>> 11) * 0x1p-53;
+  }
+
   /** Shards own equal, ascending ranges of the unsigned hash. */
   public static int shardOf(long hash, int shards) {
     return (int) (((hash >>> 32) * shards) >>> 32);

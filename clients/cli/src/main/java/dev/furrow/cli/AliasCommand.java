@@ -2,6 +2,7 @@ package dev.furrow.cli;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.Request;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -9,13 +10,13 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What promotion and rollback share. */
+/** What the commands that move an alias share. */
 abstract class AliasCommand extends Subcommand implements Runnable {
   @Parameters(index = "0", paramLabel = "NAME", description = "The model.")
   String model;
 
-  @Option(names = "--alias", description = "Default: champion.")
-  String alias = "champion";
+  @Option(names = "--alias", description = "Default: champion, except that withdraw needs it.")
+  @Nullable String alias;
 
   @Option(
       names = "--expect",
@@ -40,13 +41,31 @@ abstract class AliasCommand extends Subcommand implements Runnable {
     body.setAll(object("alias", alias, "expect", expect, "reason", reason, "dry_run", dryRun));
     Request request = Request.post(modelPath(model) + "/" + action, Body.json(body));
     JsonNode answer = client().send(request.withIdempotencyKey(idempotencyKey)).orThrow().json();
-    String verb = dryRun ? "would be" : "is now";
-    String before = answer.hasNonNull("previous") ? ", in place of v" + answer.get("previous") : "";
     output()
         .result(
             answer,
-            "The %s of %s %s v%s%s.".formatted(alias, model, verb, answer.get("version"), before));
+            "The %s of %s %s %s."
+                .formatted(
+                    Objects.requireNonNullElse(alias, "champion"),
+                    model,
+                    dryRun ? "would be" : "is now",
+                    outcome(answer)));
     answer.path("resumed").forEach(view -> output().note("This resumes " + view.asString() + "."));
     answer.path("warnings").forEach(warning -> output().note("Warning: " + warning.asString()));
+  }
+
+  private static String outcome(JsonNode move) {
+    if (move.path("version").asInt() == 0) {
+      return "withdrawn";
+    }
+    if (move.has("share")) {
+      String percent =
+          move.get("share").decimalValue().movePointRight(2).stripTrailingZeros().toPlainString();
+      return "v%s for %s%% of keys, and v%s for the rest"
+          .formatted(move.get("version"), percent, move.get("previous"));
+    }
+    return "v"
+        + move.get("version")
+        + (move.hasNonNull("previous") ? ", in place of v" + move.get("previous") : "");
   }
 }

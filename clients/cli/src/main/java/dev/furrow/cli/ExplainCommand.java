@@ -70,11 +70,14 @@ final class ExplainCommand extends Subcommand implements Runnable {
         .sorted(
             Comparator.comparing(result -> Instant.parse(result.path("recorded_at").asString())))
         .forEach(result -> steps.add(check(result)));
+    String step = model.path("promotion").has("canary") ? "made a canary" : "promoted";
     boolean accepted = model.at("/promotion/forced").asBoolean();
-    steps.add(
-        move(accepted ? "promoted, accepting refusals" : "promoted", model.path("promotion")));
+    steps.add(move(accepted ? step + ", accepting refusals" : step, model.path("promotion")));
     if (!model.path("move").equals(model.path("promotion"))) {
-      steps.add(move("rolled back to", model.path("move")));
+      steps.add(
+          move(
+              model.path("move").has("canary") ? "share lowered" : "rolled back to",
+              model.path("move")));
     }
     return section("The %s model".formatted(model.path("kind").asString()), Layout.table(steps));
   }

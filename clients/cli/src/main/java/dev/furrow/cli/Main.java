@@ -63,6 +63,7 @@ public final class Main {
           GateCommand.class,
           PromoteCommand.class,
           RollbackCommand.class,
+          WithdrawCommand.class,
           OverrideCommand.class,
           ScoreCommand.class,
           DecisionsCommand.class,

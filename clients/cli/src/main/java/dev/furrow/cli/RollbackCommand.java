@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "rollback",
-    description = "Move an alias back to a version that held it.",
+    description = "End an alias's canary, or else move it back to a version that held it.",
     footer = {
       "  furrow rollback credit_risk --dry-run",
       "  furrow rollback credit_risk --expect 3 --reason 'approvals doubled'"

@@ -139,6 +139,11 @@ public final class FurrowClient implements AutoCloseable {
     return post(modelPath(model) + "/rollback", rollback, AliasMove.class);
   }
 
+  /** Makes an alias refuse requests until a version is promoted to it. */
+  public void withdraw(String model, String alias, String reason) {
+    post(modelPath(model) + "/withdraw", Map.of("alias", alias, "reason", reason));
+  }
+
   /** The version that holds an alias. Linearizable. */
   public int resolve(String model, String alias) {
     return get(modelPath(model) + "/aliases/" + escape(alias)).path("version").asInt();

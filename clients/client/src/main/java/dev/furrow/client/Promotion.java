@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param alias by default {@code champion}
  * @param expect refuse unless this version holds the alias
+ * @param share of the keys, for a canary
  */
 public record Promotion(
     int version,
@@ -14,29 +15,35 @@ public record Promotion(
     @Nullable Integer expect,
     @Nullable String reason,
     boolean acceptRefusals,
-    boolean dryRun) {
+    boolean dryRun,
+    @Nullable Double share) {
   public static Promotion of(int version) {
-    return new Promotion(version, null, null, null, false, false);
+    return new Promotion(version, null, null, null, false, false, null);
   }
 
   public Promotion withAlias(String name) {
-    return new Promotion(version, name, expect, reason, acceptRefusals, dryRun);
+    return new Promotion(version, name, expect, reason, acceptRefusals, dryRun, share);
   }
 
   public Promotion expecting(int holder) {
-    return new Promotion(version, alias, holder, reason, acceptRefusals, dryRun);
+    return new Promotion(version, alias, holder, reason, acceptRefusals, dryRun, share);
   }
 
   public Promotion because(String text) {
-    return new Promotion(version, alias, expect, text, acceptRefusals, dryRun);
+    return new Promotion(version, alias, expect, text, acceptRefusals, dryRun, share);
   }
 
   /** Even if the version would refuse requests that the holder answers. The gate still applies. */
   public Promotion acceptingRefusals(String why) {
-    return new Promotion(version, alias, expect, why, true, dryRun);
+    return new Promotion(version, alias, expect, why, true, dryRun, share);
+  }
+
+  /** Only for this share of the keys, from 0 to 1. */
+  public Promotion withShare(double ofKeys) {
+    return new Promotion(version, alias, expect, reason, acceptRefusals, dryRun, ofKeys);
   }
 
   public Promotion asDryRun() {
-    return new Promotion(version, alias, expect, reason, acceptRefusals, true);
+    return new Promotion(version, alias, expect, reason, acceptRefusals, true, share);
   }
 }

@@ -7,17 +7,18 @@ import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.AliasMove;
+import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The only two ways in which an alias moves. */
+/** Promotions, rollbacks and withdrawals. {@link Alias} has the states and invariants. */
 final class AliasRules {
   private static final int MAX_FAILURES_SHOWN = 20;
 
@@ -26,7 +27,13 @@ final class AliasRules {
   static Result promote(Decision decision, Command.Promote command) {
     Model model = ModelRules.owned(decision, command.model());
     ModelVersion version = model.version(command.version());
-    int holder = model.alias(Names.require(command.alias())).version();
+    Alias alias = model.alias(Names.require(command.alias()));
+    int holder = alias.version();
+    Canary canary = CanaryRules.askedBy(command);
+    if (canary != null
+        && (canary.share() == 0 || alias.wouldLower(canary.version(), canary.share()))) {
+      return CanaryRules.lower(decision, alias, command, canary);
+    }
     GateVerdict verdict =
         GateVerdict.of(decision.catalog, version, decision.time, decision.level());
 
@@ -43,6 +50,12 @@ final class AliasRules {
         new ArrayList<>(
             EntityTypeChange.refusals(
                 decision.catalog, model, command.alias(), version.version(), decision.level()));
+    if (canary != null) {
+      objections.addAll(CanaryRules.objections(alias, canary));
+      if (!refusals.isEmpty()) {
+        objections.add("a canary must take the same keys as the holder");
+      }
+    }
     if (rehearsal != null) {
       refusals.addAll(rehearsal.refusals());
     }
@@ -55,7 +68,7 @@ final class AliasRules {
         "%s version %d was not promoted".formatted(model.name(), version.version()),
         objections);
 
-    if (holder != version.version()) {
+    if (holder != version.version() && (canary == null || !canary.equals(alias.canary()))) {
       List<AliasMove.Approval> approvals =
           verdict.passed().stream().map(AliasMove.Approval::of).toList();
       move(
@@ -63,14 +76,15 @@ final class AliasRules {
           new AliasMove(
               model.name(),
               command.alias(),
-              AliasMove.Kind.PROMOTE,
-              version.version(),
+              canary == null ? AliasMove.Kind.PROMOTE : AliasMove.Kind.CANARY,
+              canary == null ? version.version() : holder,
               holder,
               decision.time,
               decision.actor.name(),
               command.reason(),
               !refusals.isEmpty(),
-              approvals),
+              approvals,
+              canary),
           refusals.isEmpty() ? "" : ", accepting refusals: " + String.join("; ", refusals));
     }
     List<String> warnings = new ArrayList<>(refusals);
@@ -81,6 +95,13 @@ final class AliasRules {
             "the alias had just moved, so version %d was compared with version %d"
                 .formatted(version.version(), rehearsal.holder()));
       }
+    }
+    if (canary == null
+        && alias.canary() instanceof Canary other
+        && other.version() != version.version()) {
+      warnings.add(
+          "this %s the canary, %s"
+              .formatted(holder == version.version() ? "leaves" : "ends", other.describe()));
     }
     warnings.addAll(health.degradations(version.spec().refs()));
     if (decision.since(Level.V0_2_LATE)) {
@@ -94,7 +115,8 @@ final class AliasRules {
         holder == Alias.NONE ? null : holder,
         decision.time,
         List.of(),
-        warnings);
+        warnings,
+        canary == null ? null : canary.share());
   }
 
   private static List<String> unaccepted(List<String> refusals, Command.Promote command) {
@@ -128,6 +150,9 @@ final class AliasRules {
     Model model = ModelRules.owned(decision, command.model());
     Alias alias = model.alias(Names.require(command.alias()));
     String summary = "alias %s of %s was not rolled back".formatted(command.alias(), model.name());
+    if (alias.canary() instanceof Canary canary) {
+      return CanaryRules.rollback(decision, alias, canary, command, summary);
+    }
     Decision.failFor(
         ErrorCode.REFUSED, summary, unexpectedHolder(command.expect(), alias.version()));
     List<Integer> steps = RollbackTargets.of(alias, decision);
@@ -185,7 +210,8 @@ final class AliasRules {
             decision.actor.name(),
             command.reason(),
             !risks.isEmpty(),
-            List.of()),
+            List.of(),
+            null),
         risks.isEmpty() ? "" : ", forced");
     for (ViewId view : readiness.resumes()) {
       ViewRules.resume(
@@ -195,11 +221,63 @@ final class AliasRules {
           command.reason());
     }
     warnings.addAll(0, risks);
-    return new Result.Moved(target, alias.version(), decision.time, readiness.resumes(), warnings);
+    return new Result.Moved(
+        target, alias.version(), decision.time, readiness.resumes(), warnings, null);
+  }
+
+  static Result withdraw(Decision decision, Command.Withdraw command) {
+    Model model = ModelRules.owned(decision, command.model());
+    Alias alias = model.alias(Names.require(command.alias()));
+    if (alias.moves().isEmpty()) {
+      throw FurrowException.notFound(
+          "no version of %s has held the alias %s".formatted(model.name(), command.alias()));
+    }
+    int holder = alias.version();
+    Decision.failFor(
+        ErrorCode.REFUSED,
+        "alias %s of %s was not withdrawn".formatted(command.alias(), model.name()),
+        unexpectedHolder(command.expect(), holder));
+    if (holder == Alias.NONE) {
+      return new Result.Moved(Alias.NONE, null, decision.time, List.of(), List.of(), null);
+    }
+    move(
+        decision,
+        after(decision, alias, AliasMove.Kind.WITHDRAW, Alias.NONE, holder, command.reason(), null),
+        "");
+    List<String> warnings =
+        fitTargets(alias).isEmpty()
+            ? List.of()
+            : List.of(
+                "its earlier holders too can then return only through the gate, and not by a rollback");
+    return new Result.Moved(Alias.NONE, holder, decision.time, List.of(), warnings, null);
+  }
+
+  /** The next move of an alias, which needed neither the gate nor force. */
+  static AliasMove after(
+      Decision decision,
+      Alias alias,
+      AliasMove.Kind kind,
+      int version,
+      int previous,
+      @Nullable String reason,
+      @Nullable Canary canary) {
+    AliasMove last = alias.moves().getLast();
+    return new AliasMove(
+        last.model(),
+        last.alias(),
+        kind,
+        version,
+        previous,
+        decision.time,
+        decision.actor.name(),
+        reason,
+        false,
+        List.of(),
+        canary);
   }
 
   static List<Integer> fitTargets(Alias alias) {
-    return alias.moves().reversed().stream()
+    return alias.turns().reversed().stream()
         .map(AliasMove::version)
         .distinct()
         .filter(version -> unfitTarget(alias, version).isEmpty())
@@ -207,16 +285,19 @@ final class AliasRules {
   }
 
   private static List<String> unfitTarget(Alias alias, int target) {
-    if (alias.moves().stream().noneMatch(move -> move.version() == target)) {
+    if (alias.turns().stream().noneMatch(move -> move.version() == target)) {
+      boolean heldOnce = alias.holders().anyMatch(held -> held == target);
       return List.of(
-          "version %d has never held the alias (promote it through the gate instead)"
-              .formatted(target));
+          "version %d has %s (promote it through the gate instead)"
+              .formatted(
+                  target,
+                  heldOnce ? "not held the alias since it was withdrawn" : "never held the alias"));
     }
     if (target == alias.version()) {
       return List.of("version %d holds the alias already".formatted(target));
     }
     AliasMove departure =
-        alias.moves().stream().filter(move -> move.previous() == target).toList().getLast();
+        alias.turns().stream().filter(move -> move.previous() == target).toList().getLast();
     return departure.kind() == AliasMove.Kind.ROLLBACK
         ? List.of(
             "version %d was rolled back from (promote it through the gate instead)"
@@ -224,7 +305,7 @@ final class AliasRules {
         : List.of();
   }
 
-  private static List<String> unexpectedHolder(@Nullable Integer expected, int holder) {
+  static List<String> unexpectedHolder(@Nullable Integer expected, int holder) {
     if (expected == null || expected == holder) {
       return List.of();
     }
@@ -249,13 +330,23 @@ final class AliasRules {
                 .formatted(String.join(", ", check.missingOn())));
   }
 
-  private static void move(Decision decision, AliasMove move, String remark) {
+  static void move(Decision decision, AliasMove move, String remark) {
     decision.change(new Change.AddAliasMove(move));
     decision.audit(
-        move.kind().name().toLowerCase(Locale.ROOT),
+        switch (move.kind()) {
+          case PROMOTE, CANARY -> "promote";
+          case ROLLBACK, END_CANARY -> "rollback";
+          case WITHDRAW -> "withdraw";
+        },
         move.model(),
         "%s from %s to %s%s"
-            .formatted(move.alias(), describe(move.previous()), describe(move.version()), remark),
+            .formatted(
+                move.alias(),
+                describe(move.previous()),
+                move.canary() instanceof Canary canary
+                    ? canary.describe()
+                    : describe(move.version()),
+                remark),
         move.reason());
   }
 

@@ -56,7 +56,11 @@ public record CatalogBudget(long bytes) {
     return switch (command) {
       case Command.Answering answering -> hasRoom(size, actor, answering.step());
       // Each undoes something that was admitted, and only once.
-      case Command.Rollback _, Command.RevokeToken _, Command.AbandonLoad _, Command.RevertLoad _ ->
+      case Command.Rollback _,
+          Command.Withdraw _,
+          Command.RevokeToken _,
+          Command.AbandonLoad _,
+          Command.RevertLoad _ ->
           true;
       case Command.Apply _,
           Command.BeginLoad _,

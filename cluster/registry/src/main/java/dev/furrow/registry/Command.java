@@ -444,6 +444,7 @@ public sealed interface Command {
    * @param expect the version that must hold the alias now; {@link Alias#NONE} for none
    * @param acceptRefusals lets the rehearsal's refusals pass. It is written only if set, so that
    *     the requests of earlier releases keep their fingerprints.
+   * @param share of the keys, for a canary; absent for all
    * @param watermarks by table id, the least stream watermark among all shards, for each streamed
    *     table of {@link Catalog#tablesBehind}; a table that is left out has none
    * @param artifact required if the version has an artifact
@@ -456,14 +457,38 @@ public sealed interface Command {
       @Nullable Integer expect,
       @Nullable String reason,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptRefusals,
+      @Nullable Double share,
       Map<Integer, Long> watermarks,
       @Nullable ArtifactCheck artifact,
       @Nullable Rehearsal rehearsal)
       implements Command {
+    public Promote(
+        String model,
+        int version,
+        String alias,
+        @Nullable Integer expect,
+        @Nullable String reason,
+        boolean acceptRefusals,
+        Map<Integer, Long> watermarks,
+        @Nullable ArtifactCheck artifact,
+        @Nullable Rehearsal rehearsal) {
+      this(
+          model,
+          version,
+          alias,
+          expect,
+          reason,
+          acceptRefusals,
+          null,
+          watermarks,
+          artifact,
+          rehearsal);
+    }
+
     @Override
     public Object request() {
       return new Promote(
-          model, version, alias, expect, reason, acceptRefusals, Map.of(), null, null);
+          model, version, alias, expect, reason, acceptRefusals, share, Map.of(), null, null);
     }
   }
 
@@ -489,6 +514,10 @@ public sealed interface Command {
       return new Rollback(model, alias, to, expect, reason, force, null, null);
     }
   }
+
+  /** Leaves an alias without a holder. Yields {@link Result.Moved}. */
+  record Withdraw(String model, String alias, @Nullable Integer expect, @Nullable String reason)
+      implements Command {}
 
   /** Replaces any earlier override; a length of zero ends it. Yields {@link Result.Overridden}. */
   record OverrideLag(String model, Duration tolerateLag, Duration length, String reason)

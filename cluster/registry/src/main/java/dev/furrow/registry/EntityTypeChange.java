@@ -18,8 +18,10 @@ final class EntityTypeChange {
       return List.of();
     }
     // A holder that reads only inputs takes any key, so its callers go on as before.
-    return model.alias(alias).moves().reversed().stream()
-        .map(move -> catalog.findSubjectOf(model.version(move.version()).spec()))
+    return model
+        .alias(alias)
+        .holders()
+        .map(number -> catalog.findSubjectOf(model.version(number).spec()))
         .filter(Objects::nonNull)
         .findFirst()
         .filter(sent -> !sent.equals(taken))

@@ -138,7 +138,7 @@ final class GateRules {
             List.of(),
             null,
             Map.of());
-    int champion = model.alias(Alias.CHAMPION).version();
+    int champion = model.alias(Alias.CHAMPION).lastHolder();
     List<GateResult> results = new ArrayList<>();
     List<FurrowException> refusals = new ArrayList<>();
     for (Gate gate : gates) {

@@ -64,7 +64,7 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
         passed.add(result);
       }
     }
-    boolean hasChampion = model.alias(Alias.CHAMPION).version() != Alias.NONE;
+    boolean hasChampion = model.alias(Alias.CHAMPION).lastHolder() != Alias.NONE;
     if (level.isAtLeast(Level.V0_3)
         && gate.policy() == null
         && gate.definition().checks().stream().noneMatch(check -> check.screens(hasChampion))) {
@@ -165,7 +165,7 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
       return "was measured on the holdout %s, and the gate pins %s"
           .formatted(result.holdout(), pinned);
     }
-    int champion = model.alias(Alias.CHAMPION).version();
+    int champion = model.alias(Alias.CHAMPION).lastHolder();
     if (check.comparesWithChampion()
         && champion != result.champion()
         && champion != result.version()) {

@@ -122,8 +122,7 @@ final class ReaderRules {
   private static Stream<String> cutOff(Catalog before, Catalog after, Model model) {
     return model.aliases().values().stream()
         .flatMap(
-            alias ->
-                Stream.concat(Stream.of(alias.version()), AliasRules.fitTargets(alias).stream()))
+            alias -> Stream.concat(alias.serving().stream(), AliasRules.fitTargets(alias).stream()))
         .distinct()
         .flatMap(
             version -> {

@@ -108,7 +108,8 @@ final class RememberedResults {
       case Result.Refused refused ->
           new Result.Refused(refused.code(), "%.120s...".formatted(refused.message()), note);
       case Result.Moved move ->
-          new Result.Moved(move.version(), move.previous(), move.acceptedAt(), List.of(), note);
+          new Result.Moved(
+              move.version(), move.previous(), move.acceptedAt(), List.of(), note, move.share());
       case Result.Applied applied -> new Result.Applied(applied.acceptedAt(), note, List.of());
       case Result.Recorded recorded -> new Result.Recorded(recorded.acceptedAt(), List.of());
       default -> result;

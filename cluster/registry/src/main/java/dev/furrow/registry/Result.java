@@ -41,13 +41,15 @@ public sealed interface Result {
    * @param previous absent if no version held the alias
    * @param resumed the stopped views that a rollback resumed
    * @param warnings what a forced rollback overrode
+   * @param share of the keys that the version has, if it is a canary
    */
   record Moved(
       int version,
       @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Integer previous,
       @Micros long acceptedAt,
       List<ViewId> resumed,
-      List<String> warnings)
+      List<String> warnings,
+      @Nullable Double share)
       implements Result {}
 
   record Overridden(@Micros long acceptedAt, @Micros long until) implements Result {}

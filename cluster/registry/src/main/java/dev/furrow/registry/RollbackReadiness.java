@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.models.Alias;
+import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.views.Feature;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a rollback of one alias would meet.
  *
+ * @param canary if there is one, a rollback only ends it, and the holder is the target
  * @param target absent if there is nothing to roll back to
  * @param targets every version that a rollback may name
  * @param ready whether the rollback would go through without force
@@ -37,6 +39,7 @@ public record RollbackReadiness(
     String model,
     String alias,
     int version,
+    @Nullable Canary canary,
     @Nullable Integer target,
     List<Integer> targets,
     boolean ready,
@@ -72,8 +75,11 @@ public record RollbackReadiness(
         model.name(),
         alias,
         model.alias(alias).version(),
+        model.alias(alias).canary(),
         target,
-        AliasRules.fitTargets(model.alias(alias)),
+        model.alias(alias).canary() == null
+            ? AliasRules.fitTargets(model.alias(alias))
+            : List.of(model.alias(alias).version()),
         target != null && missingFeeds.isEmpty() && refusals.isEmpty(),
         resumes,
         missingFeeds,
@@ -82,11 +88,35 @@ public record RollbackReadiness(
         List.of());
   }
 
+  /** The version to try beside the holder. A canary's refusals are the alias's already. */
+  public int toRehearse() {
+    return canary != null ? canary.version() : Objects.requireNonNullElse(target, Alias.NONE);
+  }
+
   public RollbackReadiness after(Rehearsal rehearsal) {
+    if (canary != null) {
+      List<String> ofBoth =
+          Stream.concat(rehearsal.holderRefusals().stream(), rehearsal.refusals().stream())
+              .toList();
+      return new RollbackReadiness(
+          model,
+          alias,
+          version,
+          canary,
+          target,
+          targets,
+          ready,
+          resumes,
+          missingFeeds,
+          refusals,
+          warnings,
+          ofBoth);
+    }
     return new RollbackReadiness(
         model,
         alias,
         version,
+        null,
         target,
         targets,
         ready && rehearsal.refusals().isEmpty(),
@@ -108,6 +138,10 @@ public record RollbackReadiness(
 
   /** For a plain rollback: one to the previous holder. */
   public static RollbackReadiness of(Catalog catalog, Model model, String alias, long time) {
+    if (model.alias(alias).canary() != null) {
+      return new RollbackReadiness(
+          model, alias, model.alias(alias).version(), List.of(), List.of(), List.of(), List.of());
+    }
     List<Integer> targets = model.alias(alias).rollbackTargets();
     if (targets.isEmpty()) {
       return new RollbackReadiness(model, alias, null, List.of(), List.of(), List.of(), List.of());

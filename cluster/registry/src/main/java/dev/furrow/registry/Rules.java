@@ -116,6 +116,7 @@ final class Rules {
       case Command.RecordGateRun run -> GateRules.record(decision, run);
       case Command.Promote promote -> AliasRules.promote(decision, promote);
       case Command.Rollback rollback -> AliasRules.rollback(decision, rollback);
+      case Command.Withdraw withdraw -> AliasRules.withdraw(decision, withdraw);
       case Command.CreateToken create -> AccessRules.create(decision, create);
       case Command.RevokeToken revoke -> AccessRules.revoke(decision, revoke);
       case Command.Recall recall ->

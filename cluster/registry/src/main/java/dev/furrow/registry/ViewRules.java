@@ -5,6 +5,7 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.definitions.StoredView;
+import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.views.FeatureState;
 import dev.furrow.catalog.views.View;
@@ -89,6 +90,11 @@ final class ViewRules {
                   dependents.add(
                       "%s version %d pins it and holds the alias %s"
                           .formatted(model.name(), alias.version(), name));
+                }
+                if (alias.canary() instanceof Canary canary && pins.test(canary.version())) {
+                  dependents.add(
+                      "%s version %d pins it and is the canary of %s"
+                          .formatted(model.name(), canary.version(), name));
                 }
                 RollbackTargets.of(alias, decision).stream()
                     .filter(pins)

@@ -101,6 +101,7 @@ class RollbackTest {
                 "risk",
                 Alias.CHAMPION,
                 2,
+                null,
                 1,
                 List.of(1),
                 true,

@@ -15,11 +15,10 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * For each source, a plan for the aggregated views that scores may need at any moment: those that
- * are computing, and the stopped ones of a model that holds an alias or is one rollback away.
+ * are computing, and the stopped ones of a model that is serving or is one rollback away.
  */
 final class WantedViews<P> {
   private record Planned<P>(List<AggregatedView> views, P plan) {}
@@ -79,7 +78,8 @@ final class WantedViews<P> {
     Set<ViewId> views = new HashSet<>();
     for (Model model : catalog.models()) {
       for (Alias alias : model.aliases().values()) {
-        Stream.concat(Stream.of(alias.version()), alias.rollbackTargets().stream().limit(1))
+        alias
+            .inService()
             .flatMap(version -> catalog.pinned(model.version(version).spec().refs()).stream())
             .forEach(feature -> views.add(feature.view().id()));
       }

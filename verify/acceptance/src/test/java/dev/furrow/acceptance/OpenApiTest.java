@@ -301,6 +301,9 @@ class OpenApiTest {
     getAll("/v1/models", "/v1/manifests", "/v1/shortfalls", MODEL, MODEL + "/aliases/champion");
     api.call("POST " + MODEL + "/rollback", Map.of("dry_run", true));
     api.call("POST " + MODEL + "/rollback", Map.of("to", 1, "expect", 2, "reason", "worse"));
+    api.call("POST " + MODEL + "/promote", Map.of("version", 2, "share", 0.05));
+    getAll("/v1/models", "/v1/status", MODEL, MODEL + "/aliases/champion");
+    api.call("POST " + MODEL + "/withdraw", Map.of("alias", "champion", "reason", "unused"));
     api.call("GET " + MODEL + "/history");
   }
 

@@ -20,6 +20,7 @@ public final class Model {
   private final List<GateResult> results;
   private final List<LagOverride> overrides;
   private final Map<String, Alias> aliases;
+  private final Map<String, Alias> held;
 
   public Model(
       List<ModelVersion> versions,
@@ -39,6 +40,9 @@ public final class Model {
                         AliasMove::alias,
                         TreeMap::new,
                         Collectors.collectingAndThen(Collectors.toList(), Alias::new))));
+    Map<String, Alias> notWithdrawn = new TreeMap<>(aliases);
+    notWithdrawn.values().removeIf(alias -> alias.version() == Alias.NONE);
+    held = Collections.unmodifiableMap(notWithdrawn);
   }
 
   public String name() {
@@ -74,7 +78,13 @@ public final class Model {
     return aliases.getOrDefault(name, Alias.UNSET);
   }
 
+  /** Those that a version holds now. */
   public Map<String, Alias> aliases() {
+    return held;
+  }
+
+  /** Withdrawn ones too. */
+  public Map<String, Alias> allAliases() {
     return aliases;
   }
 

@@ -25,6 +25,6 @@ class LongAliasHistoryTest {
 
   private static AliasMove move(AliasMove.Kind kind, int version, int previous) {
     return new AliasMove(
-        "risk", Alias.CHAMPION, kind, version, previous, 1, "olga", null, false, List.of());
+        "risk", Alias.CHAMPION, kind, version, previous, 1, "olga", null, false, List.of(), null);
   }
 }

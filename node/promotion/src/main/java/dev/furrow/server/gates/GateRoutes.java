@@ -186,7 +186,9 @@ public final class GateRoutes implements RouteGroup {
     Registry.preview(catalog, timeline.now(), request.actor(), nothing)
         .result(Result.Recorded.class);
     changes.requireRoom(request.actor(), nothing);
-    ModelVersion champion = model.resolve(Alias.CHAMPION, snapshot);
+    // A withdrawn champion still sets the bar, or withdrawing it would weaken the gate.
+    int holder = model.alias(Alias.CHAMPION).lastHolder();
+    ModelVersion champion = holder == Alias.NONE ? null : model.version(holder);
     return GateRunners.gatesFor(catalog, model, request.actor()).stream()
         .map(one -> new Contest(catalog, snapshot, one, candidate, champion))
         .toList();

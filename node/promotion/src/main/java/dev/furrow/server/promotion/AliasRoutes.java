@@ -10,6 +10,7 @@ import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.AliasMove;
+import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
@@ -54,7 +55,29 @@ public final class AliasRoutes implements RouteGroup {
       @Nullable Integer expect,
       @Nullable String reason,
       boolean acceptRefusals,
-      boolean dryRun) {}
+      @Nullable Double share,
+      boolean dryRun) {
+    Command command(
+        String model,
+        Map<Integer, Long> watermarks,
+        @Nullable ArtifactCheck artifact,
+        @Nullable Rehearsal rehearsal) {
+      return new Command.Promote(
+          model,
+          required(version, "version"),
+          orChampion(alias),
+          expect,
+          reason,
+          acceptRefusals,
+          share,
+          watermarks,
+          artifact,
+          rehearsal);
+    }
+  }
+
+  private record Withdrawal(
+      @Nullable String alias, @Nullable Integer expect, @Nullable String reason, boolean dryRun) {}
 
   private record Rollback(
       @Nullable Integer to,
@@ -78,7 +101,7 @@ public final class AliasRoutes implements RouteGroup {
       @JsonProperty("for") @Nullable Duration length,
       @Nullable String reason) {}
 
-  private record Holder(int version, String digest, @Micros long since) {}
+  private record Holder(int version, String digest, @Micros long since, @Nullable Canary canary) {}
 
   private record Move(
       @JsonUnwrapped AliasMove move, List<GateResult> results, List<GateResult> earlierFailures) {
@@ -86,8 +109,8 @@ public final class AliasRoutes implements RouteGroup {
       return new Move(
           move,
           shown.apply(history.reliedOnBy(move)),
-          move.kind() == AliasMove.Kind.PROMOTE
-              ? shown.apply(history.failuresBefore(move.version(), move.acceptedAt()))
+          move.promoted() != Alias.NONE
+              ? shown.apply(history.failuresBefore(move.promoted(), move.acceptedAt()))
               : List.of());
     }
   }
@@ -97,7 +120,8 @@ public final class AliasRoutes implements RouteGroup {
       int version,
       @Nullable Integer previous,
       List<?> resumed,
-      List<String> warnings) {}
+      List<String> warnings,
+      @Nullable Double share) {}
 
   private final Timeline timeline;
   private final Changes changes;
@@ -142,6 +166,7 @@ public final class AliasRoutes implements RouteGroup {
     routes.get("/v1/models/{name}/history", Access.ANY_TOKEN, this::history).takes("as_of");
     routes.post("/v1/models/{name}/promote", owners, this::promote);
     routes.post("/v1/models/{name}/rollback", owners, this::rollBack);
+    routes.post("/v1/models/{name}/withdraw", owners, this::withdraw);
     routes.post("/v1/models/{name}/override", owners, this::override);
   }
 
@@ -151,10 +176,11 @@ public final class AliasRoutes implements RouteGroup {
     String alias = request.parameter("alias");
     var model = timeline.catalog().model(name);
     AliasMove move = model.alias(alias).moveAt(asOf);
-    if (move == null) {
+    if (move == null || move.version() == Alias.NONE) {
       throw FurrowException.notFound("no version of " + name + " holds the alias " + alias);
     }
-    return new Holder(move.version(), model.version(move.version()).digest(), move.acceptedAt());
+    return new Holder(
+        move.version(), model.version(move.version()).digest(), move.acceptedAt(), move.canary());
   }
 
   private Object history(Request request) {
@@ -197,17 +223,21 @@ public final class AliasRoutes implements RouteGroup {
     Model model = catalog.model(name);
     ModelVersion version = model.version(required(body.version(), "version"));
     String alias = orChampion(body.alias());
+    double share = Objects.requireNonNullElse(body.share(), 1.0);
+    if (share == 0) {
+      return move(
+          catalog, request, body.command(name, Map.of(), null, null), body.dryRun(), List.of());
+    }
+    // By the time that the registry decides, a lower share may be a raise, which needs the
+    // evidence.
+    boolean mayBeUntried =
+        body.acceptRefusals() || model.alias(alias).wouldLower(version.version(), share);
     ArtifactCheck artifact = models.loadEverywhere(version);
     Rehearsal rehearsal =
-        rehearsals.rehearsePromotion(model, alias, version.version(), body.acceptRefusals());
+        rehearsals.rehearsePromotion(model, alias, version.version(), mayBeUntried);
     Command command =
-        new Command.Promote(
+        body.command(
             name,
-            version.version(),
-            alias,
-            body.expect(),
-            body.reason(),
-            body.acceptRefusals(),
             leastWatermarks(catalog.tablesBehind(version.spec().refs())),
             artifact,
             rehearsal);
@@ -249,6 +279,17 @@ public final class AliasRoutes implements RouteGroup {
         catalog, request, body.command(name, artifact, rehearsal), body.dryRun(), List.of());
   }
 
+  private Object withdraw(Request request) {
+    Withdrawal body = request.json(Withdrawal.class);
+    Command command =
+        new Command.Withdraw(
+            request.parameter("name"),
+            required(body.alias(), "alias"),
+            body.expect(),
+            body.reason());
+    return move(timeline.currentCatalog(), request, command, body.dryRun(), List.of());
+  }
+
   private Object move(
       Catalog catalog, Request request, Command command, boolean dryRun, List<String> ownWarnings) {
     Result.Moved move =
@@ -257,9 +298,14 @@ public final class AliasRoutes implements RouteGroup {
             : changes.submit(request, command, Result.Moved.class);
     List<String> warnings = Stream.concat(move.warnings().stream(), ownWarnings.stream()).toList();
     return dryRun
-        ? new DryRun(true, move.version(), move.previous(), move.resumed(), warnings)
+        ? new DryRun(true, move.version(), move.previous(), move.resumed(), warnings, move.share())
         : new Result.Moved(
-            move.version(), move.previous(), move.acceptedAt(), move.resumed(), warnings);
+            move.version(),
+            move.previous(),
+            move.acceptedAt(),
+            move.resumed(),
+            warnings,
+            move.share());
   }
 
   private Result preview(Catalog catalog, Request request, Command command) {

@@ -64,7 +64,7 @@ public final class ManifestRoutes implements RouteGroup {
       Model model, ModelVersion version, Map<String, List<Integer>> targets) {
     List<String> aliases =
         model.aliases().entrySet().stream()
-            .filter(alias -> alias.getValue().version() == version.version())
+            .filter(alias -> alias.getValue().serving().contains(version.version()))
             .map(Map.Entry::getKey)
             .sorted()
             .toList();

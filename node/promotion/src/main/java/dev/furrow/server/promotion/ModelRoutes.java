@@ -2,12 +2,14 @@ package dev.furrow.server.promotion;
 
 import static dev.furrow.server.http.Bodies.required;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
@@ -55,12 +57,18 @@ public final class ModelRoutes implements RouteGroup {
   private record HandResult(
       @Nullable String check, @Nullable Boolean passed, @Nullable String evidence) {}
 
-  private record Summary(String name, String team, int versions, Map<String, Integer> aliases) {}
+  private record Summary(
+      String name,
+      String team,
+      int versions,
+      Map<String, Integer> aliases,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Canary> canaries) {}
 
   private record Detail(
       String name,
       String team,
       Map<String, Integer> aliases,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Canary> canaries,
       List<ModelVersion> versions,
       @Nullable Gate gate,
       List<GateResult> results,
@@ -193,6 +201,7 @@ public final class ModelRoutes implements RouteGroup {
         model.name(),
         model.team(),
         holders(model),
+        canaries(model),
         model.versions(),
         catalog.findGate(model.name()),
         GateResult.shownTo(request.actor(), catalog, annex.resultsAtHand().apply(model.results())),
@@ -204,12 +213,19 @@ public final class ModelRoutes implements RouteGroup {
   }
 
   private static Summary summary(Model model) {
-    return new Summary(model.name(), model.team(), model.versions().size(), holders(model));
+    return new Summary(
+        model.name(), model.team(), model.versions().size(), holders(model), canaries(model));
   }
 
   private static Map<String, Integer> holders(Model model) {
     Map<String, Integer> holders = new TreeMap<>();
     model.aliases().forEach((name, alias) -> holders.put(name, alias.version()));
     return holders;
+  }
+
+  private static Map<String, Canary> canaries(Model model) {
+    Map<String, Canary> canaries = new TreeMap<>();
+    model.aliases().forEach((name, alias) -> canaries.compute(name, (_, _) -> alias.canary()));
+    return canaries;
   }
 }

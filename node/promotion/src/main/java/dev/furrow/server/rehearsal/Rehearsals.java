@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -210,7 +209,7 @@ public final class Rehearsals implements AutoCloseable {
         rollback.model(),
         rollback.alias(),
         rollback.version(),
-        Objects.requireNonNullElse(rollback.target(), Alias.NONE),
+        rollback.toRehearse(),
         !rollback.missingFeeds().isEmpty());
   }
 

@@ -17,8 +17,9 @@ import java.util.function.UnaryOperator;
  * Who stood behind the model that made a decision.
  *
  * @param author who registered the version
- * @param move the promotion or rollback that gave it the alias
+ * @param move the promotion or rollback that gave it the alias, or for a canary its share
  * @param promotion the last time before that it went through the gate; the same, but for a rollback
+ *     or a lowered share
  * @param results what that promotion relied on
  * @param earlierFailures the results against the version before that promotion
  */
@@ -33,18 +34,24 @@ record Approvals(
 
   static Approvals of(Model model, Decision decision, UnaryOperator<List<GateResult>> whole) {
     Alias alias = model.alias(decision.alias());
-    AliasMove move = Objects.requireNonNull(alias.moveAt(decision.asOf()));
+    int number = Objects.requireNonNull(decision.version());
+    AliasMove then = Objects.requireNonNull(alias.moveAt(decision.asOf()));
+    AliasMove move =
+        then.version() != number
+            ? then
+            : alias.moves().reversed().stream()
+                .filter(turn -> turn.changesHolder() && turn.acceptedAt() <= then.acceptedAt())
+                .findFirst()
+                .orElseThrow();
     AliasMove promotion =
         alias.moves().reversed().stream()
             .filter(
                 earlier ->
-                    earlier.kind() == AliasMove.Kind.PROMOTE
-                        && earlier.version() == move.version()
-                        && earlier.acceptedAt() <= move.acceptedAt())
+                    earlier.promoted() == number && earlier.acceptedAt() <= move.acceptedAt())
             .findFirst()
             .orElseThrow();
     GateHistory history = new GateHistory(model);
-    ModelVersion version = model.version(move.version());
+    ModelVersion version = model.version(number);
     String kind = Json.MAPPER.valueToTree(version.spec().model()).path("kind").asString();
     return new Approvals(
         kind,
@@ -53,6 +60,6 @@ record Approvals(
         move,
         promotion,
         whole.apply(history.reliedOnBy(promotion)),
-        whole.apply(history.failuresBefore(move.version(), promotion.acceptedAt())));
+        whole.apply(history.failuresBefore(number, promotion.acceptedAt())));
   }
 }

@@ -104,7 +104,7 @@ public final class Models implements AutoCloseable {
 
   private boolean hasHeld(ModelVersion version) {
     return timeline.catalog().findModel(version.spec().name()) instanceof Model model
-        && model.moves().stream().anyMatch(move -> move.version() == version.version());
+        && model.moves().stream().anyMatch(move -> move.promoted() == version.version());
   }
 
   private static Executor loader(String name) {
@@ -179,18 +179,14 @@ public final class Models implements AutoCloseable {
     }
   }
 
-  /** The holders of all aliases, and the versions that one rollback would bring back. */
+  /**
+   * The holders and canaries of all aliases, and the versions that one rollback would bring back.
+   */
   private static Stream<ModelVersion> inService(Catalog catalog) {
     return catalog.models().stream()
         .flatMap(
             model ->
-                model.aliases().values().stream()
-                    .flatMap(Models::holderAndTarget)
-                    .map(model::version));
-  }
-
-  private static Stream<Integer> holderAndTarget(Alias alias) {
-    return Stream.concat(Stream.of(alias.version()), alias.rollbackTargets().stream().limit(1));
+                model.aliases().values().stream().flatMap(Alias::inService).map(model::version));
   }
 
   private LoadedModel load(ModelVersion version, Trials line) {

@@ -1,6 +1,7 @@
 package dev.furrow.server.protocols;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Entities;
@@ -9,6 +10,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.Times;
 import dev.furrow.server.node.AnswerMemory;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Room;
@@ -20,6 +22,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -58,8 +62,10 @@ final class Columns {
       return own;
     }
     boolean takesAny = catalog.findSubjectOf(version.spec()) == null;
-    return model.alias(alias).moves().reversed().stream()
-        .map(move -> model.version(move.version()).spec())
+    return model
+        .alias(alias)
+        .holders()
+        .map(number -> model.version(number).spec())
         .filter(held -> takesAny || catalog.findSubjectOf(held) == null)
         .map(catalog::subjectOf)
         .filter(given::contains)
@@ -96,12 +102,36 @@ final class Columns {
     return keys.isEmpty() ? null : new Entities(keys);
   }
 
-  /** The version behind some scoring answers, which these protocols can name only once. */
-  static int oneVersion(List<JsonNode> answers) {
-    if (answers.stream().map(answer -> answer.get("version")).distinct().count() > 1) {
+  /**
+   * Each row is read at an instant of its own, and a call must look as if it had resolved the alias
+   * once: the alias at one of those instants has to give every row the version that it got.
+   */
+  static void requireOneResolution(Alias alias, List<EntityKey> keys, List<JsonNode> answers) {
+    boolean fits =
+        oneVersion(answers) != null
+            || answers.stream()
+                .flatMap(
+                    answer ->
+                        Stream.ofNullable(
+                            alias.moveAt(Times.parse(answer.get("as_of").asString()))))
+                .distinct()
+                .anyMatch(
+                    move ->
+                        IntStream.range(0, keys.size())
+                            .allMatch(
+                                row ->
+                                    move.versionFor(keys.get(row))
+                                        == answers.get(row).get("version").asInt()));
+    if (!fits && !answers.isEmpty()) {
       throw FurrowException.unavailable("the alias moved during the request; try again");
     }
-    return answers.getFirst().get("version").asInt();
+  }
+
+  /** Null unless all of the answers have the same. */
+  static @Nullable String oneVersion(List<JsonNode> answers) {
+    List<String> versions =
+        answers.stream().map(answer -> answer.get("version").asString()).distinct().toList();
+    return versions.size() == 1 ? versions.getFirst() : null;
   }
 
   /**

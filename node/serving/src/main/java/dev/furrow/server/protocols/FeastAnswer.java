@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -103,7 +104,15 @@ final class FeastAnswer {
     if (scores.isEmpty()) {
       return answer.finish(false);
     }
-    Columns.oneVersion(scores);
+    if (Columns.oneVersion(scores) == null
+        && scores.stream()
+                .map(one -> Set.copyOf(one.get("features").propertyNames()))
+                .distinct()
+                .count()
+            > 1) {
+      throw FurrowException.refused(
+          "the model's canary has other features than its holder, which one table can't show; ask for one entity at a time");
+    }
     List<String> times = scores.stream().map(one -> one.get("as_of").asString()).toList();
     for (String label : scores.getFirst().get("features").propertyNames()) {
       List<JsonNode> values = scores.stream().map(one -> one.get("features").get(label)).toList();

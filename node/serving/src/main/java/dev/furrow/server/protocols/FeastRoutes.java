@@ -163,7 +163,12 @@ public final class FeastRoutes implements RouteGroup {
                         false)
                     .with(Columns.keysOf(row, others))
                     .among(rows.size())),
-        scores -> FeastAnswer.ofScores(keys, rows, columns.contains(FeastAnswer.MARK), scores));
+        scores -> {
+          Alias alias = timeline.catalog().model(model).alias(Alias.CHAMPION);
+          Columns.requireOneResolution(
+              alias, rows.stream().map(row -> keyOf(row, entity)).toList(), scores);
+          return FeastAnswer.ofScores(keys, rows, columns.contains(FeastAnswer.MARK), scores);
+        });
   }
 
   private static FeatureRef refOf(String feature) {

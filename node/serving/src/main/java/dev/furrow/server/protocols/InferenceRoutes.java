@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toMap;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.Alias;
+import dev.furrow.catalog.models.AliasMove;
+import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.EntityKey;
@@ -92,7 +94,7 @@ public final class InferenceRoutes implements RouteGroup {
 
   private record Inferred(
       String modelName,
-      String modelVersion,
+      @Nullable String modelVersion,
       @Nullable String id,
       List<Tensor> outputs,
       Map<String, Object> parameters) {}
@@ -109,7 +111,8 @@ public final class InferenceRoutes implements RouteGroup {
           new Tensor("score", FP64, ANY_LENGTH),
           new Tensor(AS_OF, "BYTES", ANY_LENGTH),
           new Tensor("decision_id", "BYTES", ANY_LENGTH),
-          new Tensor("unknown_entity", "BOOL", ANY_LENGTH));
+          new Tensor("unknown_entity", "BOOL", ANY_LENGTH),
+          new Tensor("version", "INT64", ANY_LENGTH));
 
   private final Timeline timeline;
   private final Workers workers;
@@ -152,11 +155,12 @@ public final class InferenceRoutes implements RouteGroup {
 
   private Metadata describe(Request request) {
     Model model = timeline.catalog().model(request.parameter("name"));
-    ModelVersion version =
-        model.version(model.alias(aliasOf(request, model, Times.NEVER)).version());
     Set<String> named = new HashSet<>(); // A key may be an input too.
     Stream<Tensor> inputs =
-        Futures.await(models.get(version)).plan().labelFields().stream()
+        model.alias(aliasOf(request, model, Times.NEVER)).serving().stream()
+            .flatMap(
+                number ->
+                    Futures.await(models.get(model.version(number))).plan().labelFields().stream())
             .filter(input -> named.add(input.name()))
             .map(input -> new Tensor(input.name(), datatypeOf(input.type()), ANY_LENGTH));
     return new Metadata(
@@ -216,6 +220,8 @@ public final class InferenceRoutes implements RouteGroup {
       }
     }
     List<ObjectNode> rows = ColumnBodies.toRows(columns, Columns.MAX_LOOKUPS);
+    List<EntityKey> keys = rows.stream().map(row -> EntityKey.of(row.get(entity))).toList();
+    requireNamedVersion(request, model.alias(alias).moveAt(asked.asOf()), keys);
     return Columns.lookUp(
         workers,
         rows,
@@ -236,7 +242,24 @@ public final class InferenceRoutes implements RouteGroup {
               request.actor(),
               one.with(Columns.keysOf(row, others)).heldAs(floatTypes).among(rows.size()));
         },
-        answers -> combine(request, inference.id(), outputs, answers));
+        answers -> {
+          Columns.requireOneResolution(
+              timeline.catalog().model(model.name()).alias(alias), keys, answers);
+          return combine(request, inference.id(), outputs, answers);
+        });
+  }
+
+  /** Naming the holder is no way around its canary. */
+  private static void requireNamedVersion(
+      Request request, @Nullable AliasMove move, List<EntityKey> keys) {
+    if (request.parameters().containsKey("version")
+        && move != null
+        && move.canary() instanceof Canary canary
+        && keys.stream().anyMatch(canary::takes)) {
+      throw FurrowException.refused(
+          "a key falls to the canary of %s, %s; call the model without a version"
+              .formatted(move.alias(), canary.describe()));
+    }
   }
 
   private static List<Tensor> outputsOf(Inference inference) {
@@ -313,8 +336,8 @@ public final class InferenceRoutes implements RouteGroup {
 
   private static Inferred combine(
       Request request, @Nullable String id, List<Tensor> outputs, List<JsonNode> answers) {
-    String version = Integer.toString(Columns.oneVersion(answers));
-    if (!version.equals(request.parameters().getOrDefault("version", version))) {
+    String version = Columns.oneVersion(answers);
+    if (request.parameters().get("version") instanceof String named && !named.equals(version)) {
       throw FurrowException.unavailable("that version has just lost its alias");
     }
     return new Inferred(
@@ -337,7 +360,7 @@ public final class InferenceRoutes implements RouteGroup {
   /** The champion, or else an alias that the path's version held at that instant. */
   private static String aliasOf(Request request, Model model, long asOf) {
     String version = request.parameters().get("version");
-    return model.aliases().entrySet().stream()
+    return model.allAliases().entrySet().stream()
         .filter(alias -> alias.getValue().versionAt(asOf) != Alias.NONE)
         .filter(
             alias ->

@@ -2,6 +2,8 @@ package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.models.AliasMove;
+import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -32,13 +34,19 @@ public record Question(
   }
 
   ModelVersion resolve(Catalog catalog, long asOf) {
-    ModelVersion version = catalog.model(model).resolve(request.alias(), asOf);
-    if (version == null) {
+    Model named = catalog.model(model);
+    AliasMove move = named.alias(request.alias()).moveAt(asOf);
+    if (move == null) {
       throw FurrowException.notFound(
           "no version of %s held the alias %s at %s; promote one"
               .formatted(model, request.alias(), Times.format(asOf)));
     }
-    return version;
+    if (move.kind() == AliasMove.Kind.WITHDRAW) {
+      throw FurrowException.refused(
+          "the alias %s of %s was withdrawn at %s; see `furrow model history`"
+              .formatted(request.alias(), model, Times.format(move.acceptedAt())));
+    }
+    return named.version(move.versionFor(request.entity()));
   }
 
   Decision answered(

@@ -3,6 +3,7 @@ package dev.furrow.server.serving;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
@@ -91,7 +92,9 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private List<Model> served() {
-    return timeline.catalog().models().stream().filter(model -> !model.moves().isEmpty()).toList();
+    return timeline.catalog().models().stream()
+        .filter(model -> !model.aliases().isEmpty())
+        .toList();
   }
 
   private void rehearse(int leastSubjects) {
@@ -134,7 +137,9 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private void rehearse(Model model, Subject subject, @Nullable String accept, boolean replay) {
-    ModelVersion version = model.version(model.moves().getLast().version());
+    ModelVersion version =
+        model.version(
+            model.aliases().values().stream().mapToInt(Alias::version).max().orElseThrow());
     LoadedModel loaded = Futures.await(models.get(version));
     if (loaded.threads() != null) {
       return; // Its real requests would queue behind these.

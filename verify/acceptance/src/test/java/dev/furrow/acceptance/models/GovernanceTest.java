@@ -13,6 +13,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -249,5 +250,69 @@ class GovernanceTest extends ModelFixture {
 
   private static Request post(String path, Object body) {
     return Request.post(path, Body.json(body));
+  }
+
+  private static List<Integer> versions(Object parameters) {
+    List<Integer> keys = IntStream.range(0, 200).boxed().toList();
+    Object call =
+        Map.of(
+            "inputs",
+            List.of(Map.of("name", "entity", "data", keys)),
+            "outputs",
+            List.of(Map.of("name", "version")),
+            "parameters",
+            parameters);
+    return owner
+        .client()
+        .post("/v2/models/tried/infer", call)
+        .at("/outputs/0/data")
+        .valueStream()
+        .map(JsonNode::asInt)
+        .toList();
+  }
+
+  private static JsonNode scoreTried(int key) {
+    return owner.client().post("/v1/models/tried/score", Map.of("entity", key));
+  }
+
+  @Test
+  void aCanaryKeepsItsKeysAndReplaysAfterARollbackAndAWithdrawal() {
+    owner.promote("tried", model("spend@v1:n"));
+    owner.registerApproved("tried", model("spend@v2:total"));
+    assertThat(cli.text("promote", "tried", 2, "--share", "25%"))
+        .contains("v2 for 25% of keys, and v1 for the rest");
+    List<Integer> picked = versions(Map.of());
+    assertThat(Collections.frequency(picked, 2)).isBetween(30, 70);
+    JsonNode ofCanary = scoreTried(picked.indexOf(2));
+    JsonNode ofHolder = scoreTried(picked.indexOf(1));
+    assertThat(List.of(ofHolder, ofCanary))
+        .map(answer -> answer.get("version").asInt())
+        .containsExactly(1, 2);
+    assertThat(readiness("tried").at("/canary/version").asInt()).isEqualTo(2);
+    assertThat(cli.text("status")).contains("0.25");
+    Object both =
+        Map.of(
+            "feature_service",
+            "tried",
+            "entities",
+            Map.of("borrower", List.of(picked.indexOf(1), picked.indexOf(2))));
+    assertFails(
+        ErrorCode.REFUSED,
+        "other features",
+        () -> owner.client().post("/get-online-features", both));
+
+    cli.text("rollback", "tried");
+    assertThat(versions(Map.of())).containsOnly(1);
+    assertThat(cli.refusal("withdraw", "tried")).contains("--alias");
+    assertThat(cli.text("withdraw", "tried", "--alias", "champion")).contains("is now withdrawn");
+    assertFails(ErrorCode.REFUSED, "withdrawn", () -> scoreTried(1));
+    assertThat(cli.json("model", "show", "tried").get("aliases")).isEmpty();
+
+    assertThat(versions(Map.of("as_of", ofCanary.get("as_of")))).isEqualTo(picked);
+    assertThat(cli.text("explain", ofCanary.get("decision_id").asString()))
+        .contains("made a canary");
+    assertThat(cli.text("explain", ofHolder.get("decision_id").asString()))
+        .contains("promoted")
+        .doesNotContain("canary", "rolled back");
   }
 }

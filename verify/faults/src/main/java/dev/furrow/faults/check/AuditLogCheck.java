@@ -52,7 +52,7 @@ final class AuditLogCheck {
       Change change = op.succeeded() ? changeBy(op.fact()) : null;
       if (change != null) {
         Integer times = unexplained.remove(change);
-        boolean idle = op.fact() instanceof Fact.Move move && move.version() == move.previous();
+        boolean idle = mayBeIdle(op.fact());
         if (times == null ? !idle : times != 1) {
           findings.add(
               AUDIT_LOG, op, change + " is logged " + (times == null ? 0 : times) + " times");
@@ -64,6 +64,13 @@ final class AuditLogCheck {
         .forEach(change -> findings.add(AUDIT_LOG, "no caller was told of " + change));
   }
 
+  /** A canary's answer does not say whether it had that share already. */
+  private static boolean mayBeIdle(Fact fact) {
+    return (fact instanceof Fact.Move move && move.version() == move.previous())
+        || (fact instanceof Fact.CanaryMove canary
+            && (canary.version() == canary.previous() || canary.share() % 1 != 0));
+  }
+
   private @Nullable Change changeBy(Fact fact) {
     return switch (fact) {
       case Fact.Move move ->
@@ -72,6 +79,11 @@ final class AuditLogCheck {
       case Fact.GapMove move ->
           new Change(
               move.instant(), move.rollback() ? "rollback" : "promote", Fact.GapMove.modelIn(run));
+      case Fact.CanaryMove move ->
+          new Change(
+              move.instant(),
+              move.asked() != 0 && move.share() == 0 ? "rollback" : move.action(),
+              Fact.CanaryMove.modelIn(run));
       case Fact.GateResult result ->
           new Change(result.instant(), "record_gate_result", Model.MOVING.nameIn(run));
       case Fact.Tolerance override ->

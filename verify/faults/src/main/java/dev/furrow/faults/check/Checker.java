@@ -52,7 +52,8 @@ public final class Checker {
         .all(Fact.Incident.class)
         .forEach(op -> findings.add(Promise.RECOVERY, op, op.fact().what()));
     for (Op<?> op : history.all()) {
-      if (CALLERS_MISTAKES.contains(op.error()) || op.error() == ErrorCode.INTERNAL) {
+      if ((CALLERS_MISTAKES.contains(op.error()) && !CanaryCheck.judges(op))
+          || op.error() == ErrorCode.INTERNAL) {
         findings.add(
             Promise.HONEST_ERRORS, op, kind(op) + " got " + op.error() + ": " + op.message());
       }
@@ -63,6 +64,7 @@ public final class Checker {
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());
+    new CanaryCheck(history, findings).run();
     ScoreCheck scores = new ScoreCheck(history, findings);
     scores.run();
     Oracle oracle = new Oracle(history);
@@ -105,6 +107,8 @@ public final class Checker {
               "pipelined writes",
               "asynchronous writes",
               "challenger score",
+              "canarymove",
+              "canarycall",
               "batch_fed score",
               "auditlog"));
     }

@@ -258,6 +258,24 @@ public sealed interface Fact {
     }
   }
 
+  /**
+   * A change to the alias that has canaries. What was not asked for or not answered is 0.
+   *
+   * @param action promote, rollback or withdraw
+   */
+  record CanaryMove(String action, int asked, double share, int version, int previous, long instant)
+      implements Fact {
+    public static String modelIn(String run) {
+      return run + "_canaried";
+    }
+  }
+
+  /** One call to that alias. A version's score is its number. */
+  record CanaryCall(boolean replay, List<Pick> rows) implements Fact {}
+
+  /** The version that a key got, or 0 if the call failed. */
+  record Pick(int entity, long instant, int version, double score) {}
+
   record AliasRead(Model model, int version) implements Fact {
     public AliasRead {
       model = orMoving(model);

@@ -49,6 +49,7 @@ final class SetUp {
           uses: {ratio: "RUN_numbers@v1:ratio", price: "RUN_numbers@v1:price"}
           features: {burden: {expr: "ratio / (price + 0.5)"}}
       gates:
+        - {model: RUN_canaried, team: faults, checks: {recorded: [review]}}
         - {model: RUN_busy, team: faults, checks: {recorded: [review]}}
         - {model: RUN_deep, team: faults, checks: {recorded: [review]}}
         - {model: RUN_added, team: faults, checks: {recorded: [review]}}

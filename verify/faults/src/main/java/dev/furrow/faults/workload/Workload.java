@@ -89,6 +89,7 @@ public final class Workload implements AutoCloseable {
     if (session.wide) {
       deep.fill(random);
       added.next(() -> false, random);
+      new Canaries(session).installModel();
       SetUp.await("the first challenger", () -> challenger.promote(1, random));
       SetUp.await(
           "the batch view's model",
@@ -200,6 +201,10 @@ public final class Workload implements AutoCloseable {
       spawn(1, 200 * ease, own -> tallies.recent(own).ifPresent(t -> training.retrace(t, own)));
       spawn(1, 700, new GapMoves(session)::next);
     }
+    Canaries canaries = new Canaries(session);
+    spawn(2, 500, canaries::move);
+    spawn(1, 20 * ease, own -> canaries.score(lookups.readyAt, own));
+    spawn(1, 100 * ease, canaries::infer);
   }
 
   private void startDeep(int ease) {
