@@ -309,10 +309,13 @@ final class Options {
     return Harrow.MEMORY_PER_BORROWER + hotCacheMb * 1_000_000L / dataset(0).borrowers();
   }
 
-  /** The part of that for the node's own cache. The page cache cannot be held below some MiB. */
+  /**
+   * The part of that for the node's own cache: two fifths of all the memory, as a node chooses for
+   * itself, if recent events leave so much.
+   */
   long ownCacheBytes() {
     long all = cacheBytesPerNode();
-    return Math.clamp(all - (5L << 20), all / 4, all / 4 * 3);
+    return Math.min(all / (memoryPerBorrower() - liveBytes) * memoryPerBorrower() / 5 * 2, all / 5 * 4);
   }
 
   String ownCacheOption() {
