@@ -104,7 +104,7 @@ public final class NodeJvm {
     if (memoryMib >= LEAST_MIB_FOR_CACHE) {
       // The node takes this only once its files have outgrown the page cache.
       long restMib = Math.max(0, memoryMib - heapMibAfter(overrides, heapMib));
-      options.add("-Dfurrow.cacheBytes=" + ((restMib / 3) << 20));
+      options.add("-Dfurrow.cacheBytes=" + ((restMib * 2 / 5) << 20));
     }
     options.add("-XX:ActiveProcessorCount=" + (smallest ? 2 : Math.max(2, cores)));
     options.add("-XX:+ExitOnOutOfMemoryError");

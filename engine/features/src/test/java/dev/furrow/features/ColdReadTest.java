@@ -18,9 +18,11 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.Loads;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.bytes.DirectReads;
 import dev.furrow.store.bytes.ExtentCache;
+import dev.furrow.store.engine.CacheFiller;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.read.Fetch;
 import dev.furrow.store.read.Fetcher;
@@ -37,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +91,28 @@ class ColdReadTest {
       assertThat(cost.reads()).isLessThanOrEqualTo(mostReads);
       assertThat(cost.bytes()).isLessThanOrEqualTo(64_000);
       assertThat(readCold(stored, borrower).reads()).isLessThanOrEqualTo(STORED_VIEWS);
+    }
+  }
+
+  @Test
+  void takesOneReadOnceTheCacheIsFilled() {
+    assumeTrue(DirectReads.ARE_SUPPORTED);
+    reads = Objects.requireNonNull(DirectReads.open());
+    shard = new Shard(folder, START - 32 * DAY, 2L << 30);
+    define(List.of("1h", "24h", "7d", "30d"));
+    playHistory(32);
+    Plan model = shard.plan("activity0@v1:f3", "profile0@v1:a", "profile1@v1:a");
+    int[] tables = model.tableIds().toArray();
+    shard.restart(this::leaveThePageCache);
+
+    ExtentCache cache = new ExtentCache(1 << 20);
+    CacheFiller filler = new CacheFiller(cache.small());
+    Loads loads = shard.catalog()::loadStates;
+    filler.holdIndexes(List.of(shard.store), tables, loads, shard.now());
+    filler.fillRows(List.of(shard.store), tables, loads, shard.now());
+
+    for (int borrower = 0; borrower < BORROWERS; borrower++) {
+      assertThat(read(model, borrower, cache).reads()).isLessThanOrEqualTo(1);
     }
   }
 
@@ -192,8 +217,12 @@ class ColdReadTest {
 
   /** Reads as an event loop does, which fails here if it would need a thread that may wait. */
   private Cost readCold(Plan plan, int borrower) {
-    Evaluator evaluator = new Evaluator(Reader.residentOnly());
-    Fetch fetch = new Fetcher(reads, new ExtentCache(1 << 20), Runnable::run).lend();
+    return read(plan, borrower, new ExtentCache(1 << 20));
+  }
+
+  private Cost read(Plan plan, int borrower, ExtentCache cache) {
+    Evaluator evaluator = new Evaluator(Reader.residentOnly().caching(cache.small(), () -> true));
+    Fetch fetch = new Fetcher(reads, cache, Runnable::run).lend();
     EntityKey key = EntityKey.of(borrower);
     long now = shard.now();
     Cost before = new Cost(reads.startedReads(), reads.startedBytes());

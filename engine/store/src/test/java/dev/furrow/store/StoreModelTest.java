@@ -1,12 +1,16 @@
 package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.furrow.core.LoadState;
 import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.bytes.DirectReads;
+import dev.furrow.store.bytes.EntityCache;
+import dev.furrow.store.engine.CacheFiller;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
 import java.nio.file.Path;
@@ -20,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random histories of streams, loads, flushes, compactions and restarts, read at random times and
@@ -39,6 +44,8 @@ class StoreModelTest {
   private NaiveTable model;
   private ModelChecks checks;
   private boolean hasIds;
+  private CacheFiller filler;
+  private EntityCache cache;
   private long hiddenRows;
 
   private final Map<Long, List<Written>> patches = new HashMap<>();
@@ -63,6 +70,16 @@ class StoreModelTest {
     play(seed, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3, 6, 9, 12, 15, 18, 21})
+  void soDoTheCachedLatestRowsOfAViewThatHasOnlyLoads(long seed) {
+    assumeTrue(DirectReads.ARE_SUPPORTED);
+    cache = new EntityCache(1 << 20);
+    filler = new CacheFiller(cache);
+    play(seed, false);
+    assertThat(cache.usedBytes()).isPositive();
+  }
+
   private void play(long seed, boolean isCrowded) {
     random = new SplittableRandom(seed);
     hasIds = seed % 3 != 0;
@@ -76,7 +93,12 @@ class StoreModelTest {
       harness = opened;
       harness.tick(0);
       model = new NaiveTable(TABLE, harness.loads);
-      checks = new ModelChecks(TABLE, model, rows, Reader.waiting());
+      Reader reader =
+          cache == null ? Reader.waiting() : Reader.waiting().caching(cache, () -> true);
+      checks = new ModelChecks(TABLE, model, rows, reader);
+      if (cache != null) {
+        harness.tick(Math.max(0, RandomRows.TIMES.to() - harness.now)); // or nothing is filled
+      }
       for (int step = 0; step < STEPS; step++) {
         change();
         read();
@@ -97,7 +119,13 @@ class StoreModelTest {
           default -> rows.addField();
         }
       }
-      default -> writeInstant(null);
+      default -> {
+        if (cache == null) {
+          writeInstant(null);
+        } else if (random.nextInt(3) == 0) {
+          filler.fillRows(List.of(harness.store), new int[] {TABLE}, harness.loads, harness.now);
+        }
+      }
     }
     instants.add(harness.now);
     harness.tick(1 + random.nextLong(20 * Times.MINUTE));
@@ -240,6 +268,9 @@ class StoreModelTest {
         anySight());
     for (int i = 0; !hasIds && i < 3; i++) {
       checks.latest(harness.store, rows.entity(), rows.time(RandomRows.TIMES), anySight());
+    }
+    for (int i = 0; cache != null && i < 20; i++) {
+      checks.latest(harness.store, rows.entity(), harness.now, anySight());
     }
     if (random.nextInt(15) == 0) {
       checks.history(

@@ -58,6 +58,7 @@ import dev.furrow.server.protocols.FeastRoutes;
 import dev.furrow.server.protocols.InferenceRoutes;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.serving.CacheWarming;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.History;
@@ -182,6 +183,7 @@ final class Node implements AutoCloseable {
 
   private void addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
+    own(new CacheWarming(timeline, shards, evaluators));
     Gatherer gatherer = new Gatherer(timeline, shards, calls, workers, evaluators);
     Models models = own(new Models(transport, timeline, shards, calls, workers, metrics));
     RequestLogs logs = own(new RequestLogs(self, dataFolder, timeline, shards, metrics));

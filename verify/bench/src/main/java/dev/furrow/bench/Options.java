@@ -315,7 +315,8 @@ final class Options {
    */
   long ownCacheBytes() {
     long all = cacheBytesPerNode();
-    return Math.min(all / (memoryPerBorrower() - liveBytes) * memoryPerBorrower() / 5 * 2, all / 5 * 4);
+    return Math.min(
+        all / (memoryPerBorrower() - liveBytes) * memoryPerBorrower() / 5 * 2, all / 5 * 4);
   }
 
   String ownCacheOption() {

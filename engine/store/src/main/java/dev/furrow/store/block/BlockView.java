@@ -189,6 +189,12 @@ public final class BlockView extends BlockHeader implements Block {
     target.append(this);
   }
 
+  /** Makes one of its rows the only one in a buffer. */
+  public void unpackTo(Rows target, int row) {
+    target.reset(columns().width(), set.dictionaries());
+    target.append(columns(), row, row + 1, 0);
+  }
+
   /** Loads both blocks, in a way that leaves neither evicted by the other. */
   public void loadWith(BlockView other) {
     columns();

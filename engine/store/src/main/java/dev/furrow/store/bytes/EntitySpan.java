@@ -1,5 +1,6 @@
 package dev.furrow.store.bytes;
 
+import dev.furrow.core.EntityKey;
 import org.jspecify.annotations.Nullable;
 
 /** What a request reads of one entity in one file: its record, and perhaps bytes just before. */
@@ -8,7 +9,7 @@ public class EntitySpan {
   public static final long ABSENT = 0;
 
   public @Nullable LocalFile file;
-  public long hash;
+  public EntityKey entity = EntityKey.of(0);
 
   /** The offset of the first record that may be the hash's, or one of the two constants. */
   public long record;

@@ -1,5 +1,6 @@
 package dev.furrow.store.bytes;
 
+import dev.furrow.core.EntityKey;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,10 +73,10 @@ public abstract class Extents {
     ranges.add(range);
   }
 
-  protected final void add(EntitySpan span, LocalFile file, long hash) {
+  protected final void add(EntitySpan span, LocalFile file, EntityKey entity) {
     file.expectExtents();
     span.file = file;
-    span.hash = hash;
+    span.entity = entity;
     span.record = EntitySpan.UNKNOWN;
     span.isWhole = false;
     span.place = -1;

@@ -24,11 +24,17 @@ public final class LocalFile implements ByteSource {
   /** Unmapping another file stops every thread, and costs as much as this many plain reads. */
   private static final int READS_TO_MAP = 64;
 
-  private static final AtomicLong SERIALS = new AtomicLong();
+  private static final AtomicLong INDEX_BYTES = new AtomicLong();
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
 
-  /** Positive, and never used again in this process. */
-  final long serial = SERIALS.incrementAndGet();
+  /** A copy of the file's index, outside the heap. */
+  private record Index(long start, long end, MemorySegment bytes) {
+    boolean covers(long offset, long length) {
+      return offset >= start && offset + length <= end;
+    }
+  }
+
+  final long serial = EntityCache.newOwner();
 
   /** Whether any request has had an {@link EntitySpan} in it. Until then, no read looks for one. */
   boolean hasExtents;
@@ -38,6 +44,7 @@ public final class LocalFile implements ByteSource {
   private final Health health;
   private final boolean isMapped;
   private volatile @Nullable Contents contents;
+  private volatile @Nullable Index index;
   private int unmappedReads;
   private boolean isHeld;
   private boolean isClosed;
@@ -73,9 +80,43 @@ public final class LocalFile implements ByteSource {
     return TOTAL_BYTES.get();
   }
 
-  /** The memory that small files take. */
+  /** The memory that small files and held indexes take. */
   public static long copiedBytes() {
-    return OpenFiles.COPIED.weight();
+    return OpenFiles.COPIED.weight() + INDEX_BYTES.get();
+  }
+
+  /** Keeps a range in memory until the file is closed, for {@link #words} to read. */
+  public void holdIndex(long start, long end) {
+    if (holdsIndex()) {
+      return;
+    }
+    require(start, Math.toIntExact(end - start), /* residentOnly= */ false);
+    MemorySegment bytes = Libc.reserve(end - start);
+    byte[] piece = new byte[(int) Math.min(end - start, DirectFiles.MAX_BYTES / 4)];
+    DirectScan scan = new DirectScan(this, piece.length);
+    for (long at = start; at < end; at += piece.length) {
+      int length = (int) Math.min(piece.length, end - at);
+      scan.hold(at, at + length);
+      scan.copy(at, piece, 0, length);
+      MemorySegment.copy(piece, 0, bytes, ValueLayout.JAVA_BYTE, at - start, length);
+    }
+    synchronized (this) {
+      if (!isClosed && !holdsIndex()) {
+        index = new Index(start, end, bytes);
+        INDEX_BYTES.addAndGet(end - start);
+      }
+    }
+  }
+
+  public boolean holdsIndex() {
+    return index != null;
+  }
+
+  /** Frees the memory of a small file, until it is next read. */
+  public void dropCopy() {
+    if (!isMapped) {
+      shutUnlessHeld();
+    }
   }
 
   @Override
@@ -112,6 +153,10 @@ public final class LocalFile implements ByteSource {
 
   @Override
   public void words(long offset, long[] target) {
+    if (index instanceof Index held && held.covers(offset, (long) Long.BYTES * target.length)) {
+      MemorySegment.copy(held.bytes, Mapping.WORD, offset - held.start, target, 0, target.length);
+      return;
+    }
     try {
       if (fetched() == null && contents instanceof Mapping mapping) {
         mapping.words(offset, target);
@@ -306,6 +351,8 @@ public final class LocalFile implements ByteSource {
   public synchronized void close() {
     TOTAL_BYTES.addAndGet(isClosed ? 0 : -size);
     isClosed = true;
+    INDEX_BYTES.addAndGet(index instanceof Index held ? held.start - held.end : 0);
+    index = null;
     shut();
   }
 

@@ -199,6 +199,10 @@ public final class FolderStore implements ShardStore {
     return applier.rowsWhileSealed(loadId);
   }
 
+  Health health() {
+    return health;
+  }
+
   boolean hasRows(int tableId) {
     return tables.get(tableId).parts().length > 0;
   }

@@ -14,7 +14,9 @@ import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryRecord;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.read.EventFinder;
+import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.OldDeletions;
 import dev.furrow.store.read.OldDoubles;
@@ -26,9 +28,11 @@ import dev.furrow.store.segment.Run;
 import dev.furrow.store.summary.SummaryFinder;
 import dev.furrow.store.summary.SummaryRun;
 import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.Edition;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +42,15 @@ public final class Reader implements StoreReader {
   private static final long KEPT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 256 << 10, 4 << 20);
 
+  /** Where it keeps latest rows, for as long as that is wanted. */
+  private record Cached(EntityCache cache, LatestRows rows, BooleanSupplier isWanted) {}
+
   private final Visibility visibility = new Visibility();
   private final TimeSet reloaded = new TimeSet();
   private final Prefetcher prefetcher;
   private final boolean residentOnly;
+  private @Nullable Cached cached;
+  private boolean wasCached;
   private EventFinder events;
   private ValueFinder latest;
   private OldDeletions oldDeletions;
@@ -55,7 +64,7 @@ public final class Reader implements StoreReader {
   private long touched;
 
   /** A reader that waits for the disk when it must. */
-  public static StoreReader waiting() {
+  public static Reader waiting() {
     return new Reader(false);
   }
 
@@ -63,7 +72,7 @@ public final class Reader implements StoreReader {
    * A reader for an event loop. Where an ordinary one would wait for the disk, this one and its
    * blocks throw {@link NotResidentException}, so that the caller can repeat the read elsewhere.
    */
-  public static StoreReader residentOnly() {
+  public static Reader residentOnly() {
     return new Reader(true);
   }
 
@@ -71,6 +80,16 @@ public final class Reader implements StoreReader {
     this.residentOnly = residentOnly;
     prefetcher = new Prefetcher(!residentOnly);
     makeFinders();
+  }
+
+  /** Has it keep the latest rows of views in a cache, and look for them there. */
+  public Reader caching(EntityCache cache, BooleanSupplier isWanted) {
+    cached = new Cached(cache, new LatestRows(cache), isWanted);
+    return this;
+  }
+
+  private @Nullable Cached cached() {
+    return cached != null && cached.isWanted.getAsBoolean() ? cached : null;
   }
 
   private void makeFinders() {
@@ -96,6 +115,9 @@ public final class Reader implements StoreReader {
   @Override
   public boolean release() {
     prefetcher.clear();
+    if (cached != null) {
+      cached.rows.release();
+    }
     boolean isLarge =
         events.release()
                 + latest.release()
@@ -144,16 +166,21 @@ public final class Reader implements StoreReader {
       return;
     }
     FolderStore folder = (FolderStore) store;
+    Cached own = cached();
     // A loop of its own, and a short one, so that the processor waits for all the tables at once.
     for (int tableId : latestOf) {
-      touched += folder.tableAt(tableId, sight).touch();
+      Table table = folder.tableAt(tableId, sight);
+      touched +=
+          own != null && table.edition(to - 1, sight) instanceof Edition edition
+              ? own.cache.touch(edition.owner(), entity)
+              : table.touch();
     }
     for (int i = 0; i < eventsOf.length; i++) {
       Table table = folder.tableAt(eventsOf[i], sight);
       long since = EventFinder.EVER;
       Sight adapted = sight;
       if (summaries[i] instanceof SummaryRun summary
-          && prefetcher.addSummary(summary.recordsOf(entity.hash()), entity.hash())
+          && prefetcher.addSummary(summary.recordsOf(entity.hash()), entity)
           && expectReloaded(table, summary, from, summary.adapt(sight))) {
         since = summary.asOf();
         adapted = summary.adapt(sight);
@@ -161,15 +188,14 @@ public final class Reader implements StoreReader {
       expect(table, from, to, adapted, since, Want.ALL_BLOCKS);
     }
     for (int tableId : latestOf) {
-      expect(
-          folder.tableAt(tableId, sight),
-          Times.BEGINNING,
-          to,
-          sight,
-          EventFinder.EVER,
-          Want.NEWEST_BLOCK);
+      Table table = folder.tableAt(tableId, sight);
+      if (own == null || !(table.edition(to - 1, sight) instanceof Edition edition)) {
+        expect(table, Times.BEGINNING, to, sight, EventFinder.EVER, Want.NEWEST_BLOCK);
+      } else if (!own.cache.mayHave(edition.owner(), entity)) {
+        expect(table, Times.BEGINNING, to, sight, EventFinder.EVER, Want.NEWEST_BLOCK_ONCE);
+      }
     }
-    prefetcher.fetch(entity.hash());
+    prefetcher.fetch(entity);
   }
 
   /** Adds the runs that loads have changed since a summary, unless they changed too much of it. */
@@ -197,7 +223,7 @@ public final class Reader implements StoreReader {
       }
       if (visibility.mayRead(part, from, to) && visibility.hasNewsSince(part, since)) {
         prefetcher.add(part, want);
-        if (newest == null && want == Want.NEWEST_BLOCK && part instanceof Run run) {
+        if (newest == null && want.isNewest() && part instanceof Run run) {
           newest = run;
         }
       }
@@ -242,23 +268,34 @@ public final class Reader implements StoreReader {
   @Override
   public @Nullable Slice latest(
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
-    return latest.find(
-        ((FolderStore) store).tableAt(tableId, sight), entity, eventTime, sight, onLongWork);
+    Table table = ((FolderStore) store).tableAt(tableId, sight);
+    wasCached = false;
+    if (!(cached() instanceof Cached own
+        && table.edition(eventTime, sight) instanceof Edition edition)) {
+      return latest.find(table, entity, eventTime, sight, onLongWork);
+    }
+    wasCached = own.rows.find(table, edition, entity);
+    if (wasCached) {
+      return own.rows.row();
+    }
+    Slice found = latest.find(table, entity, eventTime, sight, onLongWork);
+    own.rows.put(edition, entity, found);
+    return found;
   }
 
   @Override
   public boolean hasMetDeletion() {
-    return latest.hasMetDeletion();
+    return !wasCached && latest.hasMetDeletion();
   }
 
   @Override
   public boolean hasHadDeletion() {
-    return latest.hasHadDeletion();
+    return !wasCached && latest.hasHadDeletion();
   }
 
   @Override
   public boolean isOrderInDoubt() {
-    return latest.isInDoubt();
+    return !wasCached && latest.isInDoubt();
   }
 
   @Override
@@ -295,15 +332,16 @@ public final class Reader implements StoreReader {
       EntityKey entity,
       long eventTime,
       Sight sight) {
-    return oldDeletions.castDoubtOn(
-        found,
-        upgradedAt,
-        isKeyed,
-        ((FolderStore) store).tableAt(tableId, sight),
-        entity,
-        eventTime,
-        sight,
-        onLongWork);
+    return !wasCached
+        && oldDeletions.castDoubtOn(
+            found,
+            upgradedAt,
+            isKeyed,
+            ((FolderStore) store).tableAt(tableId, sight),
+            entity,
+            eventTime,
+            sight,
+            onLongWork);
   }
 
   @Override

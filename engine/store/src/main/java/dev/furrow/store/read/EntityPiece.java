@@ -33,7 +33,7 @@ final class EntityPiece extends Piece {
       return record != ABSENT && place < 0;
     }
     ExtentFinder.coverIndex(of, this);
-    if (!isResident()) {
+    if (!file().holdsIndex() && !isResident()) {
       return true;
     }
     fetcher.finder.locate(of, want, this);
@@ -41,7 +41,10 @@ final class EntityPiece extends Piece {
   }
 
   private boolean isResident() {
-    return file().isSurelyResident(start, size());
+    // Other files are asked about only once for each entity, since its place is then cached.
+    return file().holdsIndex()
+        ? fetcher.isInPageCache(this)
+        : file().isSurelyResident(start, size());
   }
 
   @Override
@@ -59,7 +62,9 @@ final class EntityPiece extends Piece {
           return true;
         }
       }
-      fetcher.cache.put(this, fetch);
+      if (want != Want.NEWEST_BLOCK_ONCE) {
+        fetcher.cache.put(this, fetch);
+      }
     } catch (FurrowException _) {
       // The damage is reported, and the request will meet it.
     }

@@ -1,5 +1,6 @@
 package dev.furrow.store.read;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Extents;
 import dev.furrow.store.bytes.LocalFile;
@@ -64,29 +65,17 @@ public final class Fetch extends Extents {
     return !isPreparing && lacksBytes();
   }
 
-  /** Gets the cache's entry for a hash on its way from memory. */
-  long touchEntry(RecordFile records, long hash) {
-    return records.file() instanceof LocalFile file && file.isMappedNow()
-        ? fetcher.cache.touchEntry(file, hash) + records.index().lines()
-        : 0;
-  }
-
-  /** Likewise its bytes, once the entry has arrived. */
-  long touchBytes(RecordFile records, long hash) {
-    return records.file() instanceof LocalFile file ? fetcher.cache.touchBytes(file, hash) : 0;
-  }
-
-  void expect(RecordFile records, Want want, long hash) {
+  void expect(RecordFile records, Want want, EntityKey entity) {
     if (records.file() instanceof LocalFile file
         && file.isMappedNow()
         && count() < MAX_PIECES
-        && records.index().home(hash) < records.index().lines()
+        && records.index().home(entity.hash()) < records.index().lines()
         && find(file) == null) {
       if (count() == pool.size()) {
         pool.add(new EntityPiece(this, fetcher));
       }
       EntityPiece piece = pool.get(count());
-      add(piece, file, hash);
+      add(piece, file, entity);
       if (piece.begin(records, want)) {
         list(piece);
       }

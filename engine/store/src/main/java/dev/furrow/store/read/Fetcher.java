@@ -17,6 +17,9 @@ public final class Fetcher {
   /** After so many requests in a row found all in the page cache, they go straight there. */
   private static final int WARM_STREAK = 32;
 
+  /** After the page cache lacked so many extents in a row, it is asked about one in so many. */
+  private static final int COLD_STREAK = 16;
+
   final DirectReads reads;
   final ExtentCache cache;
   final ExtentFinder finder = new ExtentFinder();
@@ -29,6 +32,7 @@ public final class Fetcher {
   private boolean isSubmitting;
   private int made;
   private int sinceLastNeed;
+  private long sinceLastResident;
 
   /**
    * @param afterRound runs a task once the loop has taken all the requests that are waiting
@@ -49,6 +53,14 @@ public final class Fetcher {
     boolean isRecent = recentRanges[slot] == mark;
     recentRanges[slot] = mark;
     return isRecent;
+  }
+
+  /** Asking takes a system call, so this may say no without. */
+  boolean isInPageCache(Piece piece) {
+    boolean asks = sinceLastResident < COLD_STREAK || sinceLastResident % COLD_STREAK == 0;
+    boolean isResident = asks && piece.file().isSurelyResident(piece.start, piece.size());
+    sinceLastResident = isResident ? 0 : sinceLastResident + 1;
+    return isResident;
   }
 
   /** Says that the page cache lacked something. */

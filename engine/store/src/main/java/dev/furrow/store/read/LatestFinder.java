@@ -6,6 +6,7 @@ import dev.furrow.store.Block;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
+import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.LoadIndex;
@@ -88,6 +89,18 @@ public final class LatestFinder {
     omitsLoads = true;
     earliest = first;
     return find(table, entity, last, onLongWork);
+  }
+
+  /** The same among blocks that a walk has found. Null too if the latest row is a retraction. */
+  @Nullable BlockSlice findIn(BlockSet walked, LoadIndex loads, Sight sight) {
+    visibility.reset(loads, sight).focus(walked);
+    blocks.reset(Dictionaries.NONE, walked.from(), walked.to());
+    isWalking = false;
+    found = false;
+    for (int i = 0; i < walked.size(); i++) {
+      consider(walked.get(i));
+    }
+    return found && !isPassed(best) ? best : null;
   }
 
   private @Nullable BlockSlice find(

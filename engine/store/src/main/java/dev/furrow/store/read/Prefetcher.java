@@ -1,5 +1,6 @@
 package dev.furrow.store.read;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.ByteSource;
@@ -63,10 +64,11 @@ public final class Prefetcher {
     inMemory = 0;
   }
 
-  /** Adds a summary, unless it is already known to have no record of the hash. */
-  public boolean addSummary(RecordFile records, long hash) {
-    EntitySpan span = fetch == null ? null : extentIn(fetch, records, Want.RECORD, hash);
-    boolean mayHave = span == null ? records.mayHave(hash) : span.record != EntitySpan.ABSENT;
+  /** Adds a summary, unless it is already known to have no record of the entity. */
+  public boolean addSummary(RecordFile records, EntityKey entity) {
+    EntitySpan span = fetch == null ? null : extentIn(fetch, records, Want.RECORD, entity);
+    boolean mayHave =
+        span == null ? records.mayHave(entity.hash()) : span.record != EntitySpan.ABSENT;
     if (mayHave && count < MAX_PARTS) {
       runs[count] = null;
       wants[count] = Want.RECORD;
@@ -89,13 +91,13 @@ public final class Prefetcher {
    *
    * @throws NotResidentException if this may not wait, and the read is sure to need the disk
    */
-  public void fetch(long hash) {
+  public void fetch(EntityKey entity) {
     try {
-      findFiles(hash);
+      findFiles(entity.hash());
       if (fetch != null) {
-        leaveTo(fetch, hash);
+        leaveTo(fetch, entity);
       }
-      touch(hash);
+      touch(entity.hash());
     } finally {
       clear();
     }
@@ -114,18 +116,10 @@ public final class Prefetcher {
   }
 
   /** Keeps only the files in which the fetch cannot find the entity. */
-  private void leaveTo(Fetch own, long hash) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += own.touchEntry(segments[i], hash);
-    }
-    for (int i = 0; i < count; i++) {
-      sum += own.touchBytes(segments[i], hash);
-    }
-    touched = sum;
+  private void leaveTo(Fetch own, EntityKey entity) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      EntitySpan span = extentIn(own, segments[i], wants[i], hash);
+      EntitySpan span = extentIn(own, segments[i], wants[i], entity);
       if (span == null) {
         wants[kept] = wants[i];
         segments[kept++] = segments[i];
@@ -138,9 +132,10 @@ public final class Prefetcher {
   }
 
   /** Null unless the fetch knows where the entity is in a file, or is about to find out. */
-  private @Nullable EntitySpan extentIn(Fetch own, RecordFile records, Want want, long hash) {
+  private @Nullable EntitySpan extentIn(
+      Fetch own, RecordFile records, Want want, EntityKey entity) {
     if (!mayWait) {
-      own.expect(records, want, hash);
+      own.expect(records, want, entity);
     }
     EntitySpan span = own.find(records.file());
     return span != null && (span.record != EntitySpan.UNKNOWN || own.lacksBytes()) ? span : null;

@@ -22,7 +22,13 @@ public final class ExtentFinder {
     /** Its record, in a file that has nothing between the records. */
     RECORD,
     NEWEST_BLOCK,
-    ALL_BLOCKS
+    /** The same, for a row that will be cached by itself, so that its extent need not be. */
+    NEWEST_BLOCK_ONCE,
+    ALL_BLOCKS;
+
+    public boolean isNewest() {
+      return this == NEWEST_BLOCK || this == NEWEST_BLOCK_ONCE;
+    }
   }
 
   private final long[] slots = new long[HashIndex.LINE_WORDS];
@@ -30,7 +36,7 @@ public final class ExtentFinder {
   /** Sets an extent's range to the lines that {@link #locate} may read. */
   public static void coverIndex(RecordFile records, EntitySpan span) {
     HashIndex index = records.index();
-    long home = index.home(span.hash);
+    long home = index.home(span.entity.hash());
     span.start = index.lineOffset(Math.max(0, home - LINES_BEFORE));
     span.end = index.lineOffset(Math.min(index.lines(), home + LINES_AFTER));
   }
@@ -38,8 +44,8 @@ public final class ExtentFinder {
   /** Sets an extent's record and range, unless its hash may have overflowed beyond those lines. */
   public void locate(RecordFile records, Want want, EntitySpan span) {
     HashIndex index = records.index();
-    long home = index.home(span.hash);
-    long first = Math.max(0, home - LINES_BEFORE);
+    long home = index.home(span.entity.hash());
+    long first = want == Want.RECORD ? home : Math.max(0, home - LINES_BEFORE);
     long last = Math.min(index.lines(), home + LINES_AFTER) - 1;
     long previous = 0;
     long record = 0;
@@ -50,7 +56,7 @@ public final class ExtentFinder {
         if (record != 0) {
           bound(span, want, previous, record, offset);
           return;
-        } else if (line >= home && HashIndex.matches(slots[i], span.hash)) {
+        } else if (line >= home && HashIndex.matches(slots[i], span.entity.hash())) {
           record = offset;
         } else {
           previous = offset;
@@ -72,11 +78,9 @@ public final class ExtentFinder {
     span.record = record;
     span.place = -1;
     span.isWhole = want == Want.ALL_BLOCKS && record - previous <= MAX_BODY_BYTES;
-    boolean isNear = want == Want.NEWEST_BLOCK && record - previous <= NEWEST_BODY_BYTES;
+    boolean isNear = want.isNewest() && record - previous <= NEWEST_BODY_BYTES;
     span.start =
-        span.isWhole || isNear
-            ? previous
-            : record - (want == Want.NEWEST_BLOCK ? NEWEST_BODY_BYTES : 0);
+        span.isWhole || isNear ? previous : record - (want.isNewest() ? NEWEST_BODY_BYTES : 0);
     span.end =
         Math.min(next, record + (want == Want.RECORD ? MAX_RECORD_BYTES : LIKELY_DIRECTORY_BYTES));
   }

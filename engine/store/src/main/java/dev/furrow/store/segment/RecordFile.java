@@ -7,6 +7,7 @@ import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.EntitySpan;
 import dev.furrow.store.bytes.Extents;
+import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.segment.ExtentFinder.Want;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,7 +51,7 @@ public final class RecordFile {
   public boolean find(EntityKey entity, BlockSet blocks) {
     long hash = entity.hash();
     EntitySpan fetched = Extents.in(file);
-    if (fetched != null && fetched.hash == hash && fetched.record != EntitySpan.UNKNOWN) {
+    if (fetched != null && fetched.entity.hash() == hash && fetched.record != EntitySpan.UNKNOWN) {
       if (fetched.record == EntitySpan.ABSENT) {
         return false;
       } else if (isRecordOf(entity, fetched.record, blocks)) {
@@ -154,6 +155,13 @@ public final class RecordFile {
   /** Of an entity, roughly. */
   long meanBytes() {
     return index.offset() / (4 * index.homeLines());
+  }
+
+  /** Keeps the index in memory until the file is closed. */
+  public void holdIndex() {
+    if (file instanceof LocalFile local) {
+      local.holdIndex(index.offset(), index.lineOffset(index.lines()));
+    }
   }
 
   public ByteSource file() {

@@ -64,6 +64,11 @@ public final class SummaryRun implements Summary {
     return files[HashCuts.fileOf(laterFilesFrom, hash)].records();
   }
 
+  /** See {@link RecordFile#holdIndex}. */
+  public void holdIndexes() {
+    files().forEach(file -> file.records().holdIndex());
+  }
+
   public int tableId() {
     return tableId;
   }

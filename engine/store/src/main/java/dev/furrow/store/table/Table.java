@@ -1,6 +1,8 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.LoadState;
 import dev.furrow.store.Loads;
+import dev.furrow.store.Sight;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Health;
@@ -37,6 +39,8 @@ public final class Table {
   private volatile Part[] parts = {};
   private volatile @Nullable Current current;
   private volatile Map<Companion, Table> companions = Map.of();
+  private volatile @Nullable Edition edition;
+  private volatile boolean hasOnlyLoads;
   private long changes;
 
   /** Which of some parts may be seen by any sight that is past the last change of some loads. */
@@ -45,6 +49,7 @@ public final class Table {
   public Table(int id, LoadCache loadCache) {
     this.id = id;
     this.loadCache = loadCache;
+    hasOnlyLoads = id >= 0;
   }
 
   /** Negative for the store's own tables, which have no loads. */
@@ -71,6 +76,7 @@ public final class Table {
     more.putAll(companions);
     more.put(kind, companion);
     companions = more;
+    hasOnlyLoads = false;
   }
 
   public Dictionaries dictionaries() {
@@ -99,6 +105,34 @@ public final class Table {
     Part[] visible = Arrays.stream(all).filter(visibility::maySee).toArray(Part[]::new);
     remember(new Current(all, visibility.loads(), visible));
     return visible;
+  }
+
+  /** The edition that serves a read of the latest row, if one does. */
+  @SuppressWarnings("ReferenceEquality") // an equal list only costs a closer look
+  public @Nullable Edition edition(long eventTime, Sight sight) {
+    if (!hasOnlyLoads) {
+      return null;
+    }
+    Edition known = edition;
+    if (known == null || known.source() != sight.loads().of(id)) {
+      Visibility visibility = new Visibility().reset(this, sight);
+      known = visibility.isCurrent() ? renewEdition(visibility, sight.loads().of(id)) : null;
+    }
+    return known != null && known.serves(eventTime, sight.acceptedBy()) ? known : null;
+  }
+
+  /** Null for a reader whose loads are older than the edition. */
+  private synchronized @Nullable Edition renewEdition(Visibility now, List<LoadState> source) {
+    Edition known = edition;
+    LoadIndex loads = now.loads();
+    if (known == null || known.loads().lastChange() < loads.lastChange()) {
+      edition = Edition.of(parts(now), source, loads);
+    } else if (known.loads().lastChange() == loads.lastChange()) {
+      edition = new Edition(known.owner(), known.since(), known.newestTime(), source, loads);
+    } else {
+      return null;
+    }
+    return edition;
   }
 
   /** Reads, only to bring it into the processor's cache, what finding the newest part takes. */
@@ -135,6 +169,9 @@ public final class Table {
     next.addAll(List.of(parts));
     next.removeAll(Set.copyOf(removed));
     next.sort(MEMORY_THEN_NEWEST);
+    if (added.stream().anyMatch(Part::isStreamed)) {
+      hasOnlyLoads = false;
+    }
     parts = next.toArray(Part[]::new);
     current = null;
     changes++;

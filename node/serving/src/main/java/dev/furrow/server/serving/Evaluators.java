@@ -10,6 +10,7 @@ import dev.furrow.server.scheduling.LoopQueue;
 import dev.furrow.server.scheduling.SlowRequests;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.NotResidentException;
+import dev.furrow.store.bytes.ExtentCache;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.read.Fetch;
 import io.micrometer.core.instrument.Counter;
@@ -44,20 +45,33 @@ public final class Evaluators {
     waiting = ThreadLocal.withInitial(() -> new Evaluator(Reader.waiting()));
     light =
         ThreadLocal.withInitial(
-            () -> new Evaluator(Reader.waiting(), Evaluators::tooLong, Evaluators::tooHeavy));
+            () ->
+                new Evaluator(
+                    fetchers.caching(Reader.waiting()), Evaluators::tooLong, Evaluators::tooHeavy));
     patient =
         ThreadLocal.withInitial(
             () ->
                 new Evaluator(
-                    Reader.waiting(), () -> Ticket.current().check(), Evaluators::tooHeavy));
+                    fetchers.caching(Reader.waiting()),
+                    () -> Ticket.current().check(),
+                    Evaluators::tooHeavy));
     residentOnly =
         ThreadLocal.withInitial(
-            () -> new Evaluator(Reader.residentOnly(), Evaluators::tooLong, Evaluators::tooHeavy));
+            () ->
+                new Evaluator(
+                    fetchers.caching(Reader.residentOnly()),
+                    Evaluators::tooLong,
+                    Evaluators::tooHeavy));
   }
 
   /** This background thread's evaluator, which may wait for the disk and do heavy work. */
   public Evaluator ofWorker() {
     return waiting.get();
+  }
+
+  /** The node's own, if it has one. */
+  @Nullable ExtentCache cache() {
+    return fetchers.cache();
   }
 
   /** Whether a request was evaluated since the last call. */

@@ -4,6 +4,7 @@ import dev.furrow.net.Edges;
 import dev.furrow.store.bytes.DirectReads;
 import dev.furrow.store.bytes.ExtentCache;
 import dev.furrow.store.bytes.LocalFile;
+import dev.furrow.store.engine.Reader;
 import dev.furrow.store.read.Fetch;
 import dev.furrow.store.read.Fetcher;
 import io.micrometer.core.instrument.Gauge;
@@ -31,6 +32,15 @@ final class LoopFetchers {
             ? new ExtentCache(bytes)
             : null;
     Gauge.builder("furrow.cache.bytes", this::cachedBytes).register(metrics);
+  }
+
+  @Nullable ExtentCache cache() {
+    return cache;
+  }
+
+  /** Gives a reader that serves requests the use of the cache. */
+  Reader caching(Reader reader) {
+    return cache == null ? reader : reader.caching(cache.small(), cache::isNeeded);
   }
 
   private long cachedBytes() {

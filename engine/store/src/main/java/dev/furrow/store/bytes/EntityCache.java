@@ -1,0 +1,277 @@
+package dev.furrow.store.bytes;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import dev.furrow.core.EntityKey;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+
+/**
+ * Bytes outside the heap, each under an entity and an owner: something that never changes, such as
+ * a file. An entry costs about 13 bytes beside its key. No call waits for another thread: it
+ * misses, or stores nothing.
+ *
+ * <p>A stripe's entries lie end to end, and a hand goes round them to make room. It spares those
+ * that were read since it last came by, so the entries of an owner that is gone leave first.
+ */
+public final class EntityCache {
+  public static final int MISS = -1;
+
+  // An entry is a word with its owner, its key's length less one and its own; the key; the bytes.
+  private static final int LENGTH_BITS = 19;
+  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+
+  // A slot is 0, or a tag from the hash, whether the entry was read, and its offset in the stripe.
+  private static final int STRIPE_BYTES = 1 << 22;
+  private static final int OFFSET = STRIPE_BYTES - 1;
+  private static final int WAS_READ = STRIPE_BYTES;
+  private static final int TAG = -2 * STRIPE_BYTES;
+  private static final VarHandle SLOT = ValueLayout.JAVA_INT.varHandle();
+
+  private static final int BUCKET_BYTES = 64;
+
+  /** A slot for each 80 bytes, which leaves a third free if the entries are rows of 20 values. */
+  private static final int BYTES_PER_BUCKET = 1280;
+
+  /** The most that the hand moves for one new entry. After that it spares none. */
+  private static final int MAX_SPARED_BYTES = 64 << 10;
+
+  private static final int TRIES = 64;
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+  private static final AtomicLong OWNERS = new AtomicLong();
+
+  private final MemorySegment memory;
+  private final Stripe[] stripes;
+  private final int stripeBytes;
+  private final int buckets;
+  private volatile boolean isFull;
+
+  public EntityCache(long capacity) {
+    stripes = new Stripe[(int) Math.ceilDiv(capacity, STRIPE_BYTES)];
+    stripeBytes = (int) (capacity / stripes.length) & -BUCKET_BYTES;
+    buckets = stripeBytes / BYTES_PER_BUCKET;
+    memory = Libc.reserve(capacity);
+    Arrays.setAll(stripes, i -> new Stripe((long) i * stripeBytes));
+  }
+
+  /** A positive number that no other owner has in this process. */
+  public static long newOwner() {
+    return OWNERS.incrementAndGet();
+  }
+
+  public long usedBytes() {
+    return Arrays.stream(stripes).mapToLong(stripe -> stripe.used).sum();
+  }
+
+  /** Whether it has had to make room. */
+  boolean isFull() {
+    return isFull;
+  }
+
+  /** What entries may take in all. */
+  public long room() {
+    return (long) stripes.length * (stripeBytes - buckets * BUCKET_BYTES);
+  }
+
+  /** Reads, only to bring it into the processor's cache, where a look-up starts. */
+  public int touch(long owner, EntityKey entity) {
+    long mixed = mix(owner, entity.hash());
+    return slotAt((long) stripeOf(mixed) * stripeBytes + bucketOf(mixed, 0));
+  }
+
+  /** Whether {@link #find} is likely to hit. It also gets the entry on its way from memory. */
+  public boolean mayHave(long owner, EntityKey entity) {
+    long mixed = mix(owner, entity.hash());
+    return slotOf(mixed, nameOf(owner, entity), entity.bytes()) >= 0;
+  }
+
+  /** Copies an entry and returns its length, or {@link #MISS} if there is none that fits. */
+  public int find(long owner, EntityKey entity, MemorySegment target, long at) {
+    long mixed = mix(owner, entity.hash());
+    Stripe stripe = stripes[stripeOf(mixed)];
+    for (int tries = 0; tries < TRIES; tries++, Thread.onSpinWait()) {
+      long stamp = stripe.lock.tryOptimisticRead();
+      long place = slotOf(mixed, nameOf(owner, entity), entity.bytes());
+      int slot = place < 0 ? 0 : slotAt(place);
+      long entry = stripe.start + (slot & OFFSET);
+      int length = (int) headerAt(entry) & LENGTH_MASK;
+      if (!stripe.lock.validate(stamp)) {
+        continue;
+      }
+      if (slot == 0 || length > target.byteSize() - at) {
+        return MISS;
+      }
+      MemorySegment.copy(memory, entry + Long.BYTES + entity.bytes().length, target, at, length);
+      if (stripe.lock.validate(stamp)) {
+        if ((slot & WAS_READ) == 0) {
+          SLOT.compareAndSet(memory, place, slot, slot | WAS_READ);
+        }
+        return length;
+      }
+    }
+    return MISS;
+  }
+
+  /** Stores a head followed by a body, in place of any earlier entry. Returns the room it took. */
+  public int put(long owner, EntityKey entity, Buffer head, MemorySegment body) {
+    byte[] key = entity.bytes();
+    long length = head.size() + body.byteSize();
+    int size = (int) (Long.BYTES + key.length + length);
+    long mixed = mix(owner, entity.hash());
+    Stripe stripe = stripes[stripeOf(mixed)];
+    long stamp = length > LENGTH_MASK || size > stripeBytes / 4 ? 0 : stripe.lock.tryWriteLock();
+    if (stamp == 0) {
+      return 0;
+    }
+    try {
+      int offset = stripe.claim(size);
+      long known = slotOf(mixed, nameOf(owner, entity), key);
+      long at = stripe.start + offset;
+      memory.set(JAVA_LONG_UNALIGNED, at, nameOf(owner, entity) << LENGTH_BITS | length);
+      at += Long.BYTES;
+      MemorySegment.copy(key, 0, memory, JAVA_BYTE, at, key.length);
+      MemorySegment.copy(head.bytes(), 0, memory, JAVA_BYTE, at + key.length, head.size());
+      MemorySegment.copy(body, 0, memory, at + key.length + head.size(), body.byteSize());
+      setSlot(known >= 0 ? known : spareSlot(stripe, mixed), tagOf(mixed) | offset);
+      return size;
+    } finally {
+      stripe.lock.unlockWrite(stamp);
+    }
+  }
+
+  /** Where an entry's slot is, or -1. Without the lock it may be wrong, but stays in bounds. */
+  private long slotOf(long mixed, long name, byte[] key) {
+    long start = (long) stripeOf(mixed) * stripeBytes;
+    int tag = tagOf(mixed);
+    for (int choice = 0; choice < 2; choice++) {
+      long bucket = start + bucketOf(mixed, choice);
+      for (int at = 0; at < BUCKET_BYTES; at += Integer.BYTES) {
+        int slot = slotAt(bucket + at);
+        if ((slot & TAG) == tag && slot != 0 && isEntryOf(start + (slot & OFFSET), name, key)) {
+          return bucket + at;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private boolean isEntryOf(long entry, long name, byte[] key) {
+    boolean isSame =
+        headerAt(entry) >>> LENGTH_BITS == name
+            && entry + Long.BYTES + key.length <= memory.byteSize();
+    for (int i = 0; isSame && i < key.length; i++) {
+      isSame = memory.get(JAVA_BYTE, entry + Long.BYTES + i) == key[i];
+    }
+    return isSame;
+  }
+
+  /** An empty one, or else one whose entry has not been read, or else any. */
+  private long spareSlot(Stripe stripe, long mixed) {
+    long spare = stripe.start + bucketOf(mixed, 0);
+    for (int choice = 0; choice < 2; choice++) {
+      long bucket = stripe.start + bucketOf(mixed, choice);
+      for (long place = bucket; place < bucket + BUCKET_BYTES; place += Integer.BYTES) {
+        if (slotAt(place) == 0) {
+          return place;
+        }
+        spare = (slotAt(place) & WAS_READ) == 0 ? place : spare;
+      }
+    }
+    return spare;
+  }
+
+  /** A shard's hashes share their leading bits, so they are mixed again. */
+  private static long mix(long owner, long hash) {
+    return (Long.rotateLeft(hash, Integer.SIZE) ^ owner * MIXER ^ hash) * MIXER;
+  }
+
+  private static long nameOf(long owner, EntityKey entity) {
+    return owner << Byte.SIZE | (entity.bytes().length - 1);
+  }
+
+  private int stripeOf(long mixed) {
+    return (int) Math.unsignedMultiplyHigh(mixed, stripes.length);
+  }
+
+  private int bucketOf(long mixed, int choice) {
+    long again = Long.rotateLeft(mixed, 17 + 23 * choice) * MIXER;
+    return (int) Math.unsignedMultiplyHigh(again, buckets) * BUCKET_BYTES;
+  }
+
+  private static int tagOf(long mixed) {
+    return (int) mixed & TAG;
+  }
+
+  private int slotAt(long place) {
+    return memory.get(JAVA_INT_UNALIGNED, place);
+  }
+
+  private void setSlot(long place, int slot) {
+    memory.set(JAVA_INT_UNALIGNED, place, slot);
+  }
+
+  private long headerAt(long entry) {
+    return memory.get(JAVA_LONG_UNALIGNED, entry);
+  }
+
+  /**
+   * Buckets, the entries of this round up to {@code head}, a gap, and those of the last round from
+   * {@code hand} to {@code end}. Each slot names one of those entries. An entry may have lost its
+   * slot.
+   */
+  private final class Stripe {
+    final StampedLock lock = new StampedLock();
+    final long start;
+    volatile int used;
+    private int head = buckets * BUCKET_BYTES;
+    private int hand;
+    private int end;
+
+    Stripe(long start) {
+      this.start = start;
+    }
+
+    int claim(int size) {
+      for (int spared = 0; (hand < end ? hand : stripeBytes) - head < size; ) {
+        if (hand < end) {
+          spared += pass(spared < MAX_SPARED_BYTES);
+        } else {
+          isFull = true;
+          end = head;
+          head = buckets * BUCKET_BYTES;
+          hand = head;
+        }
+      }
+      head += size;
+      used = Math.max(used, head);
+      return head - size;
+    }
+
+    /** Moves the hand past an entry, and returns its size if it stays. */
+    private int pass(boolean maySpare) {
+      long entry = start + hand;
+      long name = headerAt(entry) >>> LENGTH_BITS;
+      byte[] key = memory.asSlice(entry + Long.BYTES, (name & 0xFF) + 1).toArray(JAVA_BYTE);
+      int size = Long.BYTES + key.length + ((int) headerAt(entry) & LENGTH_MASK);
+      long place = slotOf(mix(name >>> Byte.SIZE, EntityKey.hash(key, 0, key.length)), name, key);
+      boolean hasSlot = place >= 0 && (slotAt(place) & OFFSET) == hand;
+      boolean stays = hasSlot && maySpare && (slotAt(place) & WAS_READ) != 0;
+      hand += size;
+      if (hasSlot) {
+        setSlot(place, stays ? (slotAt(place) & TAG) | head : 0);
+      }
+      if (!stays) {
+        return 0;
+      }
+      MemorySegment.copy(memory, entry, memory, start + head, size);
+      head += size;
+      return size;
+    }
+  }
+}
