@@ -42,7 +42,7 @@ class TrainingEqualsServingTest {
   private static final int BORROWERS = 300;
   private static final long START = Times.wallClock() / Times.SECOND * Times.SECOND;
   private static final List<String> AGGREGATES =
-      List.of("total", "fees", "mean", "spread", "low", "newest", "shops", "quiet", "drift");
+      List.of("total", "fees", "mean", "spread", "low", "newest", "shops", "quiet", "drift", "high", "hour", "amounts", "middle", "lag");
   private static final String DEFINITIONS =
       """
       sources:
@@ -63,6 +63,11 @@ class TrainingEqualsServingTest {
             shops: {agg: count_distinct, of: shop, window: 7d}
             quiet: {agg: time_since_last, window: 30d}
             drift: {agg: sum, of: rate, window: 30d}
+            high: {agg: percentile, p: 0.9, of: "amount * rate", window: 30d}
+            hour: {agg: mode, of: "event_time.getHours()", window: 7d}
+            amounts: {agg: approx_distinct, of: amount, window: 30d}
+            middle: {agg: approx_percentile, p: 0.5, of: rate, window: 30d}
+            lag: {agg: first, of: amount, newest: 3, window: 7d}
         - {name: bureau, version: 1, team: cards, entity: borrower, time: event_time, feed: stream,
            watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, ttl: 2d, features: {grade: long}}
         - name: ratios
@@ -70,7 +75,7 @@ class TrainingEqualsServingTest {
           team: cards
           uses: {spent: "spend@v1:total"}
           inputs: {requested: double}
-          features: {burden: {expr: "requested / (spent + 1.0)"}}
+          features: {burden: {expr: "requested / (spent + 1.0) + event_time.getMilliseconds()"}}
       """;
 
   private record Served(int borrower, double requested, Score answer) {}

@@ -1,5 +1,6 @@
 package dev.furrow.bench.oracle;
 
+import tools.jackson.databind.node.MissingNode;
 import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature;
 import dev.furrow.bench.workload.Model;
@@ -7,7 +8,6 @@ import dev.furrow.client.Score;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -19,7 +19,9 @@ final class Expectation {
   private final Model model;
   private final Forests forests;
   private final List<Tally> tallies = new ArrayList<>();
-  private final List<Supplier<@Nullable Number>> values = new ArrayList<>();
+
+  /** Each takes the value that was served, which stands if it is a good enough estimate. */
+  private final List<Function<JsonNode, @Nullable Number>> values = new ArrayList<>();
 
   Expectation(
       Model model,
@@ -32,12 +34,12 @@ final class Expectation {
       switch (feature) {
         case Feature.Stored column -> {
           Number value = stored.apply(column);
-          values.add(() -> value);
+          values.add(_ -> value);
         }
         case Feature.Aggregate aggregate -> {
           Tally tally = new Tally(aggregate, instant);
           tallies.add(tally);
-          values.add(tally::value);
+          values.add(tally::allowing);
         }
       }
     }
@@ -51,10 +53,18 @@ final class Expectation {
 
   /** The values as trees take them. */
   float[] row() {
+    return row(MissingNode.getInstance());
+  }
+
+  private @Nullable Number expected(int index, JsonNode served) {
+    return values.get(index).apply(served.path(model.features().get(index).ref()));
+  }
+
+  private float[] row(JsonNode served) {
     float[] row = new float[values.size()];
     for (int i = 0; i < row.length; i++) {
       row[i] =
-          values.get(i).get() instanceof Number value ? (float) value.doubleValue() : Float.NaN;
+          expected(i, served) instanceof Number value ? (float) value.doubleValue() : Float.NaN;
     }
     return row;
   }
@@ -66,11 +76,11 @@ final class Expectation {
       return List.of("it does not have the manifest's " + values.size() + " features");
     }
     List<String> differences = new ArrayList<>();
-    double score = model.hasTrees() ? forests.of(model).score(row()) : Model.BIAS;
+    double score = model.hasTrees() ? forests.of(model).score(row(features)) : Model.BIAS;
     double magnitude = Model.BIAS;
     for (int i = 0; i < values.size(); i++) {
       String ref = model.features().get(i).ref();
-      Number expected = values.get(i).get();
+      Number expected = expected(i, features);
       // A square root's last bit depends on where the variance was rounded.
       int ulps = model.features().get(i) instanceof Feature.Aggregate ? 1 : 0;
       if (!Values.match(expected, features.path(ref), ulps)) {

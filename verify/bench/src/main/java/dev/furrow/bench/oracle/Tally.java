@@ -1,5 +1,15 @@
 package dev.furrow.bench.oracle;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
+import java.util.EnumSet;
+import java.util.Collections;
+import java.util.ArrayList;
+import tools.jackson.databind.JsonNode;
+import dev.furrow.bench.workload.Feature.Kind;
 import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature.Aggregate;
 import dev.furrow.core.Times;
@@ -12,11 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class Tally {
   private static final MathContext PRECISE = new MathContext(50);
 
+  /** A run checks so many estimates that some are over 2% off, but none should be this far. */
+  private static final double MAX_ESTIMATE_ERROR = 0.035;
+
+  private static final Set<Kind> NEED_EVENTS =
+      EnumSet.of(Kind.MEDIAN, Kind.APPROX_MEDIAN, Kind.MODE, Kind.SUM_OF_NEWEST);
+
   private final Aggregate feature;
   private final long earliest;
   private final long instant;
   private final BitSet distinct = new BitSet();
+  private final List<Event> events = new ArrayList<>();
   private long count;
+  private long sumAtNight;
   private long sum;
   private long sumOfSquares;
   private long largestAmount = Long.MIN_VALUE;
@@ -36,7 +54,11 @@ final class Tally {
         || !feature.filter().matches().test(event)) {
       return;
     }
+    if (NEED_EVENTS.contains(feature.kind())) {
+      events.add(event);
+    }
     count++;
+    sumAtNight += event.time() % Times.DAY < 6 * Times.HOUR ? event.amount() : 0;
     sum += event.amount();
     sumOfSquares = Math.addExact(sumOfSquares, event.amount() * event.amount());
     largestAmount = Math.max(largestAmount, event.amount());
@@ -49,7 +71,7 @@ final class Tally {
   @Nullable Number value() {
     return switch (feature.kind()) {
       case COUNT -> count;
-      case COUNT_DISTINCT -> (long) distinct.cardinality();
+      case COUNT_DISTINCT, APPROX_DISTINCT -> (long) distinct.cardinality();
       case SUM -> money(sum);
       case MAX -> last == null ? null : money(largestAmount);
       case MIN -> last == null ? null : money(lowestBalance);
@@ -57,7 +79,46 @@ final class Tally {
       case AVG -> last == null ? null : mean();
       case STDDEV -> count < 2 ? null : deviation();
       case TIME_SINCE_LAST -> last == null ? null : (Number) ((instant - last.time()) / 1e6);
+      case MEDIAN, APPROX_MEDIAN -> last == null ? null : money(median());
+      case MODE -> last == null ? null : money(mode());
+      case SUM_OF_NEWEST -> money(sumOfNewest());
+      case NIGHT_SUM -> money(sumAtNight);
     };
+  }
+
+  /** What was served if it is an estimate that is near enough, and otherwise the exact value. */
+  @Nullable Number allowing(JsonNode served) {
+    Number exact = value();
+    double error =
+        switch (feature.kind()) {
+          case APPROX_MEDIAN -> 0.008;
+          case APPROX_DISTINCT -> distinct.cardinality() <= 128 ? 0 : MAX_ESTIMATE_ERROR;
+          default -> 0;
+        };
+    return exact != null
+            && served.isNumber()
+            && Math.abs(served.doubleValue() - exact.doubleValue()) < error * exact.doubleValue()
+        ? served.decimalValue()
+        : exact;
+  }
+
+  private long median() {
+    return events.stream().mapToLong(Event::amount).sorted().toArray()[(events.size() - 1) / 2];
+  }
+
+  private long mode() {
+    Map<Long, Long> counts = events.stream().collect(groupingBy(Event::amount, counting()));
+    long most = Collections.max(counts.values());
+    counts.values().removeIf(times -> times < most);
+    return Collections.min(counts.keySet());
+  }
+
+  private long sumOfNewest() {
+    return events.stream()
+        .sorted((one, other) -> Boolean.compare(other.isAfter(one), one.isAfter(other)))
+        .limit(Kind.NEWEST)
+        .mapToLong(Event::amount)
+        .sum();
   }
 
   private Double mean() {

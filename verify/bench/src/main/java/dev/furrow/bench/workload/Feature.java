@@ -39,8 +39,8 @@ public sealed interface Feature {
     }
 
     Map<String, String> definition() {
-      Map<String, String> definition = new LinkedHashMap<>();
-      definition.put("agg", kind.name().toLowerCase(Locale.ROOT));
+      Map<String, String> definition = new LinkedHashMap<>(kind.settings());
+      definition.putIfAbsent("agg", kind.name().toLowerCase(Locale.ROOT));
       if (!column.isEmpty()) {
         definition.put("of", column);
       }
@@ -55,7 +55,7 @@ public sealed interface Feature {
 
   /**
    * The aggregates in use, each with the column that it usually reads and its share of all, in
-   * percent.
+   * percent. One without a share is used only where a workload names it.
    */
   enum Kind {
     COUNT("", 30),
@@ -66,7 +66,15 @@ public sealed interface Feature {
     STDDEV("amount", 5),
     TIME_SINCE_LAST("", 4),
     LAST("balance", 3),
-    COUNT_DISTINCT("category", 3);
+    COUNT_DISTINCT("category", 3),
+    MEDIAN("amount", 0),
+    APPROX_MEDIAN("amount", 0),
+    MODE("amount", 0),
+    APPROX_DISTINCT("category", 0),
+    SUM_OF_NEWEST("amount", 0),
+    NIGHT_SUM("event_time.getHours() < 6 ? amount : 0", 0);
+
+    public static final int NEWEST = 5;
 
     private final String column;
     private final int percent;
@@ -74,6 +82,17 @@ public sealed interface Feature {
     Kind(String column, int percent) {
       this.column = column;
       this.percent = percent;
+    }
+
+    /** The keys of its definition that its name does not give. */
+    private Map<String, String> settings() {
+      return switch (this) {
+        case MEDIAN -> Map.of("agg", "percentile", "p", "0.5");
+        case APPROX_MEDIAN -> Map.of("agg", "approx_percentile", "p", "0.5");
+        case SUM_OF_NEWEST -> Map.of("agg", "sum", "newest", Integer.toString(NEWEST));
+        case NIGHT_SUM -> Map.of("agg", "sum");
+        default -> Map.of();
+      };
     }
 
     static Kind atPercentile(int percentile) {

@@ -39,6 +39,8 @@ public enum Feature {
   BUSY_PRICE(Table.BUSY, "busy_tally@v1", Kind.HOPPING_SUM_OF_PRICES, 30 * SECOND),
   BUSY_RATIO(Table.BUSY, "busy_tally@v1", Kind.SUM_OF_RATIOS, 25 * SECOND),
   BUSY_SPREAD(Table.BUSY, "busy_tally@v1", Kind.VARIANCE_OF_PRICES, 20 * SECOND),
+  BUSY_HIGH(Table.BUSY, "busy_tally@v1", Kind.NINTH_DECILE, 30 * SECOND),
+  BUSY_LATEST(Table.BUSY, "busy_tally@v1", Kind.SUM_OF_NEWEST_FIVE, 30 * SECOND),
   DEEP_TOTAL(Table.DEEP, "deep_tally@v1", Kind.SUM, 0),
   DEEP_COUNT(Table.DEEP, "deep_tally@v1", Kind.COUNT, 2 * DAY),
   DEEP_HOUR(Table.DEEP, "deep_tally@v1", Kind.SUM, HOUR),
@@ -50,6 +52,11 @@ public enum Feature {
   DEEP_PRICE(Table.DEEP, "deep_tally@v1", Kind.HOPPING_SUM_OF_PRICES, DAY),
   DEEP_RATIO(Table.DEEP, "deep_tally@v1", Kind.SUM_OF_RATIOS, 12 * HOUR),
   DEEP_SPREAD(Table.DEEP, "deep_tally@v1", Kind.VARIANCE_OF_PRICES, 12 * HOUR),
+  DEEP_HIGH(Table.DEEP, "deep_tally@v1", Kind.NINTH_DECILE, 12 * HOUR),
+  DEEP_ABOUT_HIGH(Table.DEEP, "deep_tally@v1", Kind.APPROX_NINTH_DECILE, DAY),
+  DEEP_ABOUT_SHOPS(Table.DEEP, "deep_tally@v1", Kind.APPROX_SHOPS, 12 * HOUR),
+  DEEP_USUAL_HOUR(Table.DEEP, "deep_tally@v1", Kind.COMMONEST_HOUR, DAY),
+  DEEP_LATEST(Table.DEEP, "deep_tally@v1", Kind.SUM_OF_NEWEST_FIVE, 2 * DAY),
   /** These take turns as the one feature of a view's next version, so summaries lack them. */
   ADDED_SUM(Table.DEEP, "added@v", Kind.SUM, 36 * HOUR),
   ADDED_PEAK(Table.DEEP, "added@v", Kind.MAX, 2 * DAY),
@@ -69,6 +76,12 @@ public enum Feature {
     LAST,
     DISTINCT_SHOPS,
     SUM_AT_ONE_SHOP,
+    NINTH_DECILE,
+    APPROX_NINTH_DECILE,
+    /** They are so few that it must be exact. */
+    APPROX_SHOPS,
+    COMMONEST_HOUR,
+    SUM_OF_NEWEST_FIVE,
     STORED,
     HOPPING_SUM_OF_PRICES,
     SUM_OF_RATIOS,
@@ -110,13 +123,10 @@ public enum Feature {
 
   /** A value as a history has it: a decimal in hundredths, and a double as its bits. */
   public long encode(BigDecimal value) {
-    return switch (kind) {
-      case COUNT, SUM, MAX, FIRST, LAST, DISTINCT_SHOPS, SUM_AT_ONE_SHOP, STORED ->
-          value.longValueExact();
-      case HOPPING_SUM_OF_PRICES -> value.movePointRight(2).longValueExact();
-      case SUM_OF_RATIOS, VARIANCE_OF_PRICES, DERIVED ->
-          Double.doubleToLongBits(value.doubleValue());
-    };
+    if (kind == Kind.HOPPING_SUM_OF_PRICES) {
+      return value.movePointRight(2).longValueExact();
+    }
+    return kind.isWhole() ? value.longValueExact() : Double.doubleToLongBits(value.doubleValue());
   }
 
   public String column() {

@@ -178,6 +178,11 @@ final class SetUp {
               "sum, of: price, hop: " + Durations.formatMicros(Feature.HOP);
           case DISTINCT_SHOPS -> "count_distinct, of: shop";
           case SUM_AT_ONE_SHOP -> "sum, of: amount, where: \"shop == '" + Feature.ONE_SHOP + "'\"";
+          case NINTH_DECILE -> "percentile, p: 0.9, of: amount";
+          case APPROX_NINTH_DECILE -> "approx_percentile, p: 0.9, of: amount";
+          case APPROX_SHOPS -> "approx_distinct, of: shop";
+          case COMMONEST_HOUR -> "mode, of: 'event_time.getHours()'";
+          case SUM_OF_NEWEST_FIVE -> "sum, of: amount, newest: 5";
           case SUM_OF_RATIOS -> "sum, of: ratio";
           case VARIANCE_OF_PRICES -> "variance, of: price";
           default -> feature.kind.name().toLowerCase(Locale.ROOT) + ", of: amount";
