@@ -17,4 +17,7 @@ public interface Dictionary {
   int codeOf(String value);
 
   String text(int code);
+
+  /** The {@linkplain dev.furrow.core.EntityKey#hash(byte[], int, int) hash} of a value's UTF-8. */
+  long hashOf(int code);
 }

@@ -159,11 +159,12 @@ public interface Expr {
       if (Types.isDouble(this)) {
         return frame.finite(operand.number(frame));
       }
-      if (Types.isDouble(operand)) {
+      FieldType from = operand.type();
+      if (from.kind() == FieldType.Kind.DOUBLE) {
         double value = operand.number(frame);
         return Math.abs(value) < 0x1p63 ? (long) value : frame.nullValue();
       }
-      int places = type.scale() - operand.type().scale();
+      int places = type.scale() - from.scale();
       long unit = Rounding.powerOfTen(Math.abs(places));
       long value = operand.bits(frame);
       return places < 0 ? value / unit : Arithmetic.product(value, unit, frame);

@@ -45,7 +45,7 @@ public abstract class Frame {
     return isNull;
   }
 
-  final long nullValue() {
+  protected final long nullValue() {
     sawNull = true;
     return 0;
   }
@@ -55,7 +55,8 @@ public abstract class Frame {
     return Double.isFinite(value) ? Double.doubleToRawLongBits(value) : nullValue();
   }
 
-  final long variable(int slot) {
+  /** A frame may override this to find the slot only once. */
+  protected long variable(int slot) {
     return isNull(slot) ? nullValue() : bits(slot);
   }
 

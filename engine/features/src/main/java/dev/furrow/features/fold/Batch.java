@@ -131,8 +131,14 @@ final class Batch {
     int row;
 
     @Override
+    protected long variable(int slot) {
+      Column column = ofSlot(slot);
+      return column.isNull(row) ? nullValue() : column.value(row);
+    }
+
+    @Override
     protected boolean isNull(int slot) {
-      return (ofSlot(slot).present(row >> 6) >>> row & 1) == 0;
+      return ofSlot(slot).isNull(row);
     }
 
     @Override

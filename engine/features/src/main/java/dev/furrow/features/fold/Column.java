@@ -153,6 +153,10 @@ final class Column {
     return isNarrow ? ints[row] : longs[row];
   }
 
+  boolean isNull(int row) {
+    return hasNulls && (nulls[row >> 6] >>> row & 1) != 0;
+  }
+
   boolean hasNulls() {
     return hasNulls;
   }

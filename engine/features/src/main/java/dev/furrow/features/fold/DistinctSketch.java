@@ -1,7 +1,8 @@
 package dev.furrow.features.fold;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.furrow.core.EntityKey;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -15,15 +16,10 @@ import java.util.Arrays;
  */
 public final class DistinctSketch extends Partial {
   private static final int MAX_EXACT = 128;
-  private static final Hasher64 TEXT_HASHER = Hashing.xxh3_64();
-  private static final int RECENT_CODES = 256;
 
   private final LongOpenHashSet hashes = new LongOpenHashSet(MAX_EXACT + 1);
   private final HashBits bits = new HashBits();
   private boolean isExact = true;
-
-  /** Some dictionary codes that it has, whose texts need not be hashed again. */
-  private final int[] recentCodes = new int[RECENT_CODES];
 
   DistinctSketch() {}
 
@@ -35,7 +31,6 @@ public final class DistinctSketch extends Partial {
   void reset(Measure measure, int window) {
     hashes.clear();
     isExact = true;
-    Arrays.fill(recentCodes, -1);
   }
 
   @Override
@@ -53,9 +48,11 @@ public final class DistinctSketch extends Partial {
   }
 
   private void addText(Column column, int code) {
-    if (recentCodes[code % RECENT_CODES] != code || code >= UncodedTexts.FIRST_CODE) {
-      recentCodes[code % RECENT_CODES] = code;
-      addHash(TEXT_HASHER.hashCharsToLong(column.text(code)));
+    if (code < UncodedTexts.FIRST_CODE) {
+      addHash(column.dictionary().hashOf(code));
+    } else {
+      byte[] text = column.text(code).getBytes(UTF_8);
+      addHash(EntityKey.hash(text, 0, text.length));
     }
   }
 
@@ -120,6 +117,6 @@ public final class DistinctSketch extends Partial {
 
   @Override
   long bytes() {
-    return 2L * Long.BYTES * MAX_EXACT + Integer.BYTES * RECENT_CODES + bits.bytes();
+    return 2L * Long.BYTES * MAX_EXACT + bits.bytes();
   }
 }

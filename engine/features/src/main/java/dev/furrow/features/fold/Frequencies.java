@@ -81,20 +81,25 @@ public final class Frequencies extends Partial {
 
   /** Of several, the least. */
   public Counted commonest() {
-    Counted held = commonestHeld();
-    return held != null ? held : new Recount(fold, measure, window).commonest();
+    try {
+      return commonestHeld();
+    } catch (Allowance.Exceeded _) {
+      drop();
+      return new Recount(fold, measure, window).commonest();
+    }
   }
 
-  /** Null if the values are too many to hold. */
-  @Nullable Counted commonestHeld() {
-    if (!settle()) {
-      return null;
+  /** Throws {@link Allowance.Exceeded} if the values are too many to hold. */
+  Counted commonestHeld() {
+    if (isDropped() || (uncoded.bytes() > 0 && !settle())) {
+      throw new Allowance.Exceeded();
     }
     Counted best = Counted.NONE;
-    for (int number = counts.countWaiting(); number > 0; number--) {
-      if (counts.count(number) >= best.count()) {
+    int most = counts.countCommonest();
+    for (int number = counts.size(); number > 0; number--) {
+      if (counts.count(number) == most) {
         long key = counts.key(number);
-        best = best.or(new Counted(counts.count(number), key, holdsTexts ? textOf(key) : null));
+        best = best.or(new Counted(most, key, holdsTexts ? textOf(key) : null));
       }
     }
     return best;
@@ -115,10 +120,11 @@ public final class Frequencies extends Partial {
     long[] keys = batch.passingValues();
     try {
       for (int i = 0; holdsTexts && i < count; i++) {
-        counts.add(
-            isUncoded(keys[i]) ? keyOf(batch.column(steps, run).text((int) keys[i])) : keys[i], 1);
+        if (isUncoded(keys[i])) {
+          keys[i] = keyOf(batch.column(steps, run).text((int) keys[i]));
+        }
       }
-      counts.addAll(keys, holdsTexts ? 0 : count);
+      counts.addAll(keys, count);
       dropIfUseless();
     } catch (Allowance.Exceeded _) {
       drop();

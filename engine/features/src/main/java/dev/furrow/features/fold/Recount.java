@@ -59,6 +59,9 @@ final class Recount {
   private final Fold fold;
 
   Recount(Fold source, Measure measure, int window) {
+    if (source.isSummarised(0)) {
+      throw new IllegalStateException("a summary lacks the rows to count again");
+    }
     this.source = source;
     value = measure.column();
     rows = measure.rows();
@@ -96,11 +99,7 @@ final class Recount {
       source.onHeavyWork().run();
       fold.release();
       fold.partials().allowance().limitTo(Passes.BYTES);
-      Counted ofPass = count(value, new FallsTo(value, pass, passes)).commonestHeld();
-      if (ofPass == null) {
-        throw new Allowance.Exceeded();
-      }
-      best = best.or(ofPass);
+      best = best.or(count(value, new FallsTo(value, pass, passes)).commonestHeld());
     }
     return best;
   }

@@ -12,7 +12,7 @@ final class ValueCounts {
   private static final int PLACES_PER_KEY = 4;
   private static final int KEY_BYTES = Long.BYTES + Integer.BYTES * (1 + PLACES_PER_KEY);
 
-  /** Up to here the table grows fourfold, which spares time, and then twofold. */
+  /** Up to here the table grows sixteenfold, which spares time, and then twofold. */
   private static final int SMALL_CAPACITY = 16 << 10;
 
   private static final int MAX_DIGIT_BITS = 11;
@@ -23,6 +23,7 @@ final class ValueCounts {
   private final Allowance allowance;
   private long[] waiting = {};
   private int waitingCount;
+  private int[] tallies = new int[FIRST_CAPACITY];
 
   // The counted keys are numbered from 1. Open addressing finds a key's number, or else 0.
   private long[] keys = new long[1 + FIRST_CAPACITY];
@@ -88,33 +89,89 @@ final class ValueCounts {
     return counts[number];
   }
 
-  long bytes() {
-    return (long) Long.BYTES * waiting.length + (long) KEY_BYTES * keys.length;
+  /** The number of the last key that is counted. */
+  int size() {
+    return size;
   }
 
-  /** Has no branch on whether the key is new, which the processor could not foresee. */
-  private void enter(long key, int count) {
-    if (size == capacity) {
-      resize(capacity * (capacity < SMALL_CAPACITY ? 4 : 2));
+  /**
+   * Counts at least the commonest keys in full, and returns their count. A tally by hash alone is
+   * quick, and never too low, so it rules out most of the others.
+   */
+  int countCommonest() {
+    int mask = Integer.highestOneBit(2 * waitingCount + FIRST_CAPACITY) - 1;
+    if (tallies.length <= mask) {
+      allowance.take((long) Integer.BYTES * (mask + 1 - tallies.length));
+      tallies = new int[mask + 1];
     }
-    int place = placeOf(key);
-    int isNew = (numbers[place] - 1) >>> 31;
-    size += isNew;
-    int number = numbers[place] | (size & -isNew);
-    numbers[place] = number;
-    keys[number] = key;
+    Arrays.fill(tallies, 0, mask + 1, 0);
+    for (int number = 1; number <= size; number++) {
+      tallies[hash(keys[number], mask)] += counts[number];
+    }
+    int highest = 0;
+    for (int i = 0; i < waitingCount; i++) {
+      highest = Math.max(highest, ++tallies[hash(waiting[i], mask)]);
+    }
+    countTallied(highest, mask);
+    countTallied(greatestCount(), mask);
+    return greatestCount();
+  }
+
+  private void countTallied(int atLeast, int mask) {
+    for (int i = lastTallied(waitingCount, atLeast, mask); i >= 0; i = lastTallied(i, atLeast, mask)) {
+      enter(waiting[i], 1);
+      waiting[i] = waiting[--waitingCount];
+    }
+  }
+
+  private int lastTallied(int end, int atLeast, int mask) {
+    int i = end - 1;
+    while (i >= 0 && tallies[hash(waiting[i], mask)] < atLeast) {
+      i--;
+    }
+    return i;
+  }
+
+  private int greatestCount() {
+    int greatest = 0;
+    for (int number = 1; number <= size; number++) {
+      greatest = Math.max(greatest, counts[number]);
+    }
+    return greatest;
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * waiting.length + (long) Integer.BYTES * tallies.length + (long) KEY_BYTES * keys.length;
+  }
+
+  private void enter(long key, int count) {
+    int number = numbers[placeOf(key)];
+    if (number == 0) {
+      number = enterNew(key);
+    }
     counts[number] += count;
+  }
+
+  private int enterNew(long key) {
+    if (size == capacity) {
+      resize(capacity * (capacity < SMALL_CAPACITY ? 16 : 2));
+    }
+    numbers[placeOf(key)] = ++size;
+    keys[size] = key;
+    return size;
   }
 
   private int placeOf(long key) {
     int mask = PLACES_PER_KEY * capacity - 1;
-    int place =
-        (int) ((key ^ key >>> 32) * 0x9E37_79B9_7F4A_7C15L >>> Long.numberOfLeadingZeros(mask));
-    keys[0] = key; // so a free place ends the search too
-    while (keys[numbers[place]] != key) {
+    int place = hash(key, mask);
+    while (numbers[place] != 0 && keys[numbers[place]] != key) {
       place = (place + 1) & mask;
     }
     return place;
+  }
+
+  private static int hash(long key, int mask) {
+    return (int) ((key ^ key >>> 32) * 0x9E37_79B9_7F4A_7C15L >>> Long.numberOfLeadingZeros(mask));
   }
 
   private void resize(int wanted) {

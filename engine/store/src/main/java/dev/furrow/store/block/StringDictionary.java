@@ -341,6 +341,13 @@ public final class StringDictionary implements Dictionary {
   }
 
   @Override
+  public long hashOf(int code) {
+    int start = starts[code];
+    byte[] known = values;
+    return EntityKey.hash(known, start + HEADER, lengthAt(known, start));
+  }
+
+  @Override
   public String text(int code) {
     String[] known = strings;
     if (code < known.length) {
