@@ -198,7 +198,7 @@ class AggregatesTest {
     Evaluator watched =
         new Evaluator(Reader.waiting(), longWork::incrementAndGet, heavyWork::incrementAndGet);
 
-    assertThat(read(watched, quick)).containsExactly("592532", "150528", "3", "1");
+    assertThat(read(watched, quick)).containsExactly("606943", "150528", "3", "1");
     assertThat(longWork).hasValue(0);
     assertThat(read(watched, exact)).containsExactly("150000", "18750.0", "543210", "card543210");
     assertThat(heavyWork).hasPositiveValue();

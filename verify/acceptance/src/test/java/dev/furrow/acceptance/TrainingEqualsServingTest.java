@@ -42,7 +42,9 @@ class TrainingEqualsServingTest {
   private static final int BORROWERS = 300;
   private static final long START = Times.wallClock() / Times.SECOND * Times.SECOND;
   private static final List<String> AGGREGATES =
-      List.of("total", "fees", "mean", "spread", "low", "newest", "shops", "quiet", "drift", "high", "hour", "amounts", "middle", "lag");
+      List.of(
+          "total", "fees", "mean", "spread", "low", "newest", "shops", "quiet", "drift", "high",
+          "hour", "amounts", "middle", "lag");
   private static final String DEFINITIONS =
       """
       sources:

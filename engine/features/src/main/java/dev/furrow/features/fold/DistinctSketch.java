@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.furrow.core.EntityKey;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 
 /**
  * About how many different values there are: their hashes while they are few, and then {@link

@@ -118,7 +118,9 @@ final class ValueCounts {
   }
 
   private void countTallied(int atLeast, int mask) {
-    for (int i = lastTallied(waitingCount, atLeast, mask); i >= 0; i = lastTallied(i, atLeast, mask)) {
+    for (int i = lastTallied(waitingCount, atLeast, mask);
+        i >= 0;
+        i = lastTallied(i, atLeast, mask)) {
       enter(waiting[i], 1);
       waiting[i] = waiting[--waitingCount];
     }
@@ -141,7 +143,9 @@ final class ValueCounts {
   }
 
   long bytes() {
-    return (long) Long.BYTES * waiting.length + (long) Integer.BYTES * tallies.length + (long) KEY_BYTES * keys.length;
+    return (long) Long.BYTES * waiting.length
+        + (long) Integer.BYTES * tallies.length
+        + (long) KEY_BYTES * keys.length;
   }
 
   private void enter(long key, int count) {

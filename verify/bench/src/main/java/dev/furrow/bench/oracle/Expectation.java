@@ -1,6 +1,5 @@
 package dev.furrow.bench.oracle;
 
-import tools.jackson.databind.node.MissingNode;
 import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature;
 import dev.furrow.bench.workload.Model;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** What a model must answer at one instant, given the events added so far. */
 final class Expectation {

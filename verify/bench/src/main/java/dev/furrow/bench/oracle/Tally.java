@@ -2,21 +2,22 @@ package dev.furrow.bench.oracle;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.EnumSet;
-import java.util.Collections;
-import java.util.ArrayList;
-import tools.jackson.databind.JsonNode;
-import dev.furrow.bench.workload.Feature.Kind;
+
 import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature.Aggregate;
+import dev.furrow.bench.workload.Feature.Kind;
 import dev.furrow.core.Times;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One aggregate at one instant, computed the plain way from events in any order. */
 final class Tally {

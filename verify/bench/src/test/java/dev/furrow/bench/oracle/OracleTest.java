@@ -188,21 +188,28 @@ class OracleTest {
             event(noon + 1, 9_900, 5));
     assertThat(List.of(Kind.values()))
         .extracting(kind -> fold(kind, false, noon, events))
-        .containsExactly("3", "12.00", "4.0", "6.00", "-6.00", "2.0", "1.5", "-6.00", "2", "4.00", "4.00", "2.00", "2", "12.00", "0.00");
+        .containsExactly(
+            "3", "12.00", "4.0", "6.00", "-6.00", "2.0", "1.5", "-6.00", "2", "4.00", "4.00",
+            "2.00", "2", "12.00", "0.00");
     assertThat(fold(Kind.COUNT, true, noon, events)).isEqualTo("5");
     assertThat(List.of(Kind.values()))
         .extracting(kind -> fold(kind, false, noon, List.of()))
-        .containsExactly("0", "0.00", "null", "null", "null", "null", "null", "null", "0", "null", "null", "null", "0", "0.00", "0.00");
+        .containsExactly(
+            "0", "0.00", "null", "null", "null", "null", "null", "null", "0", "null", "null",
+            "null", "0", "0.00", "0.00");
   }
 
   @Test
   void choosesTheNewestAndTheNightAndAllowsOnlyANearEstimate() {
     List<Event> events =
-        LongStream.of(7, 1, 6, 2, 5, 3, 4).mapToObj(i -> event(i * Times.HOUR, i * 100, 0)).toList();
+        LongStream.of(7, 1, 6, 2, 5, 3, 4)
+            .mapToObj(i -> event(i * Times.HOUR, i * 100, 0))
+            .toList();
     assertThat(fold(Kind.SUM_OF_NEWEST, false, Times.DAY, events)).isEqualTo("25.00");
     assertThat(fold(Kind.NIGHT_SUM, false, Times.DAY, events)).isEqualTo("15.00");
 
-    Tally median = new Tally(new Aggregate("v", "f", Kind.APPROX_MEDIAN, ALL, Times.DAY, false), Times.DAY);
+    Tally median =
+        new Tally(new Aggregate("v", "f", Kind.APPROX_MEDIAN, ALL, Times.DAY, false), Times.DAY);
     events.forEach(median::add);
     assertThat(median.allowing(Json.MAPPER.readTree("4.02"))).hasToString("4.02");
     assertThat(median.allowing(Json.MAPPER.readTree("4.04"))).hasToString("4.00");

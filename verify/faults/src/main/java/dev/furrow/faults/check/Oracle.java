@@ -172,12 +172,14 @@ final class Oracle {
       case SUM, HOPPING_SUM_OF_PRICES -> Answer.of(amounts.build().sum());
       case MAX -> Answer.of(last == null ? null : amounts.build().max().orElseThrow());
       case FIRST -> Answer.of(last == null ? null : amounts.build().findFirst().orElseThrow());
-      case DISTINCT_SHOPS, APPROX_SHOPS -> Answer.of(amounts.build().mapToObj(Row::shop).distinct().count());
+      case DISTINCT_SHOPS, APPROX_SHOPS ->
+          Answer.of(amounts.build().mapToObj(Row::shop).distinct().count());
       case SUM_AT_ONE_SHOP ->
           Answer.of(
               amounts.build().filter(amount -> Row.shop(amount).equals(Feature.ONE_SHOP)).sum());
       case NINTH_DECILE -> Answer.of(last == null ? null : Ranks.ninthDecile(amounts.build()));
-      case APPROX_NINTH_DECILE -> Answer.of(last == null ? null : Ranks.approxNinthDecile(amounts.build()));
+      case APPROX_NINTH_DECILE ->
+          Answer.of(last == null ? null : Ranks.approxNinthDecile(amounts.build()));
       case COMMONEST_HOUR -> Answer.of(last == null ? null : Ranks.commonestHour(times.build()));
       case SUM_OF_NEWEST_FIVE -> Answer.of(Ranks.last(5, amounts.build()).sum());
       case LAST -> Answer.of(last);
