@@ -20,6 +20,7 @@ public final class NodeJvm {
   private static final long LARGE_HEAP_MIB = 1024;
   private static final long ROOMY_MIB = 4096;
   private static final long LEAST_MIB_FOR_CACHE = 2048;
+  private static final long JVM_MIB = 512;
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
   private static final Pattern HEAP_OPTION = Pattern.compile("-Xmx(\\d{1,9})([mMgG])");
 
@@ -105,6 +106,9 @@ public final class NodeJvm {
       // The node takes this only once its files have outgrown the page cache.
       long restMib = Math.max(0, memoryMib - heapMibAfter(overrides, heapMib));
       options.add("-Dfurrow.cacheBytes=" + ((restMib * 2 / 5) << 20));
+      // Recent events, which fill this only on a busy node. Buffers may take as much as the heap.
+      long spareMib = restMib - heapMibAfter(overrides, heapMib) - JVM_MIB;
+      options.add("-Dfurrow.tailBytes=" + ((Math.max(MIN_HEAP_MIB, spareMib) / 2) << 20));
     }
     options.add("-XX:ActiveProcessorCount=" + (smallest ? 2 : Math.max(2, cores)));
     options.add("-XX:+ExitOnOutOfMemoryError");

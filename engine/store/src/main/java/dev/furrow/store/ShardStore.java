@@ -47,10 +47,16 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** The position of the last entry applied, or 0. */
   long position();
 
-  /** How much is in synced segments. Always a pair that once was (position, readableAt). */
+  /** How much is synced, in runs or spills. Always a pair that once was (position, readableAt). */
   Progress flushed();
 
-  /** Flushes everything applied so far, as soon as {@link #advance} has covered it. */
+  /**
+   * Makes everything applied so far durable, as soon as {@link #advance} has covered it. A user's
+   * streamed rows stay in memory, and go to a spill file, which costs little.
+   */
+  CompletableFuture<Progress> save();
+
+  /** Like {@link #save}, but it writes every row to a run, and so empties the memory. */
   CompletableFuture<Progress> flush();
 
   /**

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flipped bytes, lost files, crashes and a failing disk never give a wrong answer. */
 class DamageTest {
@@ -41,6 +43,8 @@ class DamageTest {
     harness = new Harness(root.resolve("store"));
     write(100);
     harness.flush();
+    write(20);
+    harness.save();
   }
 
   @Test
@@ -81,9 +85,10 @@ class DamageTest {
     assertThat(harness.damage).hasSize(1);
   }
 
-  @Test
-  void scrubbingFindsDamageThatNoReadHasMet() throws IOException {
-    flip(files(".seg").getFirst(), 40);
+  @ParameterizedTest
+  @ValueSource(strings = {".seg", ".spill"})
+  void scrubbingFindsDamageThatNoReadHasMet(String ending) throws IOException {
+    flip(files(ending).getFirst(), 40);
     assertThatThrownBy(harness.store::scrub).isInstanceOf(CorruptStoreException.class);
     assertThat(harness.damage).hasSize(1);
   }
@@ -98,15 +103,19 @@ class DamageTest {
     }
   }
 
-  @Test
-  void aCrashBeforeTheManifestLeavesTheOldStore() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashBeforeTheManifestLeavesTheOldStore(boolean isFlush) throws IOException {
     List<Object> before = readAll(harness.store);
     Progress flushed = harness.store.flushed();
     List<Path> files = files("");
     byte[] manifest = Files.readAllBytes(harness.folder.resolve("manifest"));
+    Path spill = files(".spill").getFirst();
+    byte[] spilled = Files.readAllBytes(spill);
     write(50);
-    harness.flush();
+    saveOrFlush(isFlush).join();
     harness.store.close();
+    Files.write(spill, spilled);
     Files.write(harness.folder.resolve("manifest"), manifest);
 
     ShardStore reopened = open(harness.folder);
@@ -117,19 +126,35 @@ class DamageTest {
   }
 
   @Test
-  void aFailedFlushClaimsNothingAndIsTriedAgain() throws IOException {
+  void aCrashBeforeTheSpillsAreDeletedRepeatsNoRow() throws IOException {
+    long digest = harness.store.digest(harness.now);
+    Path spill = files(".spill").getFirst();
+    byte[] spilled = Files.readAllBytes(spill);
+    harness.flush();
+    assertThat(files(".spill")).isEmpty();
+    Files.write(spill, spilled);
+
+    harness.restart();
+
+    assertThat(harness.store.digest(harness.now)).isEqualTo(digest);
+    assertThat(files(".spill")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedFlushClaimsNothingAndIsTriedAgain(boolean isFlush) throws IOException {
     Progress before = harness.store.flushed();
     write(50);
     List<Object> expected = readAll(harness.store);
     Path away = Files.move(harness.folder, root.resolve("away"));
 
-    CompletableFuture<Progress> flush = harness.store.flush();
+    CompletableFuture<Progress> flush = saveOrFlush(isFlush);
 
     await().during(Duration.ofMillis(300)).until(() -> !flush.isDone());
     assertThat(harness.store.flushed()).isEqualTo(before);
     assertThat(readAll(harness.store)).isEqualTo(expected);
     Files.move(away, harness.folder);
-    assertThat(flush.join()).isEqualTo(new Progress(2, harness.now));
+    assertThat(flush.join()).isEqualTo(new Progress(3, harness.now));
     harness.store.close();
     assertThat(readAll(open(harness.folder))).isEqualTo(expected);
   }
@@ -156,6 +181,10 @@ class DamageTest {
         .isEqualTo(harness.store.digest(harness.now))
         .isNotEqualTo(behind);
     assertThat(files("")).as("a manifest, a segment and its dictionaries").hasSize(3);
+  }
+
+  private CompletableFuture<Progress> saveOrFlush(boolean isFlush) {
+    return isFlush ? harness.store.flush() : harness.store.save();
   }
 
   private void write(int count) {

@@ -66,7 +66,11 @@ final class Harness implements AutoCloseable {
     store.flush().join();
   }
 
-  /** Loses whatever was not flushed, and replays it. */
+  void save() {
+    store.save().join();
+  }
+
+  /** Loses whatever was not saved, and replays it. */
   void restart() {
     store.close();
     store = storage.open(folder, loads, damage::add);

@@ -62,16 +62,17 @@ class HashCollisionTest {
   }
 
   private MemTable everyNth(int step) {
-    MemTable memory = new MemTable(0, Columns.FIRST_FIELD + 1, table.dictionaries(), List::of);
+    MemTable memory =
+        new MemTable(0, Columns.FIRST_FIELD + 1, table.dictionaries(), List::of, true);
     RowRun run = new RowRun();
-    memory.cover(step, step, step);
     for (int number = 29 / step * step; number >= 0; number -= step) {
       byte[] key = "k%02d".formatted(number).getBytes(UTF_8);
-      run.reset(memory.width(), 1, memory.width());
+      run.reset(memory.width(), 1, memory.width(), key);
+      run.setEntity(0, HASH, 0, key.length);
       run.set(Columns.TIME, 0, step);
       run.set(Columns.ACCEPTED, 0, 1);
       run.set(Columns.FIRST_FIELD, 0, number);
-      memory.add(HASH, key, 0, key.length, memory.arrivals().append(run), 0);
+      memory.append(run);
     }
     return memory;
   }

@@ -274,7 +274,7 @@ class StorageTest {
       long deep = harness.loads.begin(TABLE, LoadState.Kind.LOAD, new TimeRange(0, 10), null);
       write(harness, deep, 5_000, i -> Written.row(i / 10, i % 10, 0L, i));
       store.maintain();
-      assertThat(store.fillingBytes()).isPositive();
+      assertThat(store.otherBytes()).isPositive();
 
       harness.loads.seal(deep, harness.now);
 

@@ -27,12 +27,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random histories of streams, loads, flushes, compactions and restarts, read at random times and
- * held against {@link NaiveTable}. {@code -Dseeds=N} runs more of them.
+ * Random histories of streams, loads, saves, flushes, compactions and restarts, read at random
+ * times and held against {@link NaiveTable}. {@code -Dseeds=N} runs more of them.
  */
 class StoreModelTest {
   private static final int TABLE = 16;
-  private static final int STEPS = 120;
+  private static final int STEPS = 144;
 
   @TempDir Path folder;
 
@@ -108,10 +108,15 @@ class StoreModelTest {
   }
 
   private void change() {
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(24)) {
       case 0, 1 -> beginLoad();
       case 2, 3, 4, 5, 6, 7, 8 -> stepLoad();
       case 9, 10 -> harness.flush();
+      case 12, 13 -> harness.save();
+      case 14 -> {
+        harness.save();
+        harness.restart();
+      }
       case 11 -> {
         switch (random.nextInt(3)) {
           case 0 -> harness.store.compact().join();
@@ -283,6 +288,10 @@ class StoreModelTest {
     assertThat(harness.store.hiddenRows(TABLE)).isEqualTo(hiddenRows);
     ShardStore twin = harness.storage.open(folder.resolve("b"), harness.loads, harness.damage::add);
     harness.replayInto(twin);
+    harness.save();
+    harness.restart();
+    harness.store.scrub();
+    assertThat(twin.digest(harness.now)).isEqualTo(harness.store.digest(harness.now));
     harness.flush();
     harness.store.compact().join();
     harness.store.scrub();

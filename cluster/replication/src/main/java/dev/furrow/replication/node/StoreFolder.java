@@ -221,7 +221,7 @@ final class StoreFolder implements CopyStore {
   public void requestFlush() {
     Generation generation = working;
     if (generation != null && generation.isSound() && generation.flush.isDone()) {
-      generation.flush = generation.store.flush();
+      generation.flush = generation.store.save();
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Snapshots of one copy at exact acceptance times. Each is ordered in advance, and the store's
- * writer starts a flush as it passes that time, without stopping.
+ * writer starts a save as it passes that time, without stopping.
  */
 final class TimedSnapshots {
   /** Orders are placed a few seconds ahead at most, so a copy that takes longer is behind. */
@@ -63,10 +63,10 @@ final class TimedSnapshots {
   private static void fill(Order order, ShardStore store) {
     var _ =
         store
-            .flush()
+            .save()
             .thenAccept(
                 _ -> {
-                  // The next flush could have ended too by now.
+                  // The next save could have ended too by now.
                   Snapshot snapshot = store.snapshot();
                   if (snapshot.progress().time() != order.time()
                       || !order.result().complete(snapshot)) {

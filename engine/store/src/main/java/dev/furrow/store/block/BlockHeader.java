@@ -51,7 +51,6 @@ public class BlockHeader {
   public final void describe(Rows source, int from, int to, long load) {
     loadId = load;
     rows = to - from;
-    flags = 0;
     minTime = source.cell(Columns.TIME, from);
     maxTime = source.cell(Columns.TIME, to - 1);
     long[] cells = source.cells();
@@ -66,11 +65,16 @@ public class BlockHeader {
       present |= cells[at + presence];
     }
     maxAccepted = latest;
-    flags |= (kinds & Columns.RETRACTION) != 0 ? RETRACTIONS : 0;
-    flags |= (present & (1L << Columns.AVAILABLE)) != 0 ? AVAILABILITY : 0;
+    flags = flagsOf(kinds, present);
     for (int row = from + 1; row < to; row++) {
       flags |= source.sameIdentity(row - 1, row) ? REPEATS : 0;
     }
+  }
+
+  /** Takes the unions of the rows' kinds, and of their first words of presence bits. */
+  static int flagsOf(long kinds, long present) {
+    return ((kinds & Columns.RETRACTION) != 0 ? RETRACTIONS : 0)
+        | ((present & (1L << Columns.AVAILABLE)) != 0 ? AVAILABILITY : 0);
   }
 
   public final void copyFrom(BlockHeader other) {

@@ -40,14 +40,14 @@ public final class BlockSet {
   private final @Nullable Consumer<BlockView> onAdded;
   private final List<Slot> slots = new ArrayList<>();
   private final Deque<BlockView> heavy = new ArrayDeque<>();
-  private final List<Rows> unpacked = new ArrayList<>();
+  private final List<PackedRows> borrowed = new ArrayList<>();
   private BlockView[] views = {};
   private Dictionaries dictionaries = Dictionaries.NONE;
   private long from;
   private long to;
   private int size;
   private int slotsUsed;
-  private int unpackedUsed;
+  private int borrowedUsed;
   private long heavyBytes;
 
   /** Room for one body. Running it fetches the back of the body whose front it holds. */
@@ -97,7 +97,7 @@ public final class BlockSet {
     slotsUsed = 0;
     heavy.clear();
     heavyBytes = 0;
-    unpackedUsed = 0;
+    borrowedUsed = 0;
     records.truncate(0);
   }
 
@@ -108,8 +108,8 @@ public final class BlockSet {
     for (int i = 0; i < slots.size(); i++) {
       bytes += slots.get(i).body.bytes().length + slots.get(i).columns.heldBytes();
     }
-    for (int i = 0; i < unpacked.size(); i++) {
-      bytes += unpacked.get(i).heldBytes();
+    for (int i = 0; i < borrowed.size(); i++) {
+      bytes += borrowed.get(i).release();
     }
     return bytes;
   }
@@ -138,11 +138,11 @@ public final class BlockSet {
     }
   }
 
-  public Rows borrowRows() {
-    if (unpackedUsed == unpacked.size()) {
-      unpacked.add(new Rows());
+  public PackedRows borrowRows() {
+    if (borrowedUsed == borrowed.size()) {
+      borrowed.add(new PackedRows());
     }
-    return unpacked.get(unpackedUsed++);
+    return borrowed.get(borrowedUsed++);
   }
 
   Slot nextSlot(BlockView holder) {

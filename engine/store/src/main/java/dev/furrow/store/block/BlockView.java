@@ -23,8 +23,8 @@ public final class BlockView extends BlockHeader implements Block {
   private int ordinal;
   private long serial;
 
-  // The body is in one of three places: unpacked, packed in an array, or packed in the segment.
-  private @Nullable Rows unpacked;
+  // The body is in one of three places: in rows from memory, in an array, or in the segment.
+  private @Nullable PackedRows inRows;
   private byte @Nullable [] array;
   private long offset;
   private int length;
@@ -46,9 +46,9 @@ public final class BlockView extends BlockHeader implements Block {
     this.index = index;
   }
 
-  public void ofRows(Part owner, Rows rows) {
+  public void ofRows(Part owner, PackedRows rows) {
     locate(owner, null, 0, 0);
-    unpacked = rows;
+    inRows = rows;
     loaded = rows;
   }
 
@@ -99,7 +99,7 @@ public final class BlockView extends BlockHeader implements Block {
     isFormat1 = false;
     ordinal = -1;
     serial = 0;
-    unpacked = null;
+    inRows = null;
     loaded = null;
   }
 
@@ -110,7 +110,7 @@ public final class BlockView extends BlockHeader implements Block {
 
   /** Called when the set needs the block's buffer for another. */
   void evict() {
-    loaded = unpacked;
+    loaded = inRows;
   }
 
   public Columns columns() {
@@ -204,11 +204,12 @@ public final class BlockView extends BlockHeader implements Block {
 
   /** The size of its body. */
   long bytes() {
-    return unpacked != null ? unpacked.bytes() : length + backLength;
+    return inRows != null ? inRows.bytes() : length + backLength;
   }
 
-  public @Nullable Rows unpacked() {
-    return unpacked;
+  /** Whether it is packed in columns, and so has something for {@link #copyBody}. */
+  public boolean hasBody() {
+    return inRows == null;
   }
 
   /** Whether the two are known, without a look at their rows, to share no identity. */

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * <p>An id is a number, a text, or the two halves of a {@linkplain Uuids UUID}. A UUID is the same
  * id as its text, which is how format 1 holds it.
  */
-public abstract sealed class Columns permits Rows, PackedColumns {
+public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
   public static final int TIME = 0;
   public static final int ACCEPTED = 1;
   public static final int KIND = 2;
@@ -137,9 +137,13 @@ public abstract sealed class Columns permits Rows, PackedColumns {
   /** An id that is not a number, in UTF-8. */
   public final byte[] spellId(int row) {
     long id = cell(ID, row);
-    return idKind(row) == UUID_ID
-        ? Uuids.spell(id, cell(ID_LOW, row))
-        : Arrays.copyOfRange(textBytes(id), textStart(id), textStart(id) + textLength(id));
+    return idKind(row) == UUID_ID ? Uuids.spell(id, cell(ID_LOW, row)) : spell(id);
+  }
+
+  /** A text in UTF-8. */
+  public final byte[] spell(long reference) {
+    int start = textStart(reference);
+    return Arrays.copyOfRange(textBytes(reference), start, start + textLength(reference));
   }
 
   /** Equal for equal ids, however each is held. It is not well mixed. */

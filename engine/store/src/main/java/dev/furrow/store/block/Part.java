@@ -40,6 +40,11 @@ public interface Part {
 
   Cursor cursor();
 
+  /** Keeps it readable until {@link #release}, for a long read, unless it is already gone. */
+  boolean retain();
+
+  void release();
+
   static int widest(Collection<? extends Part> parts) {
     return parts.stream().mapToInt(Part::width).max().orElse(Columns.FIRST_FIELD);
   }

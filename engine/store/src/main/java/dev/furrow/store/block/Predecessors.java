@@ -23,6 +23,14 @@ public final class Predecessors {
     DIFFERENT
   }
 
+  /**
+   * A look-up may wait for the disk. So that a replay of old events cannot hold up the log, a spill
+   * or an open run makes one for this many rows at most, and leaves the rest to a later merge.
+   */
+  public static final int ROWS_PER_LOOK_UP = 8;
+
+  public static final int FREE_LOOK_UPS = 1024;
+
   /** The most that a look-up which may not wait reads, since the shard's log waits for it. */
   private static final long PROMPT_BYTES = 16 << 20;
 

@@ -16,7 +16,6 @@ public final class Rows extends Columns {
   private long[] cells = new long[128];
   private long[] spareCells = {};
   private int[] sources = new int[16];
-  private int[] scratch = {};
   private int[] order = {};
   private int[] spareOrder = {};
   private int width;
@@ -59,7 +58,7 @@ public final class Rows extends Columns {
     append(block.columns(), 0, block.rows, block.logOrder());
   }
 
-  public void append(PackedColumns block) {
+  public void append(Columns block) {
     append(block, 0, block.size(), 0);
   }
 
@@ -100,6 +99,7 @@ public final class Rows extends Columns {
     int first = claim(to - from, source);
     switch (block) {
       case Rows rows -> copyRows(rows, from, first);
+      case PackedRows packed -> unpack(packed, from, first);
       case PackedColumns packed -> unpack(packed, from, first);
     }
     adoptTexts(block, first);
@@ -115,6 +115,18 @@ public final class Rows extends Columns {
       System.arraycopy(other.cells, at, cells, row * stride, other.width);
       System.arraycopy(
           other.cells, at + other.width, cells, row * stride + width, other.stride - other.width);
+    }
+  }
+
+  private void unpack(PackedRows block, int from, int first) {
+    int presenceWords = strideOf(block.width()) - block.width();
+    for (int row = first, at = first * stride; row < size; row++, at += stride) {
+      block.unpackRow(from + row - first, cells, at);
+      if (block.width() < width) {
+        System.arraycopy(cells, at + block.width(), cells, at + width, presenceWords);
+        Arrays.fill(cells, at + block.width(), at + width, 0);
+        Arrays.fill(cells, at + width + presenceWords, at + stride, 0);
+      }
     }
   }
 
@@ -244,14 +256,6 @@ public final class Rows extends Columns {
 
   public void setCell(int column, int row, long value) {
     cells[row * stride + column] = value;
-  }
-
-  /** Room for the caller to list some rows before it appends them. */
-  public int[] scratch(int length) {
-    if (scratch.length < length) {
-      scratch = new int[2 * length];
-    }
-    return scratch;
   }
 
   /** What its rows take. */

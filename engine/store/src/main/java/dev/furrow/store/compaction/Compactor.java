@@ -118,7 +118,7 @@ public final class Compactor {
         : CompletableFuture.allOf(awaited).thenComposeAsync(_ -> mergeAcceptedBy(time));
   }
 
-  /** A load in one run and in short tails is read quickly, and not worth an early flush. */
+  /** A load in one run and in short lists is read quickly, and not worth an early flush. */
   private static boolean awaitsFlush(Table table, LoadIndex index) {
     Map<Long, Integer> runsOfSealed = new HashMap<>();
     for (Part part : table.parts()) {
@@ -126,7 +126,7 @@ public final class Compactor {
       if (part instanceof Run) {
         runsOfSealed.computeIfPresent(part.loadIds()[0], (_, count) -> count + 1);
       } else if (load != null && load.sealedAt() != Times.NEVER) {
-        if (part instanceof MemTable memory && memory.hasLongTails()) {
+        if (part instanceof MemTable memory && memory.hasLongLists()) {
           return true;
         }
         runsOfSealed.put(load.id(), 0);

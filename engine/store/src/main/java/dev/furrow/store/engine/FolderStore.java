@@ -79,6 +79,13 @@ public final class FolderStore implements ShardStore {
             storage.fileBytes());
     Flusher flusher = new Flusher(segments, jobs, health, loads, storage.flushThreads());
     applier = new LogApplier(segments.state(), tables, loads, flusher, storage.budget(), health);
+    try {
+      segments.readSpills(applier::restore);
+    } catch (IOException | RuntimeException e) {
+      applier.close();
+      segments.close();
+      throw e;
+    }
     recentWatermarks = new LaneWatermarks(applier, false);
     keptWatermarks = new LaneWatermarks(applier, true);
     compactor = new Compactor(segments, tables, jobs, health, loads, storage::threadsFor);
@@ -130,7 +137,12 @@ public final class FolderStore implements ShardStore {
 
   @Override
   public CompletableFuture<Progress> flush() {
-    return applier.requestFlush();
+    return applier.request(true);
+  }
+
+  @Override
+  public CompletableFuture<Progress> save() {
+    return applier.request(false);
   }
 
   @Override
@@ -140,12 +152,20 @@ public final class FolderStore implements ShardStore {
 
   public void maintain() {
     if (health.isUsable() && compactor.startDue()) {
-      var _ = flush();
+      var _ = save();
     }
   }
 
-  public long fillingBytes() {
-    return health.isUsable() ? applier.fillingBytes() : 0;
+  long tailBytes() {
+    return health.isUsable() ? applier.tails().fillingBytes() : 0;
+  }
+
+  public long otherBytes() {
+    return health.isUsable() ? applier.others().fillingBytes() : 0;
+  }
+
+  void relieve() {
+    applier.relieve();
   }
 
   @Override
@@ -290,7 +310,7 @@ public final class FolderStore implements ShardStore {
 
   @Override
   public SummaryWriter summarise(int tableId, SummaryWriter.Order order) {
-    if (order.asOf() > flushed().time()) {
+    if (order.asOf() > segments.flushedTime()) {
       throw new IllegalArgumentException("Only what is flushed can be summarised");
     }
     if (order.foreseenLoad() != 0
@@ -342,7 +362,8 @@ public final class FolderStore implements ShardStore {
     List<SegmentFile> all = tables.segments();
     long rows = all.stream().mapToLong(SegmentFile::rows).sum();
     long bytes = all.stream().mapToLong(SegmentFile::bytes).sum();
-    return new StoreStats(applier.memoryBytes(), all.size(), bytes, rows);
+    return new StoreStats(
+        applier.tails().bytes() + applier.others().bytes(), all.size(), bytes, rows);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.furrow.store.table.LoadCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +54,8 @@ public final class Storage implements AutoCloseable {
   private final ScheduledExecutorService timer;
 
   /**
-   * @param memoryBytes heap for rows that are not flushed yet
+   * @param memoryBytes for rows that are in no run yet, which may all be on the heap. Tails get as
+   *     much again outside it, or what {@code -Dfurrow.tailBytes} says.
    * @param threads for flushes, and as many again for compaction, which yields to other work
    */
   public Storage(long memoryBytes, int threads, SegmentHook hook) {
@@ -63,7 +67,7 @@ public final class Storage implements AutoCloseable {
    */
   public Storage(long memoryBytes, int threads, SegmentHook hook, long fileBytes) {
     this.fileBytes = fileBytes;
-    this.budget = new MemoryBudget(memoryBytes);
+    this.budget = new MemoryBudget(memoryBytes, Long.getLong("furrow.tailBytes", memoryBytes));
     this.hook = hook;
     flushThreads = Executors.newFixedThreadPool(threads, daemons("flush"));
     mergeThreads = Executors.newFixedThreadPool(threads, Niceness.yieldingThreads("store-merge"));
@@ -83,9 +87,12 @@ public final class Storage implements AutoCloseable {
    * @throws CorruptStoreException if it is damaged; the listener hears only of later damage
    */
   public ShardStore open(Path folder, Loads loads, StoreListener listener) {
+    // The stores before it may have brought back more than this node has room for.
+    budget.awaitRoomBriefly();
     try {
       FolderStore store = new FolderStore(this, folder, loads, listener);
       stores.add(store);
+      flushIfFull();
       return store;
     } catch (IOException e) {
       throw new UncheckedIOException("Could not open the store in " + folder, e);
@@ -100,6 +107,12 @@ public final class Storage implements AutoCloseable {
   /** What the rows that are not flushed yet take. */
   public long memoryTableBytes() {
     return budget.rowBytes();
+  }
+
+  /** The disk that they may yet need. A flushed tail gives back about as much in spills. */
+  public long unwrittenBytes() {
+    return budget.others.bytes()
+        + stores.stream().mapToLong(FolderStore::tailBytes).max().orElse(0);
   }
 
   public Upkeep upkeep() {
@@ -123,18 +136,18 @@ public final class Storage implements AutoCloseable {
 
   /** Flushing the largest store frees the most, and makes the fewest segments. */
   void flushIfFull() {
-    if (!budget.wantsFlush()) {
-      return;
+    if (budget.tails.wantsFlush()
+        && largestBy(FolderStore::tailBytes) instanceof FolderStore store) {
+      var _ = store.flush();
     }
-    FolderStore largest = null;
-    for (FolderStore store : stores) {
-      if (largest == null || store.fillingBytes() > largest.fillingBytes()) {
-        largest = store;
-      }
+    if (budget.others.wantsFlush()
+        && largestBy(FolderStore::otherBytes) instanceof FolderStore store) {
+      store.relieve();
     }
-    if (largest != null) {
-      var _ = largest.flush();
-    }
+  }
+
+  private @Nullable FolderStore largestBy(ToLongFunction<FolderStore> bytes) {
+    return stores.stream().max(Comparator.comparingLong(bytes)).orElse(null);
   }
 
   private void maintain() {

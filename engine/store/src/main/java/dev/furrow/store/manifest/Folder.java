@@ -56,7 +56,11 @@ public final class Folder {
     Files.createDirectories(path);
     if (list(path).stream()
         .map(Folder::name)
-        .noneMatch(name -> name.equals(MANIFEST) || name.endsWith(SEGMENT))) {
+        .noneMatch(
+            name ->
+                name.equals(MANIFEST)
+                    || name.endsWith(SEGMENT)
+                    || name.endsWith(SpillFile.SUFFIX))) {
       writeManifest(Manifest.EMPTY);
       syncFolder(path.resolve(".."));
     }
@@ -94,7 +98,7 @@ public final class Folder {
     return require(entry.location(), entry.bytes());
   }
 
-  private Path require(String name, long bytes) throws IOException {
+  Path require(String name, long bytes) throws IOException {
     Path file = path.resolve(name);
     if (!Files.exists(file) || Files.size(file) != bytes) {
       throw health.damaged(file, "it is missing or has the wrong size");
@@ -102,16 +106,20 @@ public final class Folder {
     return file;
   }
 
-  /** Deletes what a crash left behind: unlisted segments, their sidecars, and snapshots. */
+  /** Deletes what a crash left behind: unlisted files, their sidecars, and snapshots. */
   void sweep(Manifest manifest) throws IOException {
     sweepDictionaries(manifest);
+    Set<String> spills =
+        manifest.spills().stream().map(SpillFile::fileName).collect(Collectors.toSet());
     Set<String> live =
         manifest.segments().stream().map(SegmentInfo::location).collect(Collectors.toSet());
     for (Path file : list(path)) {
       String owner = owningSegment(file);
       if (name(file).startsWith(SNAPSHOT)) {
         deleteSnapshot(file);
-      } else if (!owner.isEmpty() && !live.contains(owner)) {
+      } else if (name(file).endsWith(SpillFile.SUFFIX)
+          ? !spills.contains(name(file))
+          : !owner.isEmpty() && !live.contains(owner)) {
         Files.delete(file);
       }
     }
@@ -158,6 +166,10 @@ public final class Folder {
       for (DictionaryFiles.Entry entry : manifest.dictionaries()) {
         Path file = require(entry.fileName(), entry.bytes());
         files.add(Files.createLink(folder.resolve(entry.fileName()), file));
+      }
+      for (SpillFile spill : manifest.spills()) {
+        Path file = require(spill.fileName(), spill.bytes());
+        files.add(Files.createLink(folder.resolve(spill.fileName()), file));
       }
       files.add(Files.write(folder.resolve(MANIFEST), manifest.encode()));
       return new LinkedSnapshot(manifest.state().progress(), List.copyOf(files), folder);

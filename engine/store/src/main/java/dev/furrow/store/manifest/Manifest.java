@@ -14,22 +14,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that a store is, besides the files that it describes. On disk, version 2 is a
  * checksum, a version byte, the state as JSON, the closing time, a count of {@link SegmentInfo}s,
- * and a count of {@link DictionaryFiles}.
+ * and a count of {@link DictionaryFiles}. Version 3 adds the time of the last flush, and a count of
+ * {@link SpillFile}s.
  *
  * @param closedAt the streamed runs accepted by this time are closed
  * @param segments those of a run together, in hash order
+ * @param flushedAt every row accepted by this time is in a run
+ * @param spills the tails' rows since then, in order
  */
 public record Manifest(
     State state,
     long closedAt,
     List<SegmentInfo> segments,
-    List<DictionaryFiles.Entry> dictionaries) {
+    List<DictionaryFiles.Entry> dictionaries,
+    long flushedAt,
+    List<SpillFile> spills) {
   static final Manifest EMPTY =
       new Manifest(
           new State(Progress.START, List.of(), Map.of(), Map.of()), 0, List.of(), List.of());
-  private static final int VERSION = 2;
+  private static final int WITHOUT_SPILLS = 2;
+  private static final int VERSION = 3;
 
-  /** What a flush saves along with its rows. */
+  /** That of a store whose rows are all in runs. */
+  Manifest(
+      State state,
+      long closedAt,
+      List<SegmentInfo> segments,
+      List<DictionaryFiles.Entry> dictionaries) {
+    this(state, closedAt, segments, dictionaries, state.progress().time(), List.of());
+  }
+
+  /**
+   * What a save or a flush changes besides the runs.
+   *
+   * @param endsTails whether the rows of all spills are in runs now
+   */
+  public record Save(State state, boolean endsTails, @Nullable SpillFile spill) {}
+
+  /** What a save or a flush keeps along with its rows. */
   public record State(
       Progress progress,
       List<StreamState> streams,
@@ -40,12 +62,27 @@ public record Manifest(
     }
   }
 
+  Manifest with(Save save) {
+    List<SpillFile> kept = new ArrayList<>(save.endsTails() ? List.of() : spills);
+    if (save.spill() instanceof SpillFile spill) {
+      kept.add(spill);
+    }
+    long inRunsBy = kept.isEmpty() ? save.state().progress().time() : flushedAt;
+    return new Manifest(save.state(), closedAt, segments, dictionaries, inRunsBy, kept);
+  }
+
+  Manifest with(long newClosedAt, List<SegmentInfo> files, List<DictionaryFiles.Entry> texts) {
+    return new Manifest(state, newClosedAt, files, texts, flushedAt, spills);
+  }
+
   byte[] encode() {
     Bytes.Writer out = new Bytes.Writer().int8(VERSION).sized(Json.bytes(state));
     out.int64(closedAt).varint(segments.size());
     segments.forEach(segment -> segment.write(out));
     out.varint(dictionaries.size());
     dictionaries.forEach(file -> out.int64(file.uid()).varint(file.bytes()).int32(file.checksum()));
+    out.int64(flushedAt).varint(spills.size());
+    spills.forEach(spill -> out.int64(spill.uid()).varint(spill.bytes()));
     byte[] body = out.toArray();
     int checksum = Buffer.checksum(body, 0, body.length);
     return new Bytes.Writer().int32(checksum).raw(body, 0, body.length).toArray();
@@ -65,7 +102,8 @@ public record Manifest(
     if (bytes[Integer.BYTES] == ManifestV1.VERSION) {
       return ManifestV1.read(in).describe(folder);
     }
-    State state = Json.read(in.expectVersion(VERSION, "a store's manifest").sized(), State.class);
+    int version = bytes[Integer.BYTES] == WITHOUT_SPILLS ? WITHOUT_SPILLS : VERSION;
+    State state = Json.read(in.expectVersion(version, "a store's manifest").sized(), State.class);
     long closedAt = in.int64();
     List<SegmentInfo> segments = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
@@ -75,6 +113,14 @@ public record Manifest(
     for (int left = in.count(); left > 0; left--) {
       dictionaries.add(new DictionaryFiles.Entry(in.int64(), in.varint(), in.int32()));
     }
-    return new Manifest(state, closedAt, segments, dictionaries);
+    if (version == WITHOUT_SPILLS) {
+      return new Manifest(state, closedAt, segments, dictionaries);
+    }
+    long flushedAt = in.int64();
+    List<SpillFile> spills = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      spills.add(new SpillFile(in.int64(), in.varint()));
+    }
+    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills);
   }
 }

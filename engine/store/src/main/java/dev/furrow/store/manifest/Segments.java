@@ -11,6 +11,8 @@ import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.memory.MemTable;
+import dev.furrow.store.memory.SpilledBatch;
 import dev.furrow.store.segment.PartMerger;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.segment.RunWriter;
@@ -25,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -48,6 +51,7 @@ public final class Segments {
   private final Upkeep upkeep;
   private final long fileBytes;
   private final DictionaryFiles dictionaries;
+  private final Spills spills;
   private final List<SegmentFile> undecided = new ArrayList<>();
   private volatile Manifest manifest;
 
@@ -67,6 +71,7 @@ public final class Segments {
     this.upkeep = upkeep;
     this.fileBytes = fileBytes;
     this.dictionaries = new DictionaryFiles(folder.path(), tables, health);
+    this.spills = new Spills(folder, health, upkeep);
     this.manifest = folder.openManifest();
     try {
       dictionaries.restore(manifest.dictionaries());
@@ -113,9 +118,28 @@ public final class Segments {
     return manifest.state();
   }
 
-  /** It covers every run that readers have seen, even one of a commit under way. */
+  public Spills spills() {
+    return spills;
+  }
+
+  /** Gives a visitor the tails' saved rows in order, each batch with its table's id. */
+  public void readSpills(ObjIntConsumer<SpilledBatch> visitor) throws IOException {
+    for (SpillFile spill : manifest.spills()) {
+      try (ByteSource file = openIfListed(spill)) {
+        if (file != null) {
+          spill.read(file, health, visitor);
+        }
+      }
+    }
+  }
+
+  private synchronized @Nullable ByteSource openIfListed(SpillFile spill) throws IOException {
+    return manifest.spills().contains(spill) ? spills.open(spill) : null;
+  }
+
+  /** Every row accepted by this time is in a run. It waits for a commit under way. */
   public synchronized long flushedTime() {
-    return manifest.state().progress().time();
+    return manifest.flushedAt();
   }
 
   public long closedAt() {
@@ -182,10 +206,11 @@ public final class Segments {
    * Makes swaps durable and then visible. After a failure the manifest on disk may be either one,
    * so nothing is deleted.
    *
-   * @param state what a flush saves, or null to keep the state
+   * @param save null for a merge
    */
-  public void commit(List<Swap> swaps, Manifest.@Nullable State state) throws IOException {
+  public void commit(List<Swap> swaps, Manifest.@Nullable Save save) throws IOException {
     List<SegmentFile> retired = new ArrayList<>();
+    List<SpillFile> ended;
     synchronized (this) {
       health.check();
       Set<Long> removed = new HashSet<>();
@@ -200,29 +225,35 @@ public final class Segments {
         swap.added().forEach(run -> run.files().forEach(file -> entries.add(file.info())));
       }
       entries.removeIf(entry -> removed.contains(entry.run()));
-      Manifest next =
-          new Manifest(
-              state == null ? manifest.state() : state,
-              manifest.closedAt(),
-              entries,
-              dictionaries.save());
+      Manifest saved = save == null ? manifest : manifest.with(save);
+      Manifest next = saved.with(manifest.closedAt(), entries, dictionaries.save());
+      ended = save != null && save.endsTails() ? manifest.spills() : List.of();
       folder.writeManifest(next);
       if (!next.dictionaries().equals(manifest.dictionaries())) {
         folder.sweepDictionaries(next);
       }
       swaps.forEach(swap -> swap.table().replace(swap.removed(), swap.added()));
+      swaps.forEach(swap -> retireMemory(swap.removed()));
       manifest = next;
       retired.addAll(undecided);
       undecided.clear();
     }
     discard(retired);
+    ended.forEach(spills::delete);
+  }
+
+  private static void retireMemory(List<? extends Part> parts) {
+    for (Part part : parts) {
+      if (part instanceof MemTable memory) {
+        memory.retire();
+      }
+    }
   }
 
   /** Records that the streamed runs accepted by a time are closed. */
   public synchronized void closeAt(long time) throws IOException {
     if (time > manifest.closedAt()) {
-      Manifest next =
-          new Manifest(manifest.state(), time, manifest.segments(), manifest.dictionaries());
+      Manifest next = manifest.with(time, manifest.segments(), manifest.dictionaries());
       folder.writeManifest(next);
       manifest = next;
     }
@@ -252,6 +283,7 @@ public final class Segments {
         var _ = dictionaries.read(entry);
       }
     }
+    readSpills((_, _) -> {});
     for (SegmentFile segment : tables.segments()) {
       scrub(tables.get(segment.tableId()), segment);
     }
@@ -306,5 +338,6 @@ public final class Segments {
   public synchronized void close() {
     tables.segments().forEach(SegmentFile::release);
     undecided.forEach(SegmentFile::release);
+    tables.all().forEach(table -> retireMemory(List.of(table.parts())));
   }
 }

@@ -5,71 +5,97 @@ import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /** Visits the entities that a memory table had when the cursor was made. */
 final class MemTableCursor implements Part.Cursor {
   private final MemTable table;
+  private final Entities entities;
+  private final Chunks chunks;
+
+  /** Each is the high half of a hash, and an entity. */
   private final long[] entries;
-  private final int count;
+
   private final Buffer key = new Buffer();
-  private final int[] upcoming = new int[64];
-  private final int[] upcomingRows = new int[upcoming.length * ExtentShape.MAX_TAIL_ROWS];
+  private final long[] upcoming = new long[32];
   private int index = -1;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long prefetched;
 
-  /** Takes over the table's slots: each is the high half of a hash, and an address. */
-  MemTableCursor(MemTable table, long[] entries, int count) {
+  MemTableCursor(MemTable table, Entities entities, Chunks chunks) {
     this.table = table;
-    this.entries = entries;
-    this.count = count;
-    for (int i = 0; i < count; i++) {
-      entries[i] ^= Long.MIN_VALUE; // so that a signed sort gives the unsigned order
-    }
-    Arrays.sort(entries, 0, count);
+    this.entities = entities;
+    this.chunks = chunks;
+    entries = entities.entries();
+    flipSigns(); // so that a signed sort gives the unsigned order
+    LongArrays.radixSort(entries);
+    flipSigns();
     orderTies();
+  }
+
+  private void flipSigns() {
+    for (int i = 0; i < entries.length; i++) {
+      entries[i] ^= Long.MIN_VALUE;
+    }
   }
 
   private void orderTies() {
     Buffer other = new Buffer();
-    for (int from = 0, to = 1; to <= count; to++) {
-      if (to == count || (entries[to] ^ entries[from]) >>> 32 != 0) {
+    for (int from = 0, to = 1; to <= entries.length; to++) {
+      if (to == entries.length || (entries[to] ^ entries[from]) >>> 32 != 0) {
         if (to - from > 1) {
-          LongArrays.quickSort(entries, from, to, (a, b) -> compare((int) a, (int) b, other));
+          LongArrays.quickSort(entries, from, to, (a, b) -> compare(a, b, other));
         }
         from = to;
       }
     }
   }
 
-  private int compare(int extent, int otherExtent, Buffer otherKey) {
-    table.readKey(extent, key);
-    table.readKey(otherExtent, otherKey);
-    int byHash = Long.compareUnsigned(table.hashOf(extent), table.hashOf(otherExtent));
+  private int compare(long entry, long otherEntry, Buffer otherKey) {
+    readKey(entry, key);
+    readKey(otherEntry, otherKey);
+    int byHash = Long.compareUnsigned(entities.hashOf(entry), entities.hashOf(otherEntry));
     return byHash != 0 ? byHash : EntityWalk.compareKeys(key, otherKey);
+  }
+
+  private void readKey(long entry, Buffer target) {
+    target.truncate(0);
+    entities.appendKey((int) entry, target);
   }
 
   @Override
   public boolean next() {
-    if (++index >= count) {
+    if (++index >= entries.length) {
       return false;
     }
     if (index % upcoming.length == 0) {
-      int ahead = Math.min(upcoming.length, count - index);
-      for (int i = 0; i < ahead; i++) {
-        upcoming[i] = (int) entries[index + i];
-      }
-      prefetched = table.prefetchTails(upcoming, ahead, upcomingRows);
+      prefetch(Math.min(upcoming.length, entries.length - index));
     }
-    table.readKey((int) entries[index], key);
+    readKey(entries[index], key);
     return true;
+  }
+
+  /** Walks the next entities' chunks abreast, so that the processor waits for many at once. */
+  private void prefetch(int count) {
+    for (int i = 0; i < count; i++) {
+      upcoming[i] = entities.head((int) entries[index + i]);
+    }
+    long touched = 0;
+    for (int left = count; left > 0; ) {
+      int linked = 0;
+      for (int i = 0; i < left; i++) {
+        touched += chunks.touch(upcoming[i]);
+        upcoming[linked] = chunks.before(upcoming[i]);
+        linked += Math.min(1, Head.rows(upcoming[linked]));
+      }
+      left = linked;
+    }
+    prefetched = touched;
   }
 
   @Override
   public long hash() {
-    return table.hashOf((int) entries[index]);
+    return entities.hashOf(entries[index]);
   }
 
   @Override
@@ -79,6 +105,6 @@ final class MemTableCursor implements Part.Cursor {
 
   @Override
   public void addBlocks(BlockSet blocks) {
-    table.addBlocks((int) entries[index], blocks, true);
+    table.addBlocks((int) entries[index], blocks);
   }
 }

@@ -7,31 +7,30 @@ import dev.furrow.store.bytes.Health;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts a node's unflushed rows: those being added to, and those frozen and being written. Its
- * dictionaries may take half as much again.
+ * Counts the memory that a node's stores have for rows that are in no run, and for dictionaries.
  */
 public final class MemoryBudget {
   private static final long RECHECK_MILLIS = 100;
+  private static final long PATIENCE_MILLIS = 60_000;
 
-  private final long limit;
+  /** The rows of tails, which only a flush frees. */
+  public final Allowance tails;
+
+  /** All other memory tables, and what tails keep on the heap. */
+  public final Allowance others;
+
   private final long dictionaryLimit;
-  private final AtomicLong filling = new AtomicLong();
-  private final AtomicLong frozen = new AtomicLong();
   private final AtomicLong dictionaries = new AtomicLong();
 
-  public MemoryBudget(long limit) {
-    // Unset by default. It gains no speed: set it only to give a benchmark's few entities their
-    // share of a real node's memory. See journal/stricter-benchmark.md.
-    this.limit = Long.getLong("furrow.memoryTableBytes", limit);
-    dictionaryLimit = limit / 2;
+  /** Dictionaries may take half as much again as the others. */
+  public MemoryBudget(long otherBytes, long tailBytes) {
+    tails = new Allowance(tailBytes, tailBytes + tailBytes / 8);
+    others = new Allowance(otherBytes / 4 * 3, otherBytes);
+    dictionaryLimit = otherBytes / 2;
   }
 
   public long rowBytes() {
-    return filling.get() + frozen.get();
-  }
-
-  public void filled(long bytes) {
-    filling.addAndGet(bytes);
+    return tails.bytes() + others.bytes();
   }
 
   public void dictionariesGrew(long bytes) {
@@ -51,30 +50,25 @@ public final class MemoryBudget {
     return dictionaries.get() < dictionaryLimit ? StringDictionary.FEW_VALUES : 0;
   }
 
-  public void froze(long bytes) {
-    frozen.addAndGet(bytes);
-    filling.addAndGet(-bytes);
-  }
-
-  public synchronized void flushed(long bytes) {
-    frozen.addAndGet(-bytes);
+  /** Call it after freeing frozen memory. */
+  public synchronized void wakeWriters() {
     notifyAll();
   }
 
-  /** A quarter of the budget is slack, for what arrives while flushes run. */
-  public boolean wantsFlush() {
-    return filling.get() > limit / 4 * 3;
-  }
-
-  /** False while nothing is being flushed, since waiting would then free nothing. */
   public boolean isExceeded() {
-    long flushing = frozen.get();
-    return flushing > 0 && flushing + filling.get() > limit;
+    return tails.isExceeded() || others.isExceeded();
   }
 
   public void awaitRoom(Health health) {
     while (isExceeded()) {
       health.check();
+      awaitFlush();
+    }
+  }
+
+  /** Gives up after about a minute, since the disk may be full. */
+  public void awaitRoomBriefly() {
+    for (long waited = 0; waited < PATIENCE_MILLIS && isExceeded(); waited += RECHECK_MILLIS) {
       awaitFlush();
     }
   }

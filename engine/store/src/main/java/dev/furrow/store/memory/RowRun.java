@@ -11,9 +11,22 @@ import java.util.Arrays;
 public final class RowRun {
   public static final int MAX_ROWS = 128;
   private static final int MAX_CELLS = 4096;
+  private static final byte[] NO_KEYS = {};
 
-  /** How much text each row keeps outside the dictionaries. */
-  public final long[] textBytes = new long[MAX_ROWS];
+  /** How much text each row keeps outside the dictionaries, and one more for each such text. */
+  final long[] textBytes = new long[MAX_ROWS];
+
+  /** See {@link Tail}. */
+  final byte[] marks = new byte[MAX_ROWS];
+
+  final long[] hashes = new long[MAX_ROWS];
+  final int[] keyOffsets = new int[MAX_ROWS];
+  final int[] keyLengths = new int[MAX_ROWS];
+  final long[] scratch = new long[MAX_ROWS];
+  byte[] keys = NO_KEYS;
+
+  /** Whether the rows come from a spill. */
+  boolean isSaved;
 
   private long[] cells = {};
   private int width;
@@ -25,8 +38,12 @@ public final class RowRun {
 
   /**
    * Starts over with rows of zeros. Their first so many columns are present, bar the availability.
+   *
+   * @param keyBytes where their entities' keys are
    */
-  public void reset(int newWidth, int rows, int present) {
+  public void reset(int newWidth, int rows, int present, byte[] keyBytes) {
+    keys = keyBytes;
+    isSaved = false;
     width = newWidth;
     size = rows;
     if (cells.length < start(stride())) {
@@ -34,6 +51,7 @@ public final class RowRun {
     }
     Arrays.fill(cells, 0, start(width), 0);
     Arrays.fill(textBytes, 0, rows, 0);
+    Arrays.fill(marks, 0, rows, (byte) 0);
     for (int word = 0; word < stride() - width; word++) {
       long bits = Columns.rowBits(present, word) & ~(word == 0 ? 1L << Columns.AVAILABLE : 0);
       Arrays.fill(cells, start(width + word), start(width + word + 1), bits);
@@ -44,6 +62,17 @@ public final class RowRun {
     cells[start(column) + row] = value;
   }
 
+  public void setEntity(int row, long hash, int keyOffset, int keyLength) {
+    hashes[row] = hash;
+    keyOffsets[row] = keyOffset;
+    keyLengths[row] = keyLength;
+  }
+
+  public void setText(int column, int row, long reference, int length) {
+    set(column, row, reference);
+    textBytes[row] += length + 1L;
+  }
+
   public void setPresent(int column, int row, long value) {
     set(column, row, value);
     cells[start(width + (column >>> 6)) + row] |= 1L << column;
@@ -52,6 +81,39 @@ public final class RowRun {
   public void clear(int column, int row) {
     set(column, row, 0);
     cells[start(width + (column >>> 6)) + row] &= ~(1L << column);
+  }
+
+  /** Lets go of the write that the rows came from. */
+  void release() {
+    keys = NO_KEYS;
+  }
+
+  long cell(int column, int row) {
+    return cells[start(column) + row];
+  }
+
+  long least(int column) {
+    long least = Long.MAX_VALUE;
+    for (int cell = start(column); cell < start(column + 1); cell++) {
+      least = Math.min(least, cells[cell]);
+    }
+    return least;
+  }
+
+  long greatest(int column) {
+    long greatest = Long.MIN_VALUE;
+    for (int cell = start(column); cell < start(column + 1); cell++) {
+      greatest = Math.max(greatest, cells[cell]);
+    }
+    return greatest;
+  }
+
+  boolean hasIds() {
+    long any = 0;
+    for (int row = 0; row < size; row++) {
+      any |= cell(Columns.ID, row) | (cell(Columns.KIND, row) & ~Columns.RETRACTION);
+    }
+    return any != 0;
   }
 
   public long[] cells() {

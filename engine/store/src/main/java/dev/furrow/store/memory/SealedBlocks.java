@@ -1,7 +1,9 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.Dictionaries;
+import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
 import java.util.Arrays;
@@ -9,9 +11,15 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Packs the full tails of a memory table, and numbers the chains that result. 0 is the empty. */
+/**
+ * Packs the full lists of rows of a memory table, and numbers the chains that result. 0 is the
+ * empty.
+ */
 final class SealedBlocks {
   private static final int CHAIN_BYTES = 160;
+
+  /** For the caller to fill before it {@linkplain #add adds} them. */
+  final PackedRows newest = new PackedRows();
 
   private final MemTable owner;
   private final @Nullable Supplier<List<Part>> streamed;
@@ -23,7 +31,7 @@ final class SealedBlocks {
   private int longestChain;
 
   /**
-   * @param streamed null if nothing reads the rows as they arrive, so each tail is packed just once
+   * @param streamed null if nothing reads the rows as they arrive, so each list is packed just once
    */
   SealedBlocks(MemTable owner, long loadId, int width, @Nullable Supplier<List<Part>> streamed) {
     this.owner = owner;
@@ -31,22 +39,15 @@ final class SealedBlocks {
     this.sealer = new Sealer(loadId, width);
   }
 
-  /** The rows that a chain's next block starts with. The caller adds a tail, and sorts them. */
-  Rows begin(int number, int width, Dictionaries dictionaries) {
+  /** Adds the {@link #newest} rows to a chain, and returns the new chain's number. */
+  int add(int number, EntityKey entity, int width, Dictionaries dictionaries) {
+    Chain chain = get(number);
     rows.reset(width, dictionaries);
     if (streamed != null) {
-      var _ = sealer.reopen(get(number).unsettled(), rows);
+      var _ = sealer.reopen(chain.unsettled(), rows);
     }
-    return rows;
-  }
-
-  /**
-   * Packs the rows that were {@linkplain #begin begun}, and returns the new chain's number.
-   *
-   * @param extent any of the entity's
-   */
-  int add(int number, int extent) {
-    Chain chain = get(number);
+    rows.append(newest);
+    rows.sort();
     if (streamed == null || rows.size() < sealer.finishedRows) {
       SealedBlock previous = streamed == null ? chain.unsettled() : null;
       SealedBlock block = sealer.seal(rows, BlockHeader.CONTINUES, previous, false);
@@ -57,7 +58,7 @@ final class SealedBlocks {
     if (settler == null) {
       settler = new ChainSettler(owner, sealer, streamed);
     }
-    return number(settler.settle(owner.entityOf(extent), chain, rows));
+    return number(settler.settle(entity, chain, rows));
   }
 
   private int number(Chain chain) {
@@ -77,7 +78,7 @@ final class SealedBlocks {
   }
 
   long bytes() {
-    long scratch = rows.heldBytes() + (settler == null ? 0 : settler.heldBytes());
+    long scratch = rows.heldBytes() + newest.bytes() + (settler == null ? 0 : settler.heldBytes());
     return scratch + sealer.bytes() + (long) CHAIN_BYTES * count;
   }
 }

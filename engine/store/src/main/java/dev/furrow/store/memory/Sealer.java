@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a memory table's blocks. A read pays for each, so a short one is packed again with the next
- * rows. The block that they replace stays, for readers of the older tail.
+ * rows. The block that they replace stays, for readers of the older chain.
  */
 final class Sealer {
-  /** Unpacked, a tail or a finished block takes about this at most, so wide ones have few rows. */
+  /**
+   * Unpacked, a full list or a finished block takes about this at most, so wide ones have few rows.
+   */
   static final int CELL_BYTES = 256 << 10;
 
   private static final int FINISHED_ROWS = 256;

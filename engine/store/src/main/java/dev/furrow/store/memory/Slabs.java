@@ -1,100 +1,80 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.store.bytes.Buffer;
+import static dev.furrow.store.memory.NativeMemory.SLAB_BYTES;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Append-only space in a few large arrays of longs, which the collector never has to trace. One
- * thread allocates; others may read whatever it has published an address to. No address is 0.
+ * Append-only space outside the heap. One thread allocates; others may read whatever it has
+ * published an address to, while they {@linkplain #retain hold} it. An address is a positive int:
+ * the number of a slab, above that of a word in it.
  */
 final class Slabs {
-  private static final int OFFSET_BITS = 18;
-  private static final int MAX_WORDS = 1 << OFFSET_BITS;
+  private static final int WORD_BITS = Integer.numberOfTrailingZeros(SLAB_BYTES / Long.BYTES);
+  private static final int MAX_SLABS = 1 << (Integer.SIZE - 1 - WORD_BITS);
 
-  /** Leaves room for an array's header, so that a slab fills the collector's regions exactly. */
-  private static final int HEADER_WORDS = 8;
+  /** Slabs start small, because most memory tables stay small. */
+  private static final int FIRST_BYTES = 512;
 
-  /** There, one large slab for each shard would be several times the stores' budget. */
-  private static final boolean SMALL_HEAP = Runtime.getRuntime().maxMemory() <= 256 << 20;
+  private final AtomicInteger holders = new AtomicInteger(1);
+  private final IntArrayList sizes = IntArrayList.of(0);
+  private volatile long[] locations = new long[2];
+  private int nextAddress;
+  private int freeWords;
+  private long bytes;
 
-  private volatile long[][] slabs = {new long[64]};
-  private int count = 1;
-  private int used = 1;
-  private long words = 64;
-
-  static int offset(int address) {
-    return address & (MAX_WORDS - 1);
-  }
-
-  static int index(int address) {
-    return address >>> OFFSET_BITS;
-  }
-
-  long[] slab(int address) {
-    return slabs[index(address)];
-  }
-
-  long[][] all() {
-    return slabs;
-  }
-
-  /** A word near an address, or the slab's last if that lies past its end. */
-  static long peek(long[][] all, int address, int index) {
-    long[] slab = all[index(address)];
-    return slab[Math.min(offset(address) + index, slab.length - 1)];
+  long locate(int address) {
+    return locations[address >>> WORD_BITS]
+        + (long) Long.BYTES * (address & ((1 << WORD_BITS) - 1));
   }
 
   int allocate(int length) {
-    if (used + length > Math.min(MAX_WORDS, slabs[count - 1].length)) {
-      long[] slab = new long[Math.max(length, nextSlabWords())];
-      long[][] all = count == slabs.length ? Arrays.copyOf(slabs, 2 * count) : slabs;
-      all[count++] = slab;
-      slabs = all;
-      words += slab.length;
-      used = 0;
+    int words = Math.ceilDiv(length, Long.BYTES);
+    if (words > freeWords) {
+      if (length > SLAB_BYTES / 4) {
+        return addSlab(words * Long.BYTES);
+      }
+      int size = Math.clamp(bytes + (long) words * Long.BYTES, FIRST_BYTES, SLAB_BYTES);
+      nextAddress = addSlab(size);
+      freeWords = size / Long.BYTES;
     }
-    used += length;
-    return Math.multiplyExact(count - 1, MAX_WORDS) + used - length;
+    freeWords -= words;
+    nextAddress += words;
+    return nextAddress - words;
   }
 
-  /**
-   * Slabs start small, because most memory tables stay small. From 256 KiB they leap to 1 MiB and
-   * then 2, which G1 allocates in place and does not copy in every young collection.
-   */
-  private int nextSlabWords() {
-    if (words < MAX_WORDS / 8 || SMALL_HEAP) {
-      return (int) Math.min(words, MAX_WORDS / 16);
-    }
-    return (words < 16 * MAX_WORDS ? MAX_WORDS / 2 : MAX_WORDS) - HEADER_WORDS;
+  private int addSlab(int size) {
+    int number = sizes.size();
+    int address = Math.multiplyExact(number, 1 << WORD_BITS);
+    long[] all = number == locations.length ? Arrays.copyOf(locations, 2 * number) : locations;
+    all[number] = NativeMemory.allocate(size);
+    locations = all;
+    sizes.add(size);
+    bytes += size;
+    return address;
   }
 
   long bytes() {
-    return Long.BYTES * words;
+    return bytes;
   }
 
-  static int wordsFor(int byteCount) {
-    return (byteCount + 7) >>> 3;
+  /** Whether it has used three quarters of its addresses. */
+  boolean isNearlyFull() {
+    return sizes.size() > MAX_SLABS / 4 * 3;
   }
 
-  static void write(long[] slab, int at, byte[] bytes, int offset, int length) {
-    for (int i = 0; i < length; i += Long.BYTES) {
-      slab[at + (i >>> 3)] = Buffer.paddedLongAt(bytes, offset + i, length - i);
-    }
+  /** Keeps the memory until {@link #release}, unless it is gone. Its maker is the first holder. */
+  boolean retain() {
+    return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
   }
 
-  static boolean matches(long[] slab, int at, byte[] bytes, int offset, int length) {
-    for (int i = 0; i < length; i += Long.BYTES) {
-      if (slab[at + (i >>> 3)] != Buffer.paddedLongAt(bytes, offset + i, length - i)) {
-        return false;
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      for (int number = sizes.size() - 1; number > 0; number--) {
+        NativeMemory.free(locations[number], sizes.getInt(number));
       }
-    }
-    return true;
-  }
-
-  static void read(long[] slab, int at, int length, Buffer target) {
-    int start = target.claim(length);
-    for (int i = 0; i < length; i += Long.BYTES) {
-      Buffer.setLong(target.bytes(), start + i, slab[at + (i >>> 3)]);
     }
   }
 }

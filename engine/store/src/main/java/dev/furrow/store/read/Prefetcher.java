@@ -34,7 +34,6 @@ public final class Prefetcher {
   private final ByteSource[] files = new ByteSource[MAX_PARTS];
   private final long[] offsets = new long[MAX_PARTS];
   private final MemTable[] memTables = new MemTable[MAX_PARTS];
-  private final int[] addresses = new int[MAX_PARTS];
   private @Nullable Fetch fetch;
   private int count;
   private int inMemory;
@@ -150,21 +149,15 @@ public final class Prefetcher {
       sum += files[i].word(offsets[i]);
     }
     for (int i = 0; i < inMemory; i++) {
-      addresses[i] = memTables[i].likelyHead(hash);
+      sum += memTables[i].touch(hash);
     }
     int records = requestRecords(hash, lines);
     for (int i = 0; i < records; i++) {
       sum += files[i].word(offsets[i]);
     }
-    for (int i = 0; i < inMemory; i++) {
-      addresses[i] = addresses[i] == 0 ? 0 : memTables[i].firstRowOf(addresses[i]);
-    }
     for (int i = 0; i < records; i++) {
       sum += files[i].touchOnPageOf(offsets[i], CACHE_LINE);
       sum += files[i].touchOnPageOf(offsets[i], 2 * CACHE_LINE);
-    }
-    for (int i = 0; i < inMemory; i++) {
-      sum += addresses[i] == 0 ? 0 : memTables[i].arrivals().touch(addresses[i]);
     }
     touched = sum;
     if (isOnDisk && !mayWait) {

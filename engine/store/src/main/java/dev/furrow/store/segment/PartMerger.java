@@ -37,6 +37,7 @@ public final class PartMerger {
   private final BlockCutter corrections;
   private final BlockCutter superseded;
   private final BlockCutter echoes;
+  private final Rows unpacked = new Rows();
   private final List<BlockView> ofEntity = new ArrayList<>();
   private final List<BlockView> ofLoad = new ArrayList<>();
   private final List<BlockView> echoBlocks = new ArrayList<>();
@@ -131,11 +132,10 @@ public final class PartMerger {
   /** Writes the only block of its load, unless its rows must be looked at first. */
   private boolean writeAlone(BlockView block) throws IOException {
     boolean isAllMain = settler.isAllMain(block);
-    if (block.unpacked() instanceof Rows rows) {
-      if (isAllMain) {
-        main.begin(block.loadId, settler.mainFlags(), List.of());
-        main.add(rows, 0, rows.size(), true);
-      }
+    if (isAllMain && !block.hasBody()) {
+      block.unpackTo(unpacked);
+      main.begin(block.loadId, settler.mainFlags(), List.of());
+      main.add(unpacked, 0, unpacked.size(), true);
     } else if (isAllMain) {
       block.flags |= settler.mainFlags();
       main.copy(block);

@@ -54,7 +54,7 @@ public final class Run implements Part {
     return file == 0 ? first : files.get(file);
   }
 
-  /** Takes a reference to each file for a long read, unless the run is already gone. */
+  @Override
   public boolean retain() {
     for (int i = 0; i < files.size(); i++) {
       if (!files.get(i).retain()) {
@@ -65,6 +65,7 @@ public final class Run implements Part {
     return true;
   }
 
+  @Override
   public void release() {
     files.forEach(SegmentFile::release);
   }

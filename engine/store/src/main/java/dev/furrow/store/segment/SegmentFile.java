@@ -201,11 +201,12 @@ public final class SegmentFile implements StoredPart {
     }
   }
 
-  /** Takes a reference for a long read, unless the segment is already gone. */
+  @Override
   public boolean retain() {
     return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
   }
 
+  @Override
   public void release() {
     if (references.decrementAndGet() == 0) {
       CompletableFuture.delayedExecutor(GRACE_SECONDS, TimeUnit.SECONDS).execute(this::unmap);

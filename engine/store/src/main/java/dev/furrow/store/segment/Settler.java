@@ -4,6 +4,8 @@ import static dev.furrow.store.block.BlockHeader.CORRECTION;
 import static dev.furrow.store.block.BlockHeader.ECHO;
 import static dev.furrow.store.block.BlockHeader.MAIN;
 import static dev.furrow.store.block.BlockHeader.SUPERSEDED;
+import static dev.furrow.store.block.Predecessors.FREE_LOOK_UPS;
+import static dev.furrow.store.block.Predecessors.ROWS_PER_LOOK_UP;
 
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockView;
@@ -22,14 +24,6 @@ import org.jspecify.annotations.Nullable;
  * that reads need not compare them with each other, or with those of earlier runs.
  */
 final class Settler {
-  /**
-   * A look-up may wait for the disk. So that a replay of old events cannot hold up flushes, an open
-   * run makes one for this many rows at most, and leaves the rest to a later merge.
-   */
-  private static final int ROWS_PER_LOOK_UP = 8;
-
-  private static final int FREE_LOOK_UPS = 1024;
-
   private final EntityWalk walk;
   private final boolean settles;
   private final EarlierRuns earlier;

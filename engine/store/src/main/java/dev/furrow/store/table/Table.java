@@ -190,7 +190,7 @@ public final class Table {
       boolean complete = true;
       for (Part part : parts) {
         if (complete && wanted.test(part)) {
-          complete = !(part instanceof Run run) || run.retain();
+          complete = part.retain();
           if (complete) {
             pinned.parts().add(part);
           }
@@ -199,18 +199,14 @@ public final class Table {
       if (complete) {
         return pinned;
       }
-      pinned.close(); // a compaction replaced one just now
+      pinned.close(); // a flush or merge replaced one just now
     }
   }
 
   public record Pinned(List<Part> parts) implements AutoCloseable {
     @Override
     public void close() {
-      for (Part part : parts) {
-        if (part instanceof Run run) {
-          run.release();
-        }
-      }
+      parts.forEach(Part::release);
     }
   }
 

@@ -13,15 +13,14 @@ import dev.furrow.store.block.Uuids;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.memory.RowRun;
+import dev.furrow.store.memory.SpilledBatch;
+import dev.furrow.store.memory.UnsavedRows;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Adds rows to the memory tables that are being filled. It is used under the store's lock. */
 final class Appender {
@@ -31,20 +30,28 @@ final class Appender {
     boolean isReadOften() {
       return loadId == LoadState.STREAMED && !TableSchema.isLog(table.id());
     }
+
+    /** Whether its rows stay in memory when they are saved. */
+    boolean isTail() {
+      return loadId == LoadState.STREAMED && table.id() >= TableSchema.FIRST_USER_ID;
+    }
   }
 
   /** Newest first. A target has several only if its table gained a field meanwhile. */
-  private Map<Target, List<MemTable>> filling = new LinkedHashMap<>();
+  private final Map<Target, List<MemTable>> filling = new LinkedHashMap<>();
 
-  /** Those whose last memory table was. The next is mostly like it. */
-  private Set<Target> thinlySpread = Set.of();
-
-  private final long[] hashes = new long[RowRun.MAX_ROWS];
   private final RowRun run = new RowRun();
   private final MemoryBudget budget;
-  private long bytes;
   private long dictionaryBytes;
-  private boolean hasHotEntity;
+
+  // The sums of what the memory tables say of themselves.
+  private long tailBytes;
+  private long otherBytes;
+  private long passingBytes;
+
+  private boolean wantsFlush;
+  private boolean wantsSave;
+  private boolean hasLateRows;
 
   Appender(MemoryBudget budget, Tables tables) {
     this.budget = budget;
@@ -55,59 +62,53 @@ final class Appender {
   }
 
   void append(Table table, long loadId, RowBatch batch, long acceptedAt) {
-    MemTable memory =
-        memoryFor(new Target(table, loadId), Columns.FIRST_FIELD + batch.fieldCount());
-    long before = memory.bytes();
+    int width = Columns.FIRST_FIELD + batch.fieldCount();
+    MemTable memory = begin(new Target(table, loadId), width);
     int most = RowRun.mostRows(memory.width());
     for (int from = 0; from < batch.size(); from += most) {
       run.reset(
-          memory.width(),
-          Math.min(most, batch.size() - from),
-          Columns.FIRST_FIELD + batch.fieldCount());
+          memory.width(), Math.min(most, batch.size() - from), width, batch.entities().bytes());
       convertKeys(batch, from, acceptedAt, memory);
       for (int field = 0; field < batch.fieldCount(); field++) {
         convertField(batch, field, from, table, memory);
       }
-      index(batch, from, memory.arrivals().append(run), memory);
+      hasLateRows |= memory.append(run);
     }
-    bytes += memory.bytes() - before;
-    hasHotEntity |= memory.hasHotEntity();
+    end(memory);
   }
 
   /** Adds one row of numbers to a table of the store's own. */
   void append(Table table, EntityKey entity, long time, long acceptedAt, long... values) {
     int width = Columns.FIRST_FIELD + values.length;
-    MemTable memory = memoryFor(new Target(table, LoadState.STREAMED), width);
-    long before = memory.bytes();
-    run.reset(width, 1, width);
+    MemTable memory = begin(new Target(table, LoadState.STREAMED), width);
+    run.reset(width, 1, width, entity.bytes());
+    run.setEntity(0, entity.hash(), 0, entity.bytes().length);
     run.set(Columns.TIME, 0, time);
     run.set(Columns.ACCEPTED, 0, acceptedAt);
     for (int field = 0; field < values.length; field++) {
       run.set(Columns.FIRST_FIELD + field, 0, values[field]);
     }
-    memory.cover(time, time, acceptedAt);
-    int address = memory.arrivals().append(run);
-    memory.add(entity.hash(), entity.bytes(), 0, entity.bytes().length, address, 0);
-    bytes += memory.bytes() - before;
+    memory.append(run);
+    end(memory);
+  }
+
+  /** Puts rows back in their table's tail. */
+  void restore(Table table, SpilledBatch batch) {
+    MemTable memory = begin(new Target(table, LoadState.STREAMED), batch.width());
+    batch.fill(run, memory);
+    memory.append(run);
+    end(memory);
   }
 
   private void convertKeys(RowBatch batch, int from, long acceptedAt, MemTable memory) {
-    long[] cells = run.cells();
-    int size = run.size();
-    long earliest = Long.MAX_VALUE;
-    long latest = Long.MIN_VALUE;
-    for (int i = 0, at = run.start(Columns.TIME); i < size; i++) {
-      long time = batch.eventTime(from + i);
-      earliest = Math.min(earliest, time);
-      latest = Math.max(latest, time);
-      cells[at + i] = time;
+    Texts keys = batch.entities();
+    for (int i = 0, row = from; i < run.size(); i++, row++) {
+      run.setEntity(i, batch.entityHash(row), keys.offset(row), keys.length(row));
+      run.set(Columns.TIME, i, batch.eventTime(row));
+      run.set(Columns.ACCEPTED, i, acceptedAt);
+      run.set(Columns.ID, i, batch.numericId(row));
     }
-    memory.cover(earliest, latest, acceptedAt);
-    Arrays.fill(cells, run.start(Columns.ACCEPTED), run.start(Columns.ACCEPTED) + size, acceptedAt);
-    for (int i = 0, at = run.start(Columns.ID); i < size; i++) {
-      cells[at + i] = batch.numericId(from + i);
-    }
-    for (int i = 0, row = from; i < size; i++, row++) {
+    for (int i = 0, row = from; i < run.size(); i++, row++) {
       int kind = batch.hasTextId(row) ? convertTextId(batch.textIds(), row, i, memory) : 0;
       run.set(Columns.KIND, i, kind | (batch.isRetraction(row) ? Columns.RETRACTION : 0));
       if (batch.availableAt(row) != Times.NEVER) {
@@ -119,7 +120,7 @@ final class Appender {
   /** Returns the id's kind. */
   private int convertTextId(Texts ids, int row, int place, MemTable memory) {
     if (!Uuids.isCanonical(ids.bytes(), ids.offset(row), ids.length(row))) {
-      run.set(Columns.ID, place, addText(ids, row, memory));
+      addText(ids, row, Columns.ID, place, memory);
       return Columns.TEXT_ID;
     }
     run.set(Columns.ID, place, Uuids.high(ids.bytes(), ids.offset(row)));
@@ -150,12 +151,11 @@ final class Appender {
     dictionary.findUsual(texts, from, run.size(), cells, start);
     for (int i = 0, row = from; i < run.size(); i++, row++) {
       if (cells[start + i] == StringDictionary.NO_CODE && !batch.isNull(field, row)) {
-        long cell = dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row), maxSize);
-        if (cell == StringDictionary.NO_CODE) {
-          cell = addText(texts, row, memory);
-          run.textBytes[i] += texts.length(row);
+        cells[start + i] =
+            dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row), maxSize);
+        if (cells[start + i] == StringDictionary.NO_CODE) {
+          addText(texts, row, Columns.FIRST_FIELD + field, i, memory);
         }
-        cells[start + i] = cell;
       }
     }
     furnishAndCharge(dictionary, before);
@@ -179,71 +179,91 @@ final class Appender {
     chargeDictionaries(-dictionaryBytes);
   }
 
-  private static long addText(Texts texts, int row, MemTable memory) {
-    return memory.arrivals().addText(texts.bytes(), texts.offset(row), texts.length(row));
+  private void addText(Texts texts, int row, int column, int place, MemTable memory) {
+    int length = texts.length(row);
+    run.setText(column, place, memory.addText(texts.bytes(), texts.offset(row), length), length);
   }
 
-  /** Gives each row of the run, whose first is at an address, to its entity. */
-  private void index(RowBatch batch, int from, int address, MemTable memory) {
-    int distinct = 0;
-    for (int row = from; row < from + run.size(); row++) {
-      hashes[distinct] = batch.entityHash(row);
-      // A file often has an entity's rows together.
-      distinct += row > from && batch.entityHash(row - 1) == hashes[distinct] ? 0 : 1;
-    }
-    memory.prefetch(hashes, distinct);
-    Texts keys = batch.entities();
-    int words = memory.arrivals().rowWords();
-    for (int i = 0, row = from; i < run.size(); i++, row++) {
-      memory.add(
-          batch.entityHash(row),
-          keys.bytes(),
-          keys.offset(row),
-          keys.length(row),
-          address + i * words,
-          run.textBytes[i]);
-    }
-  }
-
-  private MemTable memoryFor(Target target, int width) {
+  /** The memory table to append to. It is out of the sums until {@link #end}. */
+  private MemTable begin(Target target, int width) {
     List<MemTable> tables = filling.computeIfAbsent(target, _ -> new ArrayList<>());
-    if (tables.isEmpty() || tables.getFirst().width() < width) {
-      Table table = target.table();
-      MemTable memory =
-          new MemTable(
-              target.loadId(),
-              width,
-              table.dictionaries(),
-              target.isReadOften() ? table::streamedParts : null);
-      if (thinlySpread.contains(target)) {
-        memory.expectThinSpread();
-      }
-      tables.addFirst(memory);
-      table.replace(List.of(), List.of(memory));
-      bytes += memory.bytes();
+    if (!tables.isEmpty() && tables.getFirst().width() >= width) {
+      count(tables.getFirst(), -1);
+      return tables.getFirst();
     }
-    return tables.getFirst();
+    Table table = target.table();
+    MemTable memory =
+        new MemTable(
+            target.loadId(),
+            width,
+            table.dictionaries(),
+            target.isReadOften() ? table::streamedParts : null,
+            target.isTail());
+    tables.addFirst(memory);
+    table.replace(List.of(), List.of(memory));
+    return memory;
   }
 
-  long bytes() {
-    return bytes;
+  private void end(MemTable memory) {
+    count(memory, 1);
+    if (memory.wantsFlush()) {
+      wantsSave = true;
+      wantsFlush |= memory.isTail();
+    }
   }
 
-  boolean hasHotEntity() {
-    return hasHotEntity;
+  private void count(MemTable memory, int sign) {
+    tailBytes += sign * memory.tailBytes();
+    otherBytes += sign * memory.otherBytes();
+    passingBytes += sign * memory.passingBytes();
   }
 
-  /** Hands over the memory tables, which will not change again. */
-  Map<Target, List<MemTable>> freeze() {
-    Map<Target, List<MemTable>> frozen = filling;
-    thinlySpread =
-        frozen.entrySet().stream()
-            .filter(entry -> entry.getValue().getFirst().isThinlySpread())
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
-    filling = new LinkedHashMap<>();
-    bytes = 0;
-    hasHotEntity = false;
-    return frozen;
+  long tailBytes() {
+    return tailBytes;
+  }
+
+  long otherBytes() {
+    return otherBytes;
+  }
+
+  long passingBytes() {
+    return passingBytes;
+  }
+
+  boolean wantsSave() {
+    return wantsSave;
+  }
+
+  boolean wantsFlush() {
+    return wantsFlush;
+  }
+
+  /** Whether a tail has rows that each read must look up until they are saved. */
+  boolean hasLateRows() {
+    return hasLateRows;
+  }
+
+  /** Hands over all that is not on disk yet. */
+  Flusher.Work freeze(boolean withTails) {
+    Flusher.Work work = new Flusher.Work(new LinkedHashMap<>(), new LinkedHashMap<>(), withTails);
+    filling.forEach(
+        (target, tables) -> {
+          tables.forEach(memory -> count(memory, -1));
+          if (withTails || !target.isTail()) {
+            work.frozen().put(target, tables);
+            return;
+          }
+          for (MemTable memory : tables.reversed()) {
+            if (memory.takeUnsaved() instanceof UnsavedRows rows) {
+              work.unsaved().put(rows, target.table());
+            }
+            count(memory, 1);
+          }
+        });
+    filling.keySet().removeAll(work.frozen().keySet());
+    wantsFlush &= !withTails;
+    wantsSave = wantsFlush;
+    hasLateRows = false;
+    return work;
   }
 }

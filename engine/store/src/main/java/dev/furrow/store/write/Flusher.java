@@ -6,7 +6,9 @@ import dev.furrow.store.bytes.Health;
 import dev.furrow.store.compaction.Jobs;
 import dev.furrow.store.manifest.Manifest;
 import dev.furrow.store.manifest.Segments;
+import dev.furrow.store.manifest.SpillFile;
 import dev.furrow.store.memory.MemTable;
+import dev.furrow.store.memory.UnsavedRows;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.Table;
 import java.io.IOException;
@@ -16,10 +18,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes a store's frozen memory to segments, in order, and keeps trying while the disk fails. */
+/** Writes a store's memory to runs and spills, in order, and keeps trying while the disk fails. */
 public final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
 
@@ -30,6 +33,18 @@ public final class Flusher {
   private final Executor threads;
   private CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
 
+  /**
+   * What a save or a flush writes.
+   *
+   * @param frozen memory tables that will not change again, and become runs
+   * @param unsaved the new rows of the tails that stay, from the oldest tail to the newest
+   * @param endsTails whether every tail is frozen, so that no spill is needed any more
+   */
+  record Work(
+      Map<Appender.Target, List<MemTable>> frozen,
+      Map<UnsavedRows, Table> unsaved,
+      boolean endsTails) {}
+
   public Flusher(Segments segments, Jobs jobs, Health health, Loads loads, Executor threads) {
     this.segments = segments;
     this.jobs = jobs;
@@ -39,8 +54,8 @@ public final class Flusher {
   }
 
   /** Fails only if the store is closed or damaged. It is called under the store's lock. */
-  CompletableFuture<Void> flush(Map<Appender.Target, List<MemTable>> memory, Manifest.State state) {
-    Flush flush = new Flush(memory, state);
+  CompletableFuture<Void> flush(Work work, Manifest.State state) {
+    Flush flush = new Flush(work, state);
     last = last.thenCompose(_ -> attempt(flush, threads));
     return last;
   }
@@ -59,14 +74,17 @@ public final class Flusher {
             });
   }
 
-  /** One flush. A second attempt carries on after the segments that the first finished. */
+  /** One flush. A second attempt carries on after the files that the first finished. */
   private final class Flush {
     private final List<Map.Entry<Appender.Target, List<MemTable>>> targets;
     private final List<Segments.Swap> swaps = new ArrayList<>();
     private final Manifest.State state;
+    private final Work work;
+    private @Nullable SpillFile spill;
 
-    Flush(Map<Appender.Target, List<MemTable>> memory, Manifest.State state) {
-      this.targets = List.copyOf(memory.entrySet());
+    Flush(Work work, Manifest.State state) {
+      this.work = work;
+      this.targets = List.copyOf(work.frozen().entrySet());
       this.state = state;
     }
 
@@ -80,7 +98,10 @@ public final class Flusher {
                 : List.of(segments.write(table, target.getValue(), false));
         swaps.add(new Segments.Swap(table, target.getValue(), written));
       }
-      segments.commit(swaps, state);
+      if (spill == null && !work.unsaved().isEmpty()) {
+        spill = segments.spills().write(work.unsaved());
+      }
+      segments.commit(swaps, new Manifest.Save(state, work.endsTails(), spill));
     }
 
     void abandon() {

@@ -1,6 +1,7 @@
 package dev.furrow.store.write;
 
 import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
@@ -10,7 +11,9 @@ import dev.furrow.store.Sight;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.manifest.Manifest;
 import dev.furrow.store.manifest.StreamState;
+import dev.furrow.store.memory.Allowance;
 import dev.furrow.store.memory.MemoryBudget;
+import dev.furrow.store.memory.SpilledBatch;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.LoadIndex;
@@ -22,15 +25,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a shard's log to a store, and freezes memory for flushing. It freezes only between two
- * instants, so what is flushed is always everything up to some time.
+ * Applies a shard's log to a store, and hands its memory over to be saved or flushed. It does so
+ * only between two instants, so what is on disk is always everything up to some time.
  */
 public final class LogApplier {
+  /** Until a save has looked a late row up, each read of its entity has to. */
+  private static final long LONGEST_DOUBT = Times.MINUTE;
+
   private final Tables tables;
   private final Loads loads;
   private final Flusher flusher;
@@ -39,15 +44,17 @@ public final class LogApplier {
   private final Appender appender;
   private final HiddenCounts hidden;
   private final Map<Integer, Lanes> streams = new ConcurrentHashMap<>();
-  private final AtomicLong frozenBytes = new AtomicLong();
+  private final Allowance.Share tails;
+  private final Allowance.Share others;
   private @Nullable CompletableFuture<Progress> requestedFlush;
+  private boolean endsTails;
+  private long lateRowsSince = Times.NEVER;
   private CompletableFuture<Progress> lastFlush;
   private Progress lastFrozen;
   private long lastAcceptedAt;
   private boolean closed;
   private volatile long position;
   private volatile long readableAt;
-  private volatile long fillingBytes;
 
   public LogApplier(
       Manifest.State state,
@@ -61,6 +68,8 @@ public final class LogApplier {
     this.flusher = flusher;
     this.budget = budget;
     this.health = health;
+    tails = budget.tails.newShare();
+    others = budget.others.newShare();
     appender = new Appender(budget, tables);
     hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
     lastFrozen = state.progress();
@@ -69,6 +78,17 @@ public final class LogApplier {
     readableAt = lastFrozen.time();
     state.streams().forEach(saved -> streams.put(saved.tableId(), new Lanes(saved, tables)));
     state.hiddenRows().forEach((id, count) -> tables.getOrCreate(id).hiddenRows.set(count));
+  }
+
+  /** Puts a spill's rows back. Call it before the first entry. */
+  public synchronized void restore(SpilledBatch batch, int tableId) {
+    appender.restore(tables.getOrCreate(tableId), batch);
+    charge();
+  }
+
+  private void charge() {
+    tails.fillTo(appender.tailBytes());
+    others.fillTo(appender.otherBytes());
   }
 
   public synchronized void checkOrder(long newPosition, long acceptedAt) {
@@ -86,10 +106,12 @@ public final class LogApplier {
     lastAcceptedAt = acceptedAt;
     boolean stored = store(acceptedAt, write);
     position = newPosition;
-    budget.filled(appender.bytes() - fillingBytes);
-    fillingBytes = appender.bytes();
-    if (appender.hasHotEntity()) {
-      var _ = requestFlush();
+    charge();
+    if (appender.hasLateRows()) {
+      lateRowsSince = Math.min(lateRowsSince, acceptedAt);
+    }
+    if (appender.wantsSave()) {
+      var _ = request(appender.wantsFlush());
     }
     return stored;
   }
@@ -174,11 +196,22 @@ public final class LogApplier {
   public synchronized void advance(long time) {
     if (time > readableAt) {
       readableAt = time;
+      if (time - LONGEST_DOUBT > lateRowsSince) {
+        var _ = request(false);
+      }
       freezeIfRequested();
     }
   }
 
-  public synchronized CompletableFuture<Progress> requestFlush() {
+  /** Frees what it can of {@link MemoryBudget#others}, and spares the tails if that is enough. */
+  public synchronized void relieve() {
+    var _ = request(2 * appender.passingBytes() < appender.otherBytes());
+  }
+
+  /**
+   * @param withTails true for a flush, and false for a save
+   */
+  public synchronized CompletableFuture<Progress> request(boolean withTails) {
     if (closed) {
       return CompletableFuture.failedFuture(Health.closed());
     }
@@ -187,6 +220,7 @@ public final class LogApplier {
       request = new CompletableFuture<>();
       requestedFlush = request;
     }
+    endsTails |= withTails;
     freezeIfRequested();
     return request.copy();
   }
@@ -198,10 +232,12 @@ public final class LogApplier {
     }
     requestedFlush = null;
     Progress progress = new Progress(position, readableAt);
-    if (!progress.equals(lastFrozen)) {
+    if (!progress.equals(lastFrozen) || (endsTails && appender.tailBytes() > 0)) {
       lastFrozen = progress;
       lastFlush = freeze(progress);
     }
+    endsTails = false;
+    lateRowsSince = Times.NEVER;
     // Not on this thread, which holds the lock, nor on one that the store would wait for to close.
     var _ =
         lastFlush.whenCompleteAsync(
@@ -215,16 +251,16 @@ public final class LogApplier {
   }
 
   private CompletableFuture<Progress> freeze(Progress progress) {
-    long bytes = fillingBytes;
-    fillingBytes = 0;
-    frozenBytes.addAndGet(bytes);
-    budget.froze(bytes);
+    Flusher.Work work = appender.freeze(endsTails);
+    long tailBytes = tails.freezeAllBut(appender.tailBytes());
+    long otherBytes = others.freezeAllBut(appender.otherBytes());
     return flusher
-        .flush(appender.freeze(), state(progress))
+        .flush(work, state(progress))
         .whenComplete(
             (_, _) -> {
-              frozenBytes.addAndGet(-bytes);
-              budget.flushed(bytes);
+              tails.free(tailBytes);
+              others.free(otherBytes);
+              budget.wakeWriters();
             })
         .thenApply(_ -> progress);
   }
@@ -246,8 +282,8 @@ public final class LogApplier {
     synchronized (this) {
       closed = true;
       appender.close();
-      budget.filled(-fillingBytes);
-      fillingBytes = 0;
+      tails.fillTo(0);
+      others.fillTo(0);
       request = requestedFlush;
       requestedFlush = null;
     }
@@ -272,11 +308,11 @@ public final class LogApplier {
     return readableAt;
   }
 
-  public long fillingBytes() {
-    return fillingBytes;
+  public Allowance.Share tails() {
+    return tails;
   }
 
-  public long memoryBytes() {
-    return fillingBytes + frozenBytes.get();
+  public Allowance.Share others() {
+    return others;
   }
 }

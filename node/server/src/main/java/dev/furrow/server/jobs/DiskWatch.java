@@ -50,7 +50,7 @@ public final class DiskWatch implements AutoCloseable {
                 .sum();
       }
       // What is in memory is as good as written.
-      long free = folder.getUsableSpace() - storage.memoryTableBytes();
+      long free = folder.getUsableSpace() - storage.unwrittenBytes();
       DiskRoom room = known.disk().next(free, stored, folder.getTotalSpace());
       if (room != known.disk()) {
         Futures.await(timeline.submit(Actor.CLUSTER, null, new Command.ReportDisk(node, room)));

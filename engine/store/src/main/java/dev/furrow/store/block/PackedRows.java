@@ -1,0 +1,283 @@
+package dev.furrow.store.block;
+
+import static dev.furrow.store.block.RowLayout.LAST_NUMBER;
+import static dev.furrow.store.block.RowLayout.NUMBER_BITS;
+
+import dev.furrow.store.Block;
+import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/**
+ * A reusable copy of some rows from memory, each still in its {@link RowLayout}. Sorting moves only
+ * their entries, and a column is unpacked when it is asked for. An entry is where a row starts,
+ * above its layout's number.
+ */
+public final class PackedRows extends Columns {
+  private static final RowLayout[] NO_LAYOUTS = {};
+
+  private final Buffer ownBytes = new Buffer();
+  private final Buffer texts = new Buffer();
+  private final Long2IntOpenHashMap textPlaces = new Long2IntOpenHashMap(0);
+
+  /** Whose bytes and texts it reads: its own, unless it was {@linkplain #startPartOf split off}. */
+  private PackedRows whole = this;
+
+  private RowLayout[] layouts = NO_LAYOUTS;
+  private int[] entries = {};
+  private long[] times = {};
+  private long[] scratch = {};
+  private int width;
+  private int size;
+  private boolean hasOneLayout;
+
+  // The word of presence bits that was last asked about, and those of its bits that every row has.
+  private int presenceWord;
+  private long everywhere;
+
+  /** Starts on rows that are then each {@linkplain #place placed}, in any order. */
+  public void reset(RowLayout[] known, int newWidth, int mostRows) {
+    whole = this;
+    layouts = known;
+    width = newWidth;
+    size = 0;
+    presenceWord = -1;
+    ownBytes.truncate(0);
+    if (texts.size() > 0) {
+      texts.truncate(0);
+      textPlaces.clear();
+    }
+    if (entries.length < mostRows) {
+      entries = new int[2 * mostRows];
+      times = new long[2 * mostRows];
+      scratch = new long[2 * mostRows];
+    }
+  }
+
+  /** Makes room for some rows of one layout, and returns where in {@link #array} they belong. */
+  public int place(int firstRow, int count, int layout) {
+    int rowBytes = layouts[layout].rowBytes();
+    int start = ownBytes.claim(count * rowBytes);
+    for (int i = 0; i < count; i++) {
+      entries[firstRow + i] = (start + i * rowBytes) << NUMBER_BITS | layout;
+    }
+    size += count;
+    return start;
+  }
+
+  public byte[] array() {
+    return whole.ownBytes.bytes();
+  }
+
+  /** Returns a buffer, to which the caller appends the text that a cell refers to. */
+  public Buffer placeText(long reference, int length) {
+    textPlaces.put(reference, (int) ~beginText(length, texts));
+    return texts;
+  }
+
+  /** Call it once all rows are in place. */
+  public void finish() {
+    int others = 0;
+    for (int row = 1; row < size; row++) {
+      others |= entries[row] ^ entries[0];
+    }
+    hasOneLayout = (others & LAST_NUMBER) == 0;
+    unpack(TIME, 0, size, times, 0);
+  }
+
+  /** Sorts rows that are in order of arrival by identity, which they nearly are already. */
+  public void sort() {
+    for (int row = 1; row < size; row++) {
+      if (times[row] <= times[row - 1]) {
+        insert(row);
+      }
+    }
+  }
+
+  private void insert(int row) {
+    int low = 0;
+    for (int high = row; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compareIdentities(middle, this, row) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    int entry = entries[row];
+    long time = times[row];
+    System.arraycopy(entries, low, entries, low + 1, row - low);
+    System.arraycopy(times, low, times, low + 1, row - low);
+    entries[low] = entry;
+    times[low] = time;
+  }
+
+  /** Starts with no rows, to {@link #take} some of another's. That may be itself. */
+  public void startPartOf(PackedRows other) {
+    if (!other.equals(this)) {
+      reset(other.layouts, other.width, other.size);
+      whole = other;
+      hasOneLayout = other.hasOneLayout;
+    }
+    size = 0;
+    presenceWord = -1;
+  }
+
+  /** Takes the rows {@code [from, to)} of the whole. Call it in their order. */
+  public void take(int from, int to) {
+    System.arraycopy(whole.entries, from, entries, size, to - from);
+    System.arraycopy(whole.times, from, times, size, to - from);
+    size += to - from;
+  }
+
+  /** Like {@link BlockHeader#describe}, for all its rows. */
+  public void describe(BlockHeader header, long loadId) {
+    header.loadId = loadId;
+    header.rows = size;
+    header.minTime = times[0];
+    header.maxTime = times[size - 1];
+    header.maxAccepted = Long.MIN_VALUE;
+    for (int row = unpackDistinct(ACCEPTED) - 1; row >= 0; row--) {
+      header.maxAccepted = Math.max(header.maxAccepted, scratch[row]);
+    }
+    header.flags = BlockHeader.flagsOf(union(KIND), union(width));
+    for (int row = 1; row < size; row++) {
+      header.flags |= sameIdentity(row - 1, row) ? BlockHeader.REPEATS : 0;
+    }
+  }
+
+  public boolean sameIdentity(int row, int other) {
+    return times[row] == times[other] && compareIds(row, this, other) == 0;
+  }
+
+  private long union(int column) {
+    long bits = 0;
+    for (int row = unpackDistinct(column) - 1; row >= 0; row--) {
+      bits |= scratch[row];
+    }
+    return bits;
+  }
+
+  /** Puts enough cells into the scratch to show all of a column's values, and counts them. */
+  private int unpackDistinct(int column) {
+    int count = hasOneLayout && layoutOf(0).isConstant(column) ? 1 : size;
+    unpack(column, 0, count, scratch, 0);
+    return count;
+  }
+
+  private void unpack(int column, int from, int to, long[] target, int offset) {
+    for (int start = from, end; start < to; start = end) {
+      end = hasOneLayout ? to : start + 1;
+      while (end < to && ((entries[end] ^ entries[start]) & LAST_NUMBER) == 0) {
+        end++;
+      }
+      layoutOf(start).copy(array(), entries, start, end, column, target, offset + start - from);
+    }
+  }
+
+  /** Unpacks one row, as {@link Rows} lays out one of the same width. */
+  void unpackRow(int row, long[] cells, int start) {
+    layoutOf(row).unpack(array(), entries[row] >>> NUMBER_BITS, cells, start);
+  }
+
+  private RowLayout layoutOf(int row) {
+    return layouts[entries[row] & LAST_NUMBER];
+  }
+
+  public int mark(int row) {
+    return array()[entries[row] >>> NUMBER_BITS] & ((1 << RowLayout.MARK_BITS) - 1);
+  }
+
+  /** What its rows take, at most. */
+  public long bytes() {
+    return (long) whole.ownBytes.size() + whole.texts.size();
+  }
+
+  /** Lets go of its table's layouts, and returns the size of the buffers that it keeps. */
+  public long release() {
+    layouts = NO_LAYOUTS;
+    return ownBytes.bytes().length + texts.bytes().length + 5L * Integer.BYTES * entries.length;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  int width() {
+    return width;
+  }
+
+  /** Past the {@link #width}, the columns are the words of presence bits. */
+  @Override
+  public long cell(int column, int row) {
+    return column == TIME
+        ? times[row]
+        : layoutOf(row).cell(array(), entries[row] >>> NUMBER_BITS, column);
+  }
+
+  @Override
+  public void copy(int column, int from, int to, long[] target, int offset) {
+    if (column == TIME) {
+      System.arraycopy(times, from, target, offset, to - from);
+    } else {
+      unpack(column, from, to, target, offset);
+    }
+  }
+
+  @Override
+  boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {
+    long[] cells = scratch;
+    unpack(column, from, to, cells, 0);
+    long outside = 0;
+    for (int i = 0; i < to - from; i++) {
+      outside |= (cells[i] - least) | (Block.NARROW - 1 - cells[i]);
+      target[offset + i] = (int) cells[i];
+    }
+    return outside >= 0;
+  }
+
+  @Override
+  public boolean isPresent(int column, int row) {
+    return (cell(width + (column >>> 6), row) & (1L << column)) != 0;
+  }
+
+  @Override
+  boolean hasAbsent(int column) {
+    if (presenceWord != column >>> 6) {
+      presenceWord = column >>> 6;
+      everywhere = -1;
+      for (int row = unpackDistinct(width + presenceWord) - 1; row >= 0; row--) {
+        everywhere &= scratch[row];
+      }
+    }
+    return (everywhere & (1L << column)) == 0;
+  }
+
+  @Override
+  long presentBits(int column, int word) {
+    int from = Long.SIZE * word;
+    int count = Math.clamp(size - from, 0, Long.SIZE);
+    unpack(width + (column >>> 6), from, from + count, scratch, 0);
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= ((scratch[i] >>> column) & 1) << i;
+    }
+    return bits;
+  }
+
+  @Override
+  public boolean hasTexts() {
+    return whole.texts.size() > 0;
+  }
+
+  @Override
+  byte[] textBytes(long reference) {
+    return whole.texts.bytes();
+  }
+
+  @Override
+  int textAt(long reference) {
+    return whole.textPlaces.get(reference);
+  }
+}

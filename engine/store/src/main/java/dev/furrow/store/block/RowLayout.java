@@ -1,0 +1,177 @@
+package dev.furrow.store.block;
+
+import dev.furrow.store.bytes.Buffer;
+import java.util.Arrays;
+
+/**
+ * How a row in memory is packed into a few bytes. It starts with a mark of {@link #MARK_BITS}. Each
+ * cell then has a fixed number of bits, and holds its distance from its column's base. The words of
+ * presence bits follow the columns, as if they were more of them.
+ */
+public final class RowLayout {
+  public static final int NUMBER_BITS = 8;
+  static final int MARK_BITS = 2;
+  static final int LAST_NUMBER = (1 << NUMBER_BITS) - 1;
+
+  /** After so many layouts, each widening is a bit more generous, so that the numbers last. */
+  private static final int LAYOUTS_PER_SPARE_BIT = 48;
+
+  private final int number;
+  private final long[] bases;
+  private final long[] masks;
+
+  /** The place of each cell's lowest bit in the row. */
+  private final int[] places;
+
+  private final int rowBytes;
+
+  private RowLayout(int number, long[] bases, long[] masks) {
+    this.number = number;
+    this.bases = bases;
+    this.masks = masks;
+    places = new int[masks.length];
+    int place = MARK_BITS;
+    for (int column = 0; column < masks.length; column++) {
+      places[column] = place;
+      place += masks[column] == -1 ? 0 : Long.bitCount(masks[column]);
+    }
+    place = Math.ceilDiv(place, Byte.SIZE) * Byte.SIZE;
+    for (int column = 0; column < masks.length; column++) {
+      if (masks[column] == -1) {
+        places[column] = place;
+        place += Long.SIZE;
+      }
+    }
+    rowBytes = place / Byte.SIZE;
+  }
+
+  /** A layout with room for each column's values between two bounds. */
+  public static RowLayout first(long[] least, long[] greatest) {
+    long[] masks = new long[least.length];
+    Arrays.setAll(masks, column -> maskOf(BlockPacker.bitLength(greatest[column] - least[column])));
+    return new RowLayout(0, least, masks);
+  }
+
+  private static long maskOf(int bits) {
+    return bits > PackedColumns.MAX_PACKED_BITS ? -1 : Buffer.lowBits(bits);
+  }
+
+  /**
+   * The next layout, with more room wherever some rows did not fit. The last has room for anything.
+   *
+   * @param cells a column at a time
+   */
+  public RowLayout widenedFor(long[] cells, int rows) {
+    long[] newBases = bases.clone();
+    long[] newMasks = masks.clone();
+    for (int column = 0; column < masks.length; column++) {
+      long least = bases[column];
+      long greatest = least + masks[column];
+      long distances = 0;
+      for (int cell = column * rows; cell < (column + 1) * rows; cell++) {
+        least = Math.min(least, cells[cell]);
+        greatest = Math.max(greatest, cells[cell]);
+        distances |= cells[cell] - bases[column];
+      }
+      if (number + 1 == LAST_NUMBER) {
+        newMasks[column] = -1;
+      } else if ((distances & ~masks[column]) != 0) {
+        int bits =
+            Math.max(BlockPacker.bitLength(greatest - least), Long.bitCount(masks[column]) + 1);
+        newMasks[column] = maskOf(bits + number / LAYOUTS_PER_SPARE_BIT);
+        long centred = least - ((newMasks[column] - (greatest - least)) >>> 1);
+        // A column that has had no negative value seldom gets one.
+        newBases[column] = least < 0 ? centred : Math.max(0, centred);
+      }
+    }
+    return new RowLayout(number + 1, newBases, newMasks);
+  }
+
+  /**
+   * Packs rows end to end, and returns whether they fitted.
+   *
+   * @param cells a column at a time
+   */
+  public boolean pack(long[] cells, byte[] marks, int rows, Buffer target) {
+    target.truncate(0);
+    target.claim(rows * rowBytes);
+    byte[] bytes = target.bytes();
+    Arrays.fill(bytes, 0, target.size(), (byte) 0);
+    for (int row = 0; row < rows; row++) {
+      bytes[row * rowBytes] = marks[row];
+    }
+    long overflow = 0;
+    for (int column = 0; column < masks.length; column++) {
+      overflow |=
+          masks[column] == 0
+              ? differences(cells, rows, column)
+              : packColumn(cells, rows, column, bytes) & ~masks[column];
+    }
+    return overflow == 0;
+  }
+
+  /** Zero if a column that takes no bits is still constant. */
+  private long differences(long[] cells, int rows, int column) {
+    long base = bases[column];
+    long different = 0;
+    for (int cell = column * rows, end = cell + rows; cell < end; cell++) {
+      different |= cells[cell] ^ base;
+    }
+    return different;
+  }
+
+  private long packColumn(long[] cells, int rows, int column, byte[] target) {
+    long base = bases[column];
+    int shift = places[column] & 7;
+    int at = places[column] >>> 3;
+    long distances = 0;
+    for (int cell = column * rows, end = cell + rows; cell < end; cell++, at += rowBytes) {
+      long distance = cells[cell] - base;
+      distances |= distance;
+      Buffer.setLong(target, at, Buffer.longAt(target, at) | distance << shift);
+    }
+    return distances;
+  }
+
+  long cell(byte[] bytes, int row, int column) {
+    int place = places[column];
+    long word = Buffer.longAt(bytes, row + (place >>> 3));
+    return bases[column] + ((word >>> (place & 7)) & masks[column]);
+  }
+
+  /** Unpacks one row, as {@link Rows} lays it out. */
+  void unpack(byte[] bytes, int row, long[] cells, int start) {
+    for (int column = 0; column < places.length; column++) {
+      cells[start + column] = cell(bytes, row, column);
+    }
+  }
+
+  /** Copies a column of some {@linkplain PackedRows entries} that have this layout. */
+  void copy(byte[] bytes, int[] entries, int from, int to, int column, long[] target, int offset) {
+    long base = bases[column];
+    long mask = masks[column];
+    int at = places[column] >>> 3;
+    int shift = places[column] & 7;
+    for (int i = from; i < to; i++) {
+      long word = Buffer.longAt(bytes, (entries[i] >>> NUMBER_BITS) + at);
+      target[offset + i - from] = base + ((word >>> shift) & mask);
+    }
+  }
+
+  boolean isConstant(int column) {
+    return masks[column] == 0;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public int rowBytes() {
+    return rowBytes;
+  }
+
+  /** What the layout itself takes. */
+  public long bytes() {
+    return (2L * Long.BYTES + Integer.BYTES) * places.length;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.furrow.store.manifest;
+
+import dev.furrow.store.Upkeep;
+import dev.furrow.store.block.Part;
+import dev.furrow.store.bytes.ByteSource;
+import dev.furrow.store.bytes.FileOutput;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.memory.UnsavedRows;
+import dev.furrow.store.table.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes, opens and deletes the {@link SpillFile}s of a store. */
+public final class Spills {
+  private static final Logger LOG = LoggerFactory.getLogger(Spills.class);
+  private static final SecureRandom UIDS = new SecureRandom();
+
+  private final Folder folder;
+  private final Health health;
+  private final Upkeep upkeep;
+
+  Spills(Folder folder, Health health, Upkeep upkeep) {
+    this.folder = folder;
+    this.health = health;
+    this.upkeep = upkeep;
+  }
+
+  /** Writes a synced file that nothing refers to yet. Every earlier flush must have ended. */
+  public SpillFile write(Map<UnsavedRows, Table> tails) throws IOException {
+    return upkeep.ofStreams(() -> write(UIDS.nextLong(), tails));
+  }
+
+  private SpillFile write(long uid, Map<UnsavedRows, Table> tails) throws IOException {
+    Path path = folder.path().resolve(SpillFile.fileName(uid));
+    try (FileOutput out = new FileOutput(path)) {
+      for (var tail : tails.entrySet()) {
+        UnsavedRows rows = tail.getKey();
+        try (Table.Pinned streamed = tail.getValue().pin(health, Part::isStreamed)) {
+          List<Part> parts = streamed.parts();
+          List<Part> earlier = parts.subList(parts.indexOf(rows.table()) + 1, parts.size());
+          SpillFile.append(uid, tail.getValue().id(), rows.batches(earlier), out, health);
+        }
+      }
+      out.sync();
+      return new SpillFile(uid, out.position());
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(path);
+      throw e;
+    }
+  }
+
+  /** The file stays readable until it is closed, even if it is deleted. */
+  ByteSource open(SpillFile spill) throws IOException {
+    ByteSource file = folder.open(folder.require(spill.fileName(), spill.bytes()), spill.bytes());
+    file.holdOpen();
+    return file;
+  }
+
+  /** What is left on failure goes at the next start. */
+  void delete(SpillFile spill) {
+    try {
+      Files.deleteIfExists(folder.path().resolve(spill.fileName()));
+    } catch (IOException e) {
+      LOG.warn("Could not delete an old spill in {}", folder.path(), e);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.furrow.store.memory;
+
+import dev.furrow.core.Times;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.Dictionaries;
+import dev.furrow.store.block.PackedRows;
+import dev.furrow.store.block.RowLayout;
+import dev.furrow.store.block.Rows;
+import dev.furrow.store.bytes.Buffer;
+import java.util.Arrays;
+
+/**
+ * A memory table's rows and texts. A row is packed once, into a chunk of its entity, and never
+ * moves. One thread appends; others may read the rows whose {@link Head} it has published.
+ */
+final class Chunks {
+  // A tail has room from the start for the times that it will surely see.
+  private static final long USUAL_LATENESS = 5 * Times.DAY;
+  private static final long USUAL_LIFE = 9 * Times.HOUR;
+
+  private final Slabs slabs;
+  private final int width;
+  private final Dictionaries dictionaries;
+  private final boolean isTail;
+  private final Buffer packed = new Buffer();
+  private volatile RowLayout[] layouts = {};
+
+  Chunks(Slabs slabs, int width, Dictionaries dictionaries, boolean isTail) {
+    this.slabs = slabs;
+    this.width = width;
+    this.dictionaries = dictionaries;
+    this.isTail = isTail;
+  }
+
+  /** Stores a text after its length, and returns the reference to put in a row. */
+  long addText(byte[] bytes, int offset, int length) {
+    int address = slabs.allocate(Integer.BYTES + length);
+    NativeMemory.setWord(slabs.locate(address), length);
+    NativeMemory.write(slabs.locate(address) + Integer.BYTES, bytes, offset, length);
+    return ~(long) address;
+  }
+
+  /** Gets a run's rows ready to {@link #append}. */
+  void pack(RowRun run) {
+    if (layouts.length == 0) {
+      adopt(firstLayout(run));
+    }
+    while (!newest().pack(run.cells(), run.marks, run.size(), packed)) {
+      adopt(newest().widenedFor(run.cells(), run.size()));
+    }
+  }
+
+  private RowLayout firstLayout(RowRun run) {
+    long[] least = new long[Rows.strideOf(width)];
+    Arrays.setAll(least, column -> run.cells()[run.start(column)]);
+    long[] greatest = least.clone();
+    if (isTail) {
+      least[Columns.TIME] = least[Columns.ACCEPTED] - USUAL_LATENESS;
+      greatest[Columns.ACCEPTED] += USUAL_LIFE;
+      greatest[Columns.TIME] = greatest[Columns.ACCEPTED];
+    }
+    return RowLayout.first(least, greatest);
+  }
+
+  private void adopt(RowLayout layout) {
+    RowLayout[] grown = Arrays.copyOf(layouts, layouts.length + 1);
+    grown[grown.length - 1] = layout;
+    layouts = grown;
+  }
+
+  private RowLayout newest() {
+    RowLayout[] all = layouts;
+    return all[all.length - 1];
+  }
+
+  /** Adds a row of the packed run after an entity's others, and returns the head to publish. */
+  long append(long head, int row, long textBytes) {
+    RowLayout layout = newest();
+    int rowBytes = layout.rowBytes();
+    long roomy = head;
+    if (!Head.hasRoom(head, layout.number())) {
+      int chunk = slabs.allocate(Long.BYTES + Head.capacity(Head.rows(head)) * rowBytes);
+      NativeMemory.setWord(slabs.locate(chunk), head);
+      roomy = Head.withChunk(head, chunk, layout.number());
+    }
+    long location = firstRowOf(roomy) + (long) Head.used(roomy) * rowBytes;
+    NativeMemory.write(location, packed.bytes(), row * rowBytes, rowBytes);
+    return Head.withRow(roomy, textBytes);
+  }
+
+  private long firstRowOf(long head) {
+    return slabs.locate(Head.address(head)) + Long.BYTES;
+  }
+
+  /** Where the newest row of a head is. */
+  long lastRowOf(long head) {
+    return firstRowOf(head) + (Head.used(head) - 1L) * layouts[Head.layout(head)].rowBytes();
+  }
+
+  /** Reads, only to bring them into the processor's cache, the bytes around a head's newest row. */
+  long touch(long head) {
+    if (Head.rows(head) == 0) {
+      return 0;
+    }
+    long row = lastRowOf(head);
+    long end = row + layouts[Head.layout(head)].rowBytes() - 1;
+    return NativeMemory.word(row & -Long.BYTES) + NativeMemory.word(end & -Long.BYTES);
+  }
+
+  /** The head without its newest chunk. */
+  long before(long head) {
+    return NativeMemory.word(slabs.locate(Head.address(head)));
+  }
+
+  int chainOf(long head) {
+    long rest = head;
+    while (Head.rows(rest) > 0) {
+      rest = before(rest);
+    }
+    return Head.address(rest);
+  }
+
+  /** Copies and sorts a head's rows, and returns the number of the chain that has the older. */
+  int gather(long head, PackedRows rows) {
+    RowLayout[] known = layouts;
+    rows.reset(known, width, Head.rows(head));
+    long rest = head;
+    while (Head.rows(rest) > 0) {
+      long chunk = rest;
+      rest = before(chunk); // first, so that the next cache miss overlaps the copy
+      int used = Head.used(chunk);
+      int start = rows.place(Head.rows(chunk) - used, used, Head.layout(chunk));
+      int length = used * known[Head.layout(chunk)].rowBytes();
+      NativeMemory.read(firstRowOf(chunk), rows.array(), start, length);
+    }
+    if (Head.hasText(head)) {
+      copyTexts(rows, 0);
+    }
+    rows.finish();
+    rows.sort();
+    return Head.address(rest);
+  }
+
+  /** Starts on rows that come from {@link #gatherLast}. */
+  void beginGathering(PackedRows rows, int most) {
+    rows.reset(layouts, width, most);
+  }
+
+  /** Appends the newest row of a head. */
+  void gatherLast(long head, PackedRows rows) {
+    int start = rows.place(rows.size(), 1, Head.layout(head));
+    NativeMemory.read(lastRowOf(head), rows.array(), start, layouts[Head.layout(head)].rowBytes());
+    if (Head.hasText(head)) {
+      copyTexts(rows, rows.size() - 1);
+    }
+  }
+
+  private void copyTexts(PackedRows rows, int firstRow) {
+    for (int row = firstRow; row < rows.size(); row++) {
+      if ((rows.cell(Columns.KIND, row) & Columns.TEXT_ID) != 0) {
+        copyText(rows.cell(Columns.ID, row), rows);
+      }
+    }
+    for (int column = Columns.FIRST_FIELD; column < width; column++) {
+      int end = dictionaries.isString(column) ? rows.size() : firstRow;
+      for (int row = firstRow; row < end; row++) {
+        long cell = rows.cell(column, row);
+        if (cell < 0) {
+          copyText(cell, rows);
+        }
+      }
+    }
+  }
+
+  private void copyText(long reference, PackedRows rows) {
+    long location = slabs.locate((int) ~reference);
+    int length = (int) NativeMemory.word(location);
+    Buffer texts = rows.placeText(reference, length);
+    int start = texts.claim(length);
+    NativeMemory.read(location + Integer.BYTES, texts.bytes(), start, length);
+  }
+
+  long heapBytes() {
+    RowLayout[] all = layouts;
+    return packed.bytes().length + (all.length == 0 ? 0 : all.length * all[0].bytes());
+  }
+}

@@ -1,0 +1,183 @@
+package dev.furrow.store.memory;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.store.block.EntityWalk;
+import dev.furrow.store.bytes.Buffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Collection;
+
+/**
+ * The entities of a memory table. One thread adds while any number read.
+ *
+ * <p>An entity is known by the address of its record: its {@link Head}; a word with the low half of
+ * its hash above the length of its key; and the key.
+ */
+final class Entities {
+  private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int SHAPE = Long.BYTES;
+  private static final int KEY = 2 * Long.BYTES;
+  private static final long HIGH_HALF = 0xFFFFFFFF00000000L;
+
+  private final Slabs slabs;
+
+  /** Open addressing. A slot is the high half of a hash, and the address of a record. */
+  private volatile long[] slots = new long[16];
+
+  private int count;
+
+  Entities(Slabs slabs) {
+    this.slabs = slabs;
+  }
+
+  /** The entity, or a negative number. */
+  int find(long hash, byte[] key, int keyOffset, int keyLength) {
+    long[] table = slots;
+    for (int slot = home(hash, table); ; slot = (slot + 1) & (table.length - 1)) {
+      long entry = (long) SLOTS.getAcquire(table, slot);
+      if (entry == 0) {
+        return ~slot;
+      }
+      if (((entry ^ hash) & HIGH_HALF) == 0 && hasKey((int) entry, key, keyOffset, keyLength)) {
+        return (int) entry;
+      }
+    }
+  }
+
+  private boolean hasKey(int entity, byte[] key, int offset, int length) {
+    long record = slabs.locate(entity);
+    boolean has = (int) NativeMemory.word(record + SHAPE) == length;
+    for (int i = 0; has && i < length; i += Long.BYTES) {
+      has = NativeMemory.word(record + KEY + i) == Buffer.paddedLongAt(key, offset + i, length - i);
+    }
+    return has;
+  }
+
+  /**
+   * @param absence what {@link #find} has just returned for it
+   */
+  int add(int absence, long head, long hash, byte[] key, int keyOffset, int keyLength) {
+    int entity = slabs.allocate(KEY + keyLength);
+    long record = slabs.locate(entity);
+    NativeMemory.setWord(record, head);
+    NativeMemory.setWord(record + SHAPE, hash << Integer.SIZE | keyLength);
+    for (int i = 0; i < keyLength; i += Long.BYTES) {
+      NativeMemory.setWord(
+          record + KEY + i, Buffer.paddedLongAt(key, keyOffset + i, keyLength - i));
+    }
+    long[] table = slots;
+    SLOTS.setRelease(table, ~absence, (hash & HIGH_HALF) | entity);
+    if (3L * ++count > 2L * table.length) {
+      slots = doubled(table);
+    }
+    return entity;
+  }
+
+  private static int home(long hash, long[] table) {
+    return ((int) (hash >>> 32) * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(table.length - 1);
+  }
+
+  private static long[] doubled(long[] table) {
+    long[] grown = new long[2 * table.length];
+    for (long entry : table) {
+      if (entry != 0) {
+        int slot = home(entry, grown);
+        while (grown[slot] != 0) {
+          slot = (slot + 1) & (grown.length - 1);
+        }
+        grown[slot] = entry;
+      }
+    }
+    return grown;
+  }
+
+  long head(int entity) {
+    return NativeMemory.publishedWord(slabs.locate(entity));
+  }
+
+  void publish(int entity, long head) {
+    NativeMemory.publish(slabs.locate(entity), head);
+  }
+
+  /** Reads a hash's slot, only to bring it into the processor's cache. */
+  long touchSlot(long hash) {
+    long[] table = slots;
+    return table[home(hash, table)];
+  }
+
+  /** Likewise for a record. */
+  long touch(int entity) {
+    long record = slabs.locate(entity);
+    return NativeMemory.word(record) + NativeMemory.word(record + SHAPE);
+  }
+
+  /** For the writer: the entity that probably has a hash, or 0. */
+  int likely(long hash) {
+    long[] table = slots;
+    int slot = home(hash, table);
+    while (table[slot] != 0 && ((table[slot] ^ hash) & HIGH_HALF) != 0) {
+      slot = (slot + 1) & (table.length - 1);
+    }
+    return (int) table[slot];
+  }
+
+  void findKeys(long hash, Collection<EntityKey> keys) {
+    long[] table = slots;
+    for (int slot = home(hash, table); ; slot = (slot + 1) & (table.length - 1)) {
+      long entry = (long) SLOTS.getAcquire(table, slot);
+      if (entry == 0) {
+        return;
+      }
+      if (hashOf(entry) == hash) {
+        keys.add(keyOf((int) entry));
+      }
+    }
+  }
+
+  /** The slots in use, in no order. */
+  long[] entries() {
+    long[] table = slots;
+    long[] entries = new long[table.length / 3 * 2 + 2];
+    int found = 0;
+    for (int slot = 0; slot < table.length; slot++) {
+      long entry = (long) SLOTS.getAcquire(table, slot);
+      if (entry != 0) {
+        entries[found++] = entry;
+      }
+    }
+    return Arrays.copyOf(entries, found);
+  }
+
+  long hashOf(long entry) {
+    return (entry & HIGH_HALF)
+        | NativeMemory.word(slabs.locate((int) entry) + SHAPE) >>> Integer.SIZE;
+  }
+
+  int keyLength(int entity) {
+    return (int) NativeMemory.word(slabs.locate(entity) + SHAPE);
+  }
+
+  void appendKey(int entity, Buffer target) {
+    long key = slabs.locate(entity) + KEY;
+    int length = keyLength(entity);
+    int start = target.claim(length);
+    for (int i = 0; i < length; i += Long.BYTES) {
+      Buffer.setLong(target.bytes(), start + i, NativeMemory.word(key + i));
+    }
+  }
+
+  EntityKey keyOf(int entity) {
+    Buffer key = new Buffer();
+    appendKey(entity, key);
+    return EntityWalk.toEntity(key);
+  }
+
+  int count() {
+    return count;
+  }
+
+  long heapBytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+}

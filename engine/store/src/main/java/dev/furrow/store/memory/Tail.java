@@ -1,0 +1,68 @@
+package dev.furrow.store.memory;
+
+import dev.furrow.store.block.BlockHeader;
+import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.PackedRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * What a memory table needs in order to stay for hours: a list of the rows that no spill has yet,
+ * and a way to tell a read which rows it need not compare with earlier parts.
+ *
+ * <p>A row after the horizon has no version in an earlier part. Any other is looked up when it is
+ * spilled, and may then get a mark, which never changes. A row without one is always safe.
+ */
+final class Tail {
+  /** The mark of a row whose identity no earlier part has. */
+  static final int FIRST = 1;
+
+  /** That of a row with the same values as its last version in those parts. */
+  static final int SAME = 2;
+
+  /** No earlier part has a streamed row after this time. */
+  final long horizon;
+
+  // For each row since the last spill, its entity and the head that it gave that.
+  IntArrayList unsavedEntities = new IntArrayList();
+  LongArrayList unsavedHeads = new LongArrayList();
+
+  Tail(long horizon) {
+    this.horizon = horizon;
+  }
+
+  long heapBytes() {
+    return (long) (Integer.BYTES + Long.BYTES) * unsavedHeads.elements().length;
+  }
+
+  /** Offers all of an entity's sorted rows: mostly one block, and never an identity in two. */
+  void offer(MemTable owner, PackedRows rows, BlockSet blocks) {
+    int count = rows.size();
+    int late = 0;
+    boolean areAllFirst = true;
+    for (; late < count && rows.cell(Columns.TIME, late) <= horizon; late++) {
+      areAllFirst &= rows.mark(late) == FIRST;
+    }
+    if (areAllFirst) {
+      owner.offer(rows, BlockHeader.SETTLED, blocks);
+      return;
+    }
+    PackedRows doubtful = blocks.borrowRows();
+    PackedRows echoes = blocks.borrowRows();
+    doubtful.startPartOf(rows);
+    echoes.startPartOf(rows);
+    rows.startPartOf(rows);
+    for (int from = 0, to = 1; from < late; from = to++) {
+      while (to < late && rows.sameIdentity(from, to)) {
+        to++;
+      }
+      int mark = rows.mark(from);
+      (mark == FIRST ? rows : mark == SAME && to - from == 1 ? echoes : doubtful).take(from, to);
+    }
+    rows.take(late, count);
+    owner.offer(rows, BlockHeader.SETTLED, blocks);
+    owner.offer(doubtful, BlockHeader.MAIN, blocks);
+    owner.offer(echoes, BlockHeader.ECHO, blocks);
+  }
+}
