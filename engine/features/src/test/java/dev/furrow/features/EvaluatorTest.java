@@ -18,6 +18,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -205,6 +206,58 @@ class EvaluatorTest {
     row = shard.train(plan, 1, shard.now(), shard.now());
     assertThat(shown(row)).containsExactly("2", "4321.00", "missing");
     assertThat(row.isSimulated(1)).isFalse();
+  }
+
+  @Test
+  void anEarlierValueTrainsOnWhatWasKnownAtTheLabelsTime() {
+    long earlier = shard.advanceTo(START + HOUR + HOUR / 2);
+    shard.stream("events", event(1, START + HOUR, "1"));
+    long decided = shard.advanceTo(START + 3 * DAY);
+    shard.stream("events", event(2, START + HOUR, "20"));
+    importEvents(event(3, START - 3 * HOUR, "300") + event(4, START - 1, "4000"));
+    Plan plan = shard.plan("spend@v1:hour", "spend@v1:day");
+
+    // Events 1 and 4 were unknown at the earlier time, but known to the decision.
+    Values row =
+        shard.evaluator.train(
+            plan,
+            shard.catalog(),
+            shard.store,
+            EntityKey.of(1),
+            earlier,
+            decided,
+            shard.now(),
+            Inputs.NONE);
+    assertThat(shown(row)).containsExactly("1", "4301.00");
+    assertThat(IntStream.range(0, 2).mapToObj(row::isSimulated)).containsExactly(false, true);
+  }
+
+  @Test
+  void aDerivedValueHasTheStatusAndMarksOfWhatWasGathered() {
+    long decided = shard.advanceTo(START + 3 * HOUR);
+    long beforeImport = shard.advanceTo(decided + 1);
+    importEvents(event(3, START - 3 * HOUR, "299"));
+    Plan plan = shard.plan("ratios@v1:burden ago 1h");
+    Plan part = PlanPart.compile(shard.catalog(), plan.parts().getFirst().spec());
+    LongFunction<Values> train =
+        snapshot -> {
+          Gathered gathered =
+              new Gathered(List.of(Gathered.encode(shard.train(part, 1, decided, snapshot))));
+          Inputs inputs = Inputs.parse(plan, Json.MAPPER.readTree("{\"requested\": 600}"), false);
+          return shard.evaluator.train(
+              plan,
+              shard.catalog(),
+              shard.store,
+              EntityKey.of(1),
+              decided,
+              snapshot,
+              inputs.with(gathered));
+        };
+
+    assertThat(shown(train.apply(beforeImport))).containsExactly("not_available");
+    Values row = train.apply(shard.now());
+    assertThat(shown(row)).containsExactly("2.0");
+    assertThat(row.simulatedCount()).isOne();
   }
 
   @Test

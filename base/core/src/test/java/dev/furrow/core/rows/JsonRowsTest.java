@@ -5,15 +5,23 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.core.CompositeKey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,5 +217,53 @@ class JsonRowsTest {
     assertThatThrownBy(
             () -> RowChecks.requireValid(notes, RowBatch.builder(notes).add(over).build()))
         .hasMessageContaining("texts take 1048577 bytes together");
+  }
+
+  @Test
+  void aCompositeKeyIsTheSameInRowsAndRequestsAndNamesOnePair() {
+    List<String> columns = List.of("a", "b");
+    JsonRows pairs =
+        new JsonRows(
+            new RowReader(
+                new TableSchema(
+                    16,
+                    "pairs",
+                    "a|b",
+                    null,
+                    "at",
+                    List.of(),
+                    TimeRules.STRICT,
+                    Duration.ZERO,
+                    null,
+                    columns)));
+    Function<List<String>, EntityKey> stored =
+        parts ->
+            pairs
+                .readAll(
+                    Json.bytes(
+                        Map.of("a", parts.get(0), "b", parts.get(1), "at", "2027-01-01T00:00:00Z")))
+                .entity(0);
+    List<String> pieces = List.of("|", "\\", "7", ".0", "é");
+    Random random = new Random(1);
+    Supplier<String> part =
+        () ->
+            random
+                .ints(1 + random.nextInt(3), 0, pieces.size())
+                .mapToObj(pieces::get)
+                .collect(Collectors.joining());
+    Map<EntityKey, List<EntityKey>> named = new HashMap<>();
+    for (int i = 0; i < 20_000; i++) {
+      List<String> parts = List.of(part.get(), part.get());
+      List<EntityKey> keys = parts.stream().map(EntityKey::of).toList();
+      EntityKey whole = stored.apply(parts);
+      assertThat(whole).isEqualTo(CompositeKey.of(keys)).isEqualTo(EntityKey.of(whole.text()));
+      assertThat(named.computeIfAbsent(whole, key -> keys)).isEqualTo(keys);
+    }
+
+    String half = "x".repeat(EntityKey.MAX_BYTES / 2);
+    assertThatThrownBy(() -> stored.apply(List.of(half, half)))
+        .hasMessageContaining("over the limit");
+    assertThat(CompositeKey.of(List.of(EntityKey.of(half), EntityKey.of(half)))).isNull();
+    assertThatThrownBy(() -> stored.apply(List.of("7", ""))).hasMessageContaining("is required");
   }
 }

@@ -146,6 +146,18 @@ final class Oracle {
   }
 
   Answer read(Feature feature, int entity, long time, long instant) {
+    return switch (feature) {
+      case SHOP_TOTAL -> fromRows(feature, Feature.shopOf(entity), time, instant);
+      case EARLIER -> fromRows(feature, entity, time - Feature.AGO, instant);
+      case OWNERS_TOTAL ->
+          read(Feature.PROFILE, entity, time, instant).value() instanceof Long link
+              ? fromRows(feature, (int) (link % Feature.OWNERS), time, instant)
+              : Answer.of(null);
+      default -> fromRows(feature, entity, time, instant);
+    };
+  }
+
+  private Answer fromRows(Feature feature, int entity, long time, long instant) {
     long first = windowStart(feature, time);
     LongStream.Builder amounts = LongStream.builder();
     LongStream.Builder times = LongStream.builder();

@@ -63,7 +63,18 @@ public enum Feature {
   ADDED_OLDEST(Table.DEEP, "added@v", Kind.FIRST, 0),
   ADDED_SHOPS(Table.DEEP, "added@v", Kind.DISTINCT_SHOPS, 9 * HOUR),
   LOSSY_TOTAL(Table.LOSSY, "lossy_tally@v1", Kind.SUM, 0),
-  LOSSY_RECENT(Table.LOSSY, "lossy_tally@v1", Kind.SUM, 4 * SECOND);
+  LOSSY_RECENT(Table.LOSSY, "lossy_tally@v1", Kind.SUM, 4 * SECOND),
+  /**
+   * Of the entity's {@link #shopOf shop}. This one and those below are in other shards, or older.
+   */
+  SHOP_TOTAL(Table.SHOPS, "shop_tally@v1", Kind.SUM, 0),
+  /** {@link #TOTAL} of the entity that {@link #PROFILE} names, modulo {@link #OWNERS}. */
+  OWNERS_TOTAL(Table.EVENTS, "linked@v1", Kind.SUM, 0),
+  /** {@link #RECENT}, {@link #AGO} before. */
+  EARLIER(Table.EVENTS, "linked@v1", Kind.SUM, 20 * SECOND);
+
+  public static final int OWNERS = 48;
+  public static final long AGO = 3 * SECOND;
 
   public static final long HOP = 5 * SECOND;
   public static final String ONE_SHOP = Row.shop(7);
@@ -108,13 +119,19 @@ public enum Feature {
   }
 
   /**
-   * All that every read names, which leaves out those that are defined anew and those with gaps.
+   * All that every read names, which leaves out those that are defined anew, those with gaps and
+   * those of other entities.
    */
   public static List<Feature> lasting(boolean wide) {
     return Arrays.stream(values())
-        .filter(feature -> !feature.isDefinedAnew() && feature.table != Table.LOSSY)
+        .filter(feature -> !feature.isDefinedAnew() && feature.compareTo(LOSSY_TOTAL) < 0)
         .filter(feature -> wide || feature.compareTo(PRICE) < 0)
         .toList();
+  }
+
+  /** The key of the second entity type that goes with an entity in every request. */
+  public static int shopOf(int entity) {
+    return (7 * entity + 5) % OWNERS;
   }
 
   public boolean isDefinedAnew() {

@@ -17,6 +17,8 @@ public enum Model {
   BUSY,
   /** Has one version, whose windows are long enough for summaries. */
   DEEP,
+  /** Has one version, which reads another entity type, a link and an earlier time. */
+  SEVERAL,
   /** Version {@link #FED} pins {@link Table#DAILY}, whose loads come late. The other never lags. */
   BATCH_FED;
 
@@ -55,7 +57,7 @@ public enum Model {
 
   /** If not, version 1 holds the alias throughout. */
   public boolean moves() {
-    return this != STREAMED && this != BUSY && this != DEEP;
+    return this != STREAMED && this != BUSY && this != DEEP && this != SEVERAL;
   }
 
   public List<Feature> manifest(int version) {
@@ -64,6 +66,8 @@ public enum Model {
       case BATCH_FED -> List.of(version == FED ? Feature.DAILY : Feature.BUREAU);
       case BUSY -> BUSY_FEATURES;
       case DEEP -> DEEP_FEATURES;
+      case SEVERAL ->
+          List.of(Feature.TOTAL, Feature.SHOP_TOTAL, Feature.OWNERS_TOTAL, Feature.EARLIER);
       case MOVING, CHALLENGER ->
           version % 2 == 1
               ? List.of(Feature.COUNT, Feature.TOTAL, Feature.RECENT, Feature.PROFILE)

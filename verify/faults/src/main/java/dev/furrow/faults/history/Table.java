@@ -27,6 +27,8 @@ public enum Table {
    * A source with days of events for some borrowers, so that summaries serve. Only in a wide run.
    */
   DEEP,
+  /** A source of another entity type, fed by HTTP. Only in a wide run. */
+  SHOPS,
   /** A source, fed by a topic that loses records, and by loads that bring them back. */
   LOSSY;
 
@@ -38,7 +40,7 @@ public enum Table {
 
   public boolean isSource() {
     return switch (this) {
-      case EVENTS, TOPIC, LEDGER, BUSY, DEEP, LOSSY -> true;
+      case EVENTS, TOPIC, LEDGER, BUSY, DEEP, SHOPS, LOSSY -> true;
       case PROFILE, BUREAU, ARCHIVE, DAILY -> false;
     };
   }

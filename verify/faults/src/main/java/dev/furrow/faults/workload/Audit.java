@@ -50,6 +50,7 @@ final class Audit {
       fetchRows(Table.LEDGER);
       fetchRows(Table.BUSY);
       fetchRows(Table.DEEP);
+      fetchRows(Table.SHOPS);
       fetchRejects();
       fetchAuditLog();
     }

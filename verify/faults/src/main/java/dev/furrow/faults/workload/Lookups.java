@@ -29,6 +29,7 @@ final class Lookups {
   final long origin;
   final long readyAt;
   private final Map<String, Feature> featuresByRef = new HashMap<>();
+  private final List<String> readRefs;
   private final List<Fact.Read> reads = new ArrayList<>();
   private final List<Fact.Score> scores = new ArrayList<>();
 
@@ -39,6 +40,10 @@ final class Lookups {
     this.origin = setUp.origin;
     this.readyAt = session.newest();
     Feature.lasting(session.wide)
+        .forEach(feature -> featuresByRef.put(feature.refIn(session.run), feature));
+    readRefs = List.copyOf(featuresByRef.keySet());
+    Model.SEVERAL
+        .manifest(1)
         .forEach(feature -> featuresByRef.put(feature.refIn(session.run), feature));
   }
 
@@ -71,7 +76,7 @@ final class Lookups {
   }
 
   Op<?> read(int entity, long time, long instant, int backfill, UnaryOperator<Request> route) {
-    List<String> refs = new ArrayList<>(featuresByRef.keySet());
+    List<String> refs = new ArrayList<>(readRefs);
     if (backfill != 0) {
       refs.add(Feature.BACKFILLED.refIn(session.run, backfill));
     }
@@ -171,6 +176,9 @@ final class Lookups {
     putTime(body, "as_of", instant);
     if (model == Model.CHALLENGER) {
       body.put("alias", model.alias());
+    }
+    if (model == Model.SEVERAL) {
+      body.put("entities", Map.of("shop_id", Feature.shopOf(entity)));
     }
     String path = "/v1/models/" + model.nameIn(session.run) + "/score";
     Op<?> op =

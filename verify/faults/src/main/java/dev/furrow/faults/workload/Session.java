@@ -204,6 +204,9 @@ final class Session implements AutoCloseable {
         body.getLast().put("price", Row.price(row.amount()));
         body.getLast().put("ratio", Row.ratio(row.amount()));
       }
+      if (table == Table.SHOPS) {
+        body.getLast().put("shop_id", body.getLast().remove("entity"));
+      }
       if (table == Table.DEEP && row.amount() != null) {
         body.getLast().put("shop", Row.shop(row.amount()));
       }

@@ -39,7 +39,19 @@ final class SetUp {
         - {name: RUN_deep, COLUMNS, id: id, fields: {amount: longNUMBERS, shop: string},
            origin: LONG_AGO, complete_from: LONG_AGO, watermark: caught_up}
         - {name: RUN_ledger, SOURCE, WHOLE, watermark: event_time LEDGER}
+        - {name: RUN_shops, team: faults, entity: shop_id, time: event_time, id: id, fields: {amount: long},
+           WHOLE, watermark: caught_up}
       views:
+        - {name: RUN_shop_tally, version: 1, team: faults, source: RUN_shops, features: {shop_total: {agg: sum, of: amount}}}
+        - {name: RUN_link, version: 1, team: faults, uses: {amount: "RUN_profile@v1:amount"},
+           features: {owner: {expr: "amount % OWNERS"}}}
+        - name: RUN_linked
+          version: 1
+          team: faults
+          uses:
+            owned: {ref: "RUN_tally@v1:total", via: "RUN_link@v1:owner"}
+            before: {ref: "RUN_tally@v1:recent", ago: EARLIER}
+          features: {owners_total: {expr: owned}, earlier: {expr: before}}
         - {name: RUN_archive, STORED}
         - {name: RUN_daily, STORED, max_lag: MAX_LAG}
         - {name: RUN_beating_tally, version: 1, team: faults, source: RUN_beating, features: {beating_count: {agg: count}}}
@@ -51,6 +63,7 @@ final class SetUp {
       gates:
         - {model: RUN_canaried, team: faults, checks: {recorded: [review]}}
         - {model: RUN_busy, team: faults, checks: {recorded: [review]}}
+        - {model: RUN_several, team: faults, checks: {recorded: [review]}}
         - {model: RUN_deep, team: faults, checks: {recorded: [review]}}
         - {model: RUN_added, team: faults, checks: {recorded: [review]}}
         - {model: RUN_batch_fed, team: faults, checks: {recorded: [review]}}
@@ -139,6 +152,8 @@ final class SetUp {
         .replace("LONG_AGO", "'" + Times.format(origin - DeepBorrowers.DEPTH) + "'")
         .replace("TTL", Durations.formatMicros(Feature.PROFILE.span))
         .replace("MAX_LAG", Durations.formatMicros(Table.MAX_LAG))
+        .replace("OWNERS", Integer.toString(Feature.OWNERS))
+        .replace("EARLIER", Durations.formatMicros(Feature.AGO))
         .replace("RUN", run)
         .replace("VIEWS", aggregatedViews())
         .replace(" TOPIC", kafka(Table.TOPIC))
@@ -209,6 +224,8 @@ final class SetUp {
       await("the busy model", () -> promote(session, Model.BUSY.nameIn(run)));
       register(Model.DEEP, 1);
       await("the deep model", () -> promote(session, Model.DEEP.nameIn(run)));
+      register(Model.SEVERAL, 1);
+      await("the model of several entities", () -> promote(session, Model.SEVERAL.nameIn(run)));
     }
   }
 

@@ -43,7 +43,10 @@ final class Streams {
   }
 
   void write(RandomGenerator random) {
-    Table table = random.nextBoolean() ? Table.EVENTS : Table.PROFILE;
+    write(random.nextBoolean() ? Table.EVENTS : Table.PROFILE, random);
+  }
+
+  void write(Table table, RandomGenerator random) {
     List<Row> rows = new ArrayList<>();
     for (int i = random.nextInt(1, 5); i > 0; i--) {
       Row row = nextRow(table, random);

@@ -4,6 +4,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feature;
+import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -51,6 +52,20 @@ final class TrainingSets {
       features.put(Feature.BACKFILLED.refIn(session.run, read.backfill()), Feature.BACKFILLED);
     }
     order(features, labels, session.newest(), Fact.Training::new, random);
+  }
+
+  /** Builds the features of several entities, for a few subjects at the instant of some score. */
+  void buildSeveral(RandomGenerator random) {
+    if (lookups.anyScore(random) instanceof Fact.Score score) {
+      Map<String, Feature> features = new LinkedHashMap<>();
+      Model.SEVERAL.manifest(1).forEach(f -> features.put(f.refIn(session.run), f));
+      List<Label> labels =
+          random
+              .ints(SCORES_PER_SET, 0, Session.ENTITIES)
+              .mapToObj(entity -> new Label(entity, score.instant()))
+              .toList();
+      order(features, labels, session.newest(), Fact.Training::new, random);
+    }
   }
 
   /** Builds from imports alone, at a snapshot that later imports may have left far behind. */
@@ -114,7 +129,13 @@ final class TrainingSets {
             labels.stream()
                 .map(
                     label ->
-                        Map.of("entity", label.entity(), "event_time", Times.format(label.time())))
+                        Map.of(
+                            "entity",
+                            label.entity(),
+                            "shop_id",
+                            Feature.shopOf(label.entity()),
+                            "event_time",
+                            Times.format(label.time())))
                 .toList());
     return session.insist(
         Session.post("/v1/training-sets/rows", order),

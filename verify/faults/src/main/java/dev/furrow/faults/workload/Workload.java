@@ -205,6 +205,9 @@ public final class Workload implements AutoCloseable {
     spawn(2, 500, canaries::move);
     spawn(1, 20 * ease, own -> canaries.score(lookups.readyAt, own));
     spawn(1, 100 * ease, canaries::infer);
+    spawn(1, 60 * ease, own -> streams.write(Table.SHOPS, own));
+    spawn(2, 80 * ease, own -> lookups.scoreOnAnyNode(Model.SEVERAL, own));
+    spawn(1, 1000, training::buildSeveral);
   }
 
   private void startDeep(int ease) {
