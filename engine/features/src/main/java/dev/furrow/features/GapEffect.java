@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Losses;
 import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -12,6 +13,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.StoreReader;
+import java.util.function.Function;
 
 /** What the holes in a table's history do to one entity's value. */
 enum GapEffect {
@@ -22,10 +24,26 @@ enum GapEffect {
   /** The read that is to be judged. */
   record Read(Catalog catalog, StoreReader reader, ShardStore store, EntityKey entity, long time) {
     /**
+     * @param definedBy the feature counts if it was published by then
+     */
+    GapEffect harm(
+        Availability.Need need,
+        long definedBy,
+        Function<TableHistory, Extent> extent,
+        Sight sight) {
+      if (need.publishedAt() > definedBy) {
+        return NOT_AVAILABLE;
+      }
+      return need.tableId() == View.NO_TABLE
+          ? NONE
+          : harm(need, extent.apply(catalog.history(need.tableId())), sight);
+    }
+
+    /**
      * @param extent what the need's table holds
      * @param sight which chooses those rows
      */
-    GapEffect harm(Availability.Need need, Extent extent, Sight sight) {
+    private GapEffect harm(Availability.Need need, Extent extent, Sight sight) {
       if (!need.isCovered(extent, time)) {
         return NOT_AVAILABLE;
       }

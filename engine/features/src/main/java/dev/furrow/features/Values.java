@@ -309,6 +309,12 @@ public final class Values implements Numbers {
     hasSimulated = true;
   }
 
+  void markDegraded(int[] indexes) {
+    for (int index : indexes) {
+      markDegraded(index);
+    }
+  }
+
   void markDegraded(int index) {
     degraded[index] = true;
     hasDegraded = true;

@@ -110,7 +110,7 @@ public final class Table {
   /** The edition that serves a read of the latest row, if one does. */
   @SuppressWarnings("ReferenceEquality") // an equal list only costs a closer look
   public @Nullable Edition edition(long eventTime, Sight sight) {
-    if (!hasOnlyLoads) {
+    if (!hasOnlyLoads || sight.givesWay() != Sight.NO_BATCH) {
       return null;
     }
     Edition known = edition;

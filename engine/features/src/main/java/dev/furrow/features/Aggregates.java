@@ -1,0 +1,153 @@
+package dev.furrow.features;
+
+import dev.furrow.core.Times;
+import dev.furrow.features.fold.Checkpoint;
+import dev.furrow.features.fold.Effort;
+import dev.furrow.features.fold.Fold;
+import dev.furrow.features.fold.Recall;
+import dev.furrow.store.Sight;
+import dev.furrow.store.StoreReader;
+import dev.furrow.store.Summary;
+import dev.furrow.store.SummaryRecord;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Sets the values that a read folds from sources. It belongs to one thread. */
+final class Aggregates {
+  static final LongAdder SUMMARISED_SCANS = new LongAdder();
+
+  private final StoreReader reader;
+  private final Values values;
+  private final Modes modes;
+  private final Runnable onHeavyWork;
+  private final MappedCheckpoint checkpoints;
+  private final Fold fold;
+  private final Recall recall;
+  private final Scans scans = new Scans();
+  private boolean metARow;
+
+  Aggregates(StoreReader reader, Values values, Modes modes, Effort effort, Runnable onHeavyWork) {
+    this.reader = reader;
+    this.values = values;
+    this.modes = modes;
+    this.onHeavyWork = onHeavyWork;
+    checkpoints = new MappedCheckpoint(reader.isResidentOnly());
+    fold = new Fold(effort);
+    recall = new Recall(effort);
+  }
+
+  /** Chooses the summaries that {@link #read} will try. */
+  Scans choose(Read read, Sight sight) {
+    scans.choose(read.plan(), read.catalog(), read.store(), read.time(), sight);
+    return scans;
+  }
+
+  /** Sets those that have a mode. Returns whether it met a row that is sure to be visible. */
+  boolean read(Read read, Sight sight, byte mode) {
+    metARow = false;
+    for (int index = 0; index < scans.size(); index++) {
+      Plan.Scan scan = scans.get(index);
+      long end = Scans.end(read.catalog(), scan, read.time(), sight);
+      Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
+      Summary summary = mode == Modes.AS_SERVED ? scans.summaries()[index] : null;
+      if (modes.count(scan.indexes(), mode) > 0) {
+        if (summary == null || !foldSummary(summary, stretch, read, sight)) {
+          foldRows(stretch, read, sight);
+        }
+        markMoved(stretch, read, sight);
+      }
+    }
+    return metARow;
+  }
+
+  /** See {@link Fold#isWide}. */
+  boolean isWide() {
+    return fold.isWide();
+  }
+
+  /** A scan's values of one mode, whose windows span these event times, both included. */
+  private record Stretch(Plan.Scan scan, long start, long end, byte mode) {}
+
+  /** Returns false, having set no value, if the entity's rows must be read after all. */
+  private boolean foldSummary(Summary summary, Stretch of, Read read, Sight sight) {
+    SummaryRecord record =
+        reader.summarised(read.store(), summary, read.entity(), of.start, of.end + 1, sight);
+    if (record == null) {
+      return false;
+    }
+    fold.begin(of.scan.fold(), of.end);
+    try {
+      if (!fold.finishFrom(summary, record, reader, checkpoints, recall)) {
+        return false;
+      }
+      writeResults(of);
+    } finally {
+      fold.release();
+    }
+    SUMMARISED_SCANS.increment();
+    if (record.blockCount() > 0) {
+      long newest = record.block(record.blockCount() - 1).maxTime();
+      metARow |= newest >= of.start && !record.changed().contains(newest);
+    }
+    return true;
+  }
+
+  private void foldRows(Stretch of, Read read, Sight sight) {
+    Sight needed = values.hasTimes() ? sight : sight.withoutEchoes();
+    int slices =
+        reader.events(read.store(), of.scan.tableId(), read.entity(), of.start, of.end + 1, needed);
+    for (int i = 0; i < slices && !metARow; i++) {
+      // A block's rows before the start need not be visible.
+      metARow = reader.slice(i).isWhole() || reader.slice(i).block().minTime() >= of.start;
+    }
+    fold.begin(of.scan.fold(), of.end);
+    for (int i = slices - 1; i >= 0; i--) {
+      fold.add(reader.slice(i));
+    }
+    try {
+      fold.finish(checkpoints, recall, onHeavyWork);
+      writeResults(of);
+    } finally {
+      fold.release();
+    }
+    if (values.hasTimes()) {
+      findTimes(of, slices);
+    }
+  }
+
+  private void writeResults(Stretch of) {
+    of.scan.results().write(fold, of.end, index -> modes.of(index) == of.mode, values);
+  }
+
+  /** With the newest rows first, the fold soon has no need to read older ones. */
+  private void findTimes(Stretch of, int slices) {
+    fold.begin(of.scan.timesFold(), of.end);
+    for (int i = 0; i < slices; i++) {
+      fold.add(reader.slice(i));
+    }
+    fold.finish(Checkpoint.Source.NONE, null, onHeavyWork);
+    long[] cells = fold.cells();
+    for (Plan.TimeCells times : of.scan.times()) {
+      if (modes.of(times.index()) == of.mode) {
+        values.setTimes(times.index(), cells[times.eventTime()], cells[times.acceptedAt()]);
+      }
+    }
+  }
+
+  /**
+   * Marks the aggregates in whose windows a batch, or an earlier release, kept a change feed from
+   * moving an event.
+   */
+  private void markMoved(Stretch of, Read read, Sight sight) {
+    int tableId = of.scan.tableId();
+    long moved =
+        Math.max(
+            reader.newestMoved(read.store(), tableId, read.entity(), of.start, of.end + 1, sight),
+            UpgradeRules.newestDoubled(tableId, of.start, of.end + 1, read, reader, sight));
+    int[] indexes = of.scan.indexes();
+    for (int i = 0; moved != Times.BEGINNING && i < indexes.length; i++) {
+      if (modes.of(indexes[i]) == of.mode && of.scan.windows().get(i).start(of.end) <= moved) {
+        values.markDegraded(indexes[i]);
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.furrow.features;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.Level;
+import dev.furrow.store.Sight;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The rules of one training row: each value is what serving saw at its time or, if serving had
+ * none, what it would have seen with the imports that the snapshot knows of.
+ */
+final class Hindsight {
+  private final Catalog catalog;
+  private final long time;
+  private final long snapshot;
+  private final List<Availability.Group> toSimulate = new ArrayList<>();
+
+  /** The tables from which it takes a value of each kind, if any was in doubt. */
+  private final BitSet servedTables;
+
+  private final BitSet simulatedTables;
+
+  Hindsight(
+      Catalog catalog, long time, long snapshot, BitSet servedTables, BitSet simulatedTables) {
+    this.catalog = catalog;
+    this.time = time;
+    this.snapshot = snapshot;
+    this.servedTables = servedTables;
+    this.simulatedTables = simulatedTables;
+    servedTables.clear();
+    simulatedTables.clear();
+  }
+
+  /** A batch from before the field existed has no say in it, where an import has brought it. */
+  static Sight simulation(Catalog catalog, long time, long snapshot, int field) {
+    return catalog.cluster().follows(Level.V0_3, snapshot)
+        ? Sight.simulated(time, snapshot, catalog::loadStates, id -> catalog.load(id).lacks(field))
+        : Sight.simulatedBeforeUpgrade(time, snapshot, catalog::loadStates);
+  }
+
+  /** Decides how a group that is in doubt is read. */
+  void judge(Availability.Group group, GapEffect.Read read, Sight served, Modes modes) {
+    Availability.Need need = group.need();
+    GapEffect effect = read.harm(need, time, table -> table.at(time), served);
+    if (effect != GapEffect.NOT_AVAILABLE) {
+      // Serving did answer, so what was found out later can only mark the value.
+      GapEffect later = read.harm(need, time, table -> table.inHindsight(time, snapshot), served);
+      modes.assign(group, Modes.AS_SERVED, later == GapEffect.NONE ? effect : GapEffect.DEGRADED);
+      servedTables.set(need.tableId());
+      return;
+    }
+    Sight sight = simulation(catalog, time, snapshot, need.field());
+    effect = read.harm(need, snapshot, table -> table.simulated(time, snapshot), sight);
+    modes.assign(group, Modes.SIMULATED, effect);
+    simulatedTables.set(need.tableId());
+    if (effect != GapEffect.NOT_AVAILABLE) {
+      toSimulate.add(group);
+    }
+  }
+
+  /** Runs a pass for each sight that simulated values need, while they are {@code SIMULATING}. */
+  void simulate(Modes modes, Consumer<Sight> pass) {
+    while (!toSimulate.isEmpty()) {
+      int field = toSimulate.getFirst().need().field();
+      setModes(field, Modes.SIMULATING, modes);
+      pass.accept(simulation(catalog, time, snapshot, field));
+      setModes(field, Modes.SIMULATED, modes);
+      toSimulate.removeIf(group -> group.need().field() == field);
+    }
+  }
+
+  private void setModes(int field, byte mode, Modes modes) {
+    for (Availability.Group group : toSimulate) {
+      for (int i = 0; group.need().field() == field && i < group.indexes().length; i++) {
+        modes.set(group.indexes()[i], mode);
+      }
+    }
+  }
+}

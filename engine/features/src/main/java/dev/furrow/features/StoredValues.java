@@ -1,0 +1,47 @@
+package dev.furrow.features;
+
+import dev.furrow.store.Sight;
+import dev.furrow.store.Slice;
+import dev.furrow.store.StoreReader;
+
+/** Sets the values that a read takes from stored views. */
+record StoredValues(StoreReader reader, Values values, Modes modes) {
+  /** Those that have a mode. Returns whether it met a row. */
+  boolean read(Read read, UpgradeRules rules, Sight sight, byte mode) {
+    boolean metARow = false;
+    for (Plan.Lookup all : read.plan().lookups) {
+      int wanted = modes.count(all.indexes(), mode);
+      if (wanted > 0) {
+        Plan.Lookup lookup =
+            wanted == all.indexes().length ? all : all.only(index -> modes.of(index) == mode);
+        metARow |= lookUp(lookup, read, rules, sight);
+      }
+    }
+    return metARow;
+  }
+
+  private boolean lookUp(Plan.Lookup lookup, Read read, UpgradeRules rules, Sight sight) {
+    Slice found = reader.latest(read.store(), lookup.tableId(), read.entity(), read.time(), sight);
+    boolean isInDoubt = rules.doubtsOrder() && reader.isOrderInDoubt();
+    boolean isExpired = false;
+    if (found == null) {
+      values.setNulls(lookup.indexes(), Status.MISSING);
+    } else {
+      int row = found.from();
+      long eventTime = found.block().time(row);
+      isExpired = read.time() - eventTime > lookup.ttl();
+      if (isExpired) {
+        values.setNulls(lookup.indexes(), Status.EXPIRED);
+      } else {
+        values.setFrom(lookup, found.block(), row);
+      }
+      for (int i = 0; values.hasTimes() && i < lookup.indexes().length; i++) {
+        values.setTimes(lookup.indexes()[i], eventTime, found.acceptedAt(row));
+      }
+    }
+    if (isInDoubt || (!isExpired && rules.doubts(found, lookup.tableId(), read, reader, sight))) {
+      values.markDegraded(lookup.indexes());
+    }
+    return found != null;
+  }
+}

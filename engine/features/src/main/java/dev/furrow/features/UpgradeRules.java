@@ -1,0 +1,82 @@
+package dev.furrow.features;
+
+import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import dev.furrow.store.Sight;
+import dev.furrow.store.Slice;
+import dev.furrow.store.StoreReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which values are in doubt for what an earlier release stored. Each rule counts from its upgrade.
+ *
+ * @param unstampedBefore the rows of nulls that were accepted before this may be deletions
+ * @param earlyBuildBefore the same, in a cluster that ran an early build of release 0.3.0
+ * @param unplacedBefore the rows that were accepted before this have no provenance
+ * @param doubtsOrder whether a value that depends on the unknown order of a deletion is marked
+ */
+record UpgradeRules(
+    long unstampedBefore, long earlyBuildBefore, long unplacedBefore, boolean doubtsOrder) {
+  static UpgradeRules of(ClusterRecord cluster, long knownAt) {
+    return new UpgradeRules(
+        beganAt(Level.V0_3, cluster, knownAt),
+        cluster.stampedFrom() != Times.NEVER && knownAt >= cluster.stampedFrom()
+            ? cluster.stampedFrom()
+            : Times.BEGINNING,
+        beganAt(Level.V0_4, cluster, knownAt),
+        cluster.follows(Level.V0_4, knownAt));
+  }
+
+  private static long beganAt(Level level, ClusterRecord cluster, long knownAt) {
+    return cluster.follows(level, knownAt) ? cluster.levels().beganAt(level) : Times.BEGINNING;
+  }
+
+  /** Whether a deletion of an earlier release may change what a reader has just found in a view. */
+  boolean doubts(@Nullable Slice found, int tableId, Read read, StoreReader reader, Sight sight) {
+    if (unstampedBefore == Times.BEGINNING
+        && earlyBuildBefore == Times.BEGINNING
+        && unplacedBefore == Times.BEGINNING) {
+      return false;
+    }
+    Table table = read.catalog().table(tableId);
+    // Over HTTP a deletion is a row of nulls in every release.
+    boolean mayHideReturn =
+        found != null
+            && unplacedBefore != Times.BEGINNING
+            && table.hadTopicBy(unplacedBefore)
+            && reader.mayHideReturn(
+                found, unplacedBefore, read.store(), tableId, read.entity(), sight);
+    return mayHideReturn
+        || mayBeDeleted(unstampedBefore, found, table, read, reader, sight)
+        || mayBeDeleted(earlyBuildBefore, found, table, read, reader, sight);
+  }
+
+  /** Whether the value would differ, had a row of nulls from before that time been a deletion. */
+  private boolean mayBeDeleted(
+      long before, @Nullable Slice found, Table table, Read read, StoreReader reader, Sight sight) {
+    if (before == Times.BEGINNING || !table.hadTopicBy(before)) {
+      return false;
+    }
+    int id = table.id();
+    boolean isKeyed = table.keyedPartitionsAt(read.catalog().findPartitions(id), before) > 0;
+    // Its key was not stored, and may have been the entity in any view.
+    return reader.isInDoubt(
+            found, before, isKeyed, read.store(), id, read.entity(), read.time(), sight)
+        || (doubtsOrder
+            && !isKeyed
+            && reader.isInDoubt(
+                found, before, true, read.store(), id, read.entity(), read.time(), sight));
+  }
+
+  /** See {@link StoreReader#newestDoubled}. */
+  static long newestDoubled(
+      int tableId, long from, long to, Read read, StoreReader reader, Sight sight) {
+    long upgradedAt = read.catalog().upgradeOf(tableId);
+    return sight.acceptedBy() >= upgradedAt
+            && from <= upgradedAt + Times.of(read.catalog().table(tableId).greatestMaxFuture())
+        ? reader.newestDoubled(read.store(), tableId, read.entity(), from, to, upgradedAt, sight)
+        : Times.BEGINNING;
+  }
+}
