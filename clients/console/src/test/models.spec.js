@@ -169,3 +169,20 @@ test("a model whose stream has stopped is shown as refusing, as is its rollback 
   await page.getByRole("link", { name: "Models" }).click();
   await expect(row(page, "impatient")).toContainText("Refusing");
 });
+
+test("a canary is shown, a rollback only ends it, and a withdrawal is named", async ({ page }) => {
+  await promoteEach("tried", [TOTAL, TOTAL]);
+  await api("/v1/models/tried/promote", { version: 1, share: 0.05 });
+  await open(page, "models/tried");
+  await expect(page.getByRole("main")).toContainText("v2, and v1 for 5% of keys");
+
+  await page.getByRole("button", { name: "Roll back champion" }).click();
+  await expect(page.getByRole("dialog")).toContainText("only ends the canary");
+  await page.getByLabel("Reason").fill("worse");
+  await page.getByRole("button", { name: "Roll back to v2" }).click();
+  await expect(card(page, "Alias history")).toContainText("Canary ended");
+  expect(await champion("tried")).toBe(2);
+
+  await api("/v1/models/tried/withdraw", { alias: "champion" });
+  await expect(page.getByRole("main")).toContainText("withdrew the champion");
+});
