@@ -40,7 +40,7 @@ class OpenApiTest {
       sources:
         - {name: events, team: cards, entity: borrower, id: id, time: event_time,
            fields: {amount: decimal(2)}, complete_from: $START, watermark: caught_up}
-        - {name: clicks, team: cards, entity: borrower, id: id, time: event_time, fields: {page: string},
+        - {name: clicks, team: cards, entity: borrower, id: id, time: event_time, fields: {page: string}, readers: [],
            kafka: {brokers: "$BROKER", topic: clicks}, watermark: {producers: [web]}}
       views:
         - {name: spend, version: 1, team: cards, source: events,
@@ -132,7 +132,8 @@ class OpenApiTest {
       var _ = producer.send(new ProducerRecord<>("clicks", "{\"borrower\":1}".getBytes(UTF_8)));
     }
     poll("GET /v1/rejects?target=clicks", answer -> !answer.get("rejects").isEmpty());
-    api.call("POST /v1/rejects/replay", Map.of("target", "clicks"));
+    assertThat(api.call("POST /v1/disclosures/search", Map.of("target", "clicks")).findValuesAsString("way")).containsOnly("reject");
+api.call("POST /v1/rejects/replay", Map.of("target", "clicks"));
     api.call("POST /v1/rejects/discard", Map.of("target", "clicks", "reason", "no row"));
     api.call("POST /v1/sources/clicks/heartbeat", Map.of("time", now, "producer", "web"));
     api.call("GET /v1/tables/clicks");
