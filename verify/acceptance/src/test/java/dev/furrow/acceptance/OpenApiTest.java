@@ -132,8 +132,11 @@ class OpenApiTest {
       var _ = producer.send(new ProducerRecord<>("clicks", "{\"borrower\":1}".getBytes(UTF_8)));
     }
     poll("GET /v1/rejects?target=clicks", answer -> !answer.get("rejects").isEmpty());
-    assertThat(api.call("POST /v1/disclosures/search", Map.of("target", "clicks")).findValuesAsString("way")).containsOnly("reject");
-api.call("POST /v1/rejects/replay", Map.of("target", "clicks"));
+    assertThat(
+            api.call("POST /v1/disclosures/search", Map.of("target", "clicks"))
+                .findValuesAsString("way"))
+        .containsOnly("reject");
+    api.call("POST /v1/rejects/replay", Map.of("target", "clicks"));
     api.call("POST /v1/rejects/discard", Map.of("target", "clicks", "reason", "no row"));
     api.call("POST /v1/sources/clicks/heartbeat", Map.of("time", now, "producer", "web"));
     api.call("GET /v1/tables/clicks");

@@ -70,6 +70,11 @@ public record GateResult(
 
   /** All that the registry's rules read. */
   public GateResult annexed(String page) {
+    return withoutCharts(passed ? "" : quotedEvidence(), Map.of(), page);
+  }
+
+  private GateResult withoutCharts(
+      String words, Map<String, Double> numbers, @Nullable String page) {
     return new GateResult(
         model,
         version,
@@ -81,8 +86,8 @@ public record GateResult(
         passed,
         author,
         team,
-        passed ? "" : quotedEvidence(),
-        Map.of(),
+        words,
+        numbers,
         List.of(),
         limits,
         holdout,
@@ -110,32 +115,8 @@ public record GateResult(
                                 catalog,
                                 catalog.model(one.model).version(one.version).spec().refs())
                             .admit(actor)
-                    ? one.withoutCharts()
+                    ? one.withoutCharts(one.evidence, one.metrics, null)
                     : one)
         .toList();
-  }
-
-  /** Nor does it say where the annex has them. */
-  private GateResult withoutCharts() {
-    return new GateResult(
-        model,
-        version,
-        digest,
-        check,
-        policy,
-        gateVersion,
-        champion,
-        passed,
-        author,
-        team,
-        evidence,
-        metrics,
-        List.of(),
-        limits,
-        holdout,
-        callers,
-        recordedAt,
-        expiresAt,
-        null);
   }
 }
