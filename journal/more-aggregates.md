@@ -85,3 +85,6 @@ The targets for 19,440 events were 200 µs for an exact `percentile` or `mode`, 
 - A `newest` over 128 takes up to 16 times a `sum`. Summaries could keep its rows, but every model would read them.
 - Over all runs, a `percentile` of doubles took 140-235 µs and a `mode` of texts 146-214.
 - Without a summary, as in training, expressions and sketches take up to 4.5 times a `sum`, for the block in which the window starts.
+
+The older aggregates cost the same, as far as a shared machine shows. `EvaluatorBenchmark`, in three alternating runs, took 9.9-13.4 µs before and
+10.1-12.7 after for sparse borrowers, and 39-58 before and 38-57 after for busy ones.
