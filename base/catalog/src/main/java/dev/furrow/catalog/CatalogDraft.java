@@ -98,7 +98,7 @@ final class CatalogDraft {
             ? new Change.PutLoad(size.admit(load))
             : given;
     weigh(change);
-    switch (change) {
+    switch (shared(change)) {
       case Change.PutCluster(var created) -> cluster = created;
       case Change.PutNode(var node) -> nodes.put(node.name(), node);
       case Change.RemoveNode(var name) -> nodes.remove(name);
@@ -127,6 +127,21 @@ final class CatalogDraft {
       case Change.AnnexResults(var page, var model, var places) ->
           places.forEach(place -> annex(model(model).results(), place, page));
     }
+  }
+
+  /**
+   * A member has two catalogs, the registry's and the feed's, which share their larger records. The
+   * annexed ones are too many: each weak reference lengthens a collection's pause.
+   */
+  private static Change shared(Change change) {
+    return switch (change) {
+      case Change.PutLoad(var load) when load.annex() == null -> new Change.PutLoad(Shared.of(load));
+      case Change.AddGateResult(var result) when result.annex() == null -> new Change.AddGateResult(Shared.of(result));
+      case Change.AddModelVersion(var added) -> new Change.AddModelVersion(Shared.of(added));
+      case Change.AddAliasMove(var move) -> new Change.AddAliasMove(Shared.of(move));
+      case Change.AnnexAudit(var page) -> new Change.AnnexAudit(Shared.of(page));
+      default -> change;
+    };
   }
 
   /** Only what grows with use. The records of nodes and shards are few. */

@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 /**
  * Measures the catalog over Harrow's years: 180 loads a night and 3,000 versions a year. Takes the
  * nights, the MiB of each kind of record to keep out of the annex, and a file for the last image.
+ * If that file is there, it only measures that.
  */
 final class CatalogBenchmark {
   private static final int TABLES = 180;
@@ -22,7 +23,9 @@ final class CatalogBenchmark {
   static void main(String[] arguments) throws IOException {
     long empty = heap();
     Path file = Path.of(arguments[2]);
+    if (!Files.exists(file)) {
     live(Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]) << 20, file);
+}
 
     long began = cpu();
     Catalog first = Catalog.decode(Files.readAllBytes(file));

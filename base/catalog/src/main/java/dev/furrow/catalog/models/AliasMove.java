@@ -1,5 +1,6 @@
 package dev.furrow.catalog.models;
 
+import dev.furrow.catalog.Shared;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;
@@ -41,6 +42,11 @@ public record AliasMove(
   /** Who vouched for a check, and when. */
   public record Approval(
       String check, @Nullable String policy, String author, @Micros long recordedAt) {
+    public Approval {
+      check = Shared.of(check);
+      author = Shared.of(author);
+    }
+
     public static Approval of(GateResult result) {
       return new Approval(result.check(), result.policy(), result.author(), result.recordedAt());
     }

@@ -14,8 +14,7 @@ final class Weights extends AbstractList<Double> implements RandomAccess {
   }
 
   static List<Double> packed(List<Double> weights) {
-    return Shared.<List<Double>>of(
-        new Weights(weights.stream().mapToDouble(Double::doubleValue).toArray()));
+    return new Weights(weights.stream().mapToDouble(Double::doubleValue).toArray());
   }
 
   @Override
