@@ -135,8 +135,10 @@ final class CatalogDraft {
    */
   private static Change shared(Change change) {
     return switch (change) {
-      case Change.PutLoad(var load) when load.annex() == null -> new Change.PutLoad(Shared.of(load));
-      case Change.AddGateResult(var result) when result.annex() == null -> new Change.AddGateResult(Shared.of(result));
+      case Change.PutLoad(var load) when load.annex() == null ->
+          new Change.PutLoad(Shared.of(load));
+      case Change.AddGateResult(var result) when result.annex() == null ->
+          new Change.AddGateResult(Shared.of(result));
       case Change.AddModelVersion(var added) -> new Change.AddModelVersion(Shared.of(added));
       case Change.AddAliasMove(var move) -> new Change.AddAliasMove(Shared.of(move));
       case Change.AnnexAudit(var page) -> new Change.AnnexAudit(Shared.of(page));

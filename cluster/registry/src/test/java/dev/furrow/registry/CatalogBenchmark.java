@@ -24,8 +24,8 @@ final class CatalogBenchmark {
     long empty = heap();
     Path file = Path.of(arguments[2]);
     if (!Files.exists(file)) {
-    live(Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]) << 20, file);
-}
+      live(Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]) << 20, file);
+    }
 
     long began = cpu();
     Catalog first = Catalog.decode(Files.readAllBytes(file));

@@ -15,6 +15,7 @@ import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.timeline.feed.Absences;
+import dev.furrow.timeline.feed.CatalogFetcher;
 import dev.furrow.timeline.feed.Feed;
 import dev.furrow.timeline.feed.FoundedMark;
 import dev.furrow.timeline.feed.LeaderLocator;
@@ -32,10 +33,12 @@ import dev.furrow.timeline.member.Member;
 import dev.furrow.timeline.placement.Seating;
 import dev.furrow.timeline.threads.Loop;
 import dev.furrow.timeline.wire.Ballast;
+import dev.furrow.timeline.wire.Behind;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Dispute;
 import dev.furrow.timeline.wire.Halt;
 import dev.furrow.timeline.wire.Heartbeat;
+import dev.furrow.timeline.wire.ImagePart;
 import dev.furrow.timeline.wire.Messages;
 import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Reply;
@@ -81,6 +84,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final LeaderLocator locator;
   private final Pulse pulse;
   private final Submitter submitter;
+  private final CatalogFetcher fetcher;
   private final Member member;
   private volatile Supplier<List<ShardReport>> reports = List::of;
   private volatile boolean started;
@@ -109,6 +113,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     locator = new LeaderLocator(Seating.foundingMembers(local.cluster().founders()));
     pulse = new Pulse(peers, locator, settings.contact(), this::heartbeat);
     submitter = new Submitter(peers, locator, feed);
+    fetcher = new CatalogFetcher(peers, feed);
     whereabouts = new Whereabouts(peers, transport, feed.processId(), this::isVoter);
     member =
         new Member(
@@ -126,6 +131,11 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     listen(Messages.UPDATE, (from, body) -> feedLoop.execute(() -> onUpdate(from, body)));
     listen(Messages.HALT, (_, body) -> feedLoop.execute(() -> onHalt(body)));
     transport.on(Messages.SUBMIT, (_, body) -> onSubmit(body));
+    listen(Messages.BEHIND, (from, body) -> onBehind(from, Messages.decode(body, Behind.class)));
+    transport.on(
+        Messages.IMAGE,
+        (_, body) ->
+            replica().imagePart(Messages.decode(body, Integer.class)).thenApply(ImagePart::encode));
     Ballast.serve(transport);
     transport.onHangUp(this::onHangUp);
     member.start(transport);
@@ -167,6 +177,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
         feed.restarts(),
         applied.time(),
         seen(),
+        feed.base(),
         reports.get(),
         memory.sighting(feed) instanceof Sighting sighting ? sighting.asArrival() : null,
         memory.claims(feed));
@@ -195,6 +206,14 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     }
     if (first || result == Feed.Result.CHANGED || !Objects.equals(members, feed.membership())) {
       var _ = memoryLoop.call(this::remember);
+    }
+  }
+
+  /** Fetching a catalog while the member reads its own would only slow both down. */
+  private void onBehind(String leader, Behind behind) {
+    if (!member.isOpening()) {
+      RegistryReplica own = member.replica();
+      fetcher.onBehind(leader, behind, own == null ? null : own.catalog());
     }
   }
 
@@ -282,12 +301,16 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     return peers.call(node, Messages.PING, Transport.EMPTY, PING_TIMEOUT);
   }
 
-  private CompletableFuture<byte[]> onSubmit(byte[] proposal) {
+  private RegistryReplica replica() {
     RegistryReplica replica = member.replica();
     if (replica == null) {
       throw RegistryReplica.notLeading(local.name());
     }
-    return replica
+    return replica;
+  }
+
+  private CompletableFuture<byte[]> onSubmit(byte[] proposal) {
+    return replica()
         .submit(proposal)
         .thenApply(outcome -> Messages.encode(new Reply(outcome.time(), outcome.result())));
   }

@@ -115,6 +115,9 @@ class FeedTest {
         Futures.await(writer.timeline.submit(Actor.CLUSTER, null, note));
       }
 
+      AtomicInteger parts = new AtomicInteger();
+      cluster.filter((_, _, type) -> !type.equals(Messages.IMAGE) || parts.incrementAndGet() > 0);
+
       // The second start is served from the image that was made for the first.
       for (int start = 0; start < 2; start++) {
         cluster.stop("n4");
@@ -126,6 +129,15 @@ class FeedTest {
         }
         assertThat(late.notes()).isEqualTo(writer.notes());
       }
+      assertThat(parts).as("it is fetched in parts").hasValueGreaterThan(10);
+
+      // A member needs only its own registry's.
+      cluster.filter((_, _, type) -> !type.equals(Messages.IMAGE));
+      cluster.stop("n2");
+      writer.note("while n2 was down");
+      TestNode member = cluster.start("n2");
+      await().atMost(PATIENCE).until(() -> member.timeline.catalog().created());
+      assertThat(member.notes()).isEqualTo(writer.notes());
     }
   }
 

@@ -194,6 +194,7 @@ final class ManyNodesTrial {
               0,
               seen.time(),
               seen,
+              Bookmark.NONE,
               reports,
               null,
               List.of());

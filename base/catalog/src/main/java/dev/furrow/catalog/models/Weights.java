@@ -1,6 +1,5 @@
 package dev.furrow.catalog.models;
 
-import dev.furrow.catalog.Shared;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;

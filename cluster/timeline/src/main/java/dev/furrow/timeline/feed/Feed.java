@@ -10,6 +10,7 @@ import dev.furrow.timeline.gate.LogPosition;
 import dev.furrow.timeline.gate.Membership;
 import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.wire.Bookmark;
+import dev.furrow.timeline.wire.CatalogAt;
 import dev.furrow.timeline.wire.Heartbeat;
 import dev.furrow.timeline.wire.Testimony;
 import dev.furrow.timeline.wire.Update;
@@ -58,6 +59,7 @@ public final class Feed {
   private volatile View view = new View(Catalog.EMPTY, Bookmark.NONE, LogPosition.START, 0);
   private volatile Set<String> liveNodes = Set.of();
   private volatile int restarts;
+  private volatile @Nullable CatalogAt offered;
   private volatile @Nullable Sighting sighting;
   private volatile Update.Roll roll = Update.Roll.EMPTY;
   private volatile @Nullable Membership membership;
@@ -72,9 +74,13 @@ public final class Feed {
       return Result.IGNORED;
     }
     boolean fits = update.first() ? update.after() <= time : update.after() == time;
+    Catalog base =
+        offered instanceof CatalogAt own && own.entry().equals(update.base())
+            ? own.catalog()
+            : null;
     if (update.through().time() <= time) {
       return Result.IGNORED;
-    } else if (!fits) {
+    } else if (!fits || (update.base() != null && base == null)) {
       // One request is enough for all the updates of a broken run.
       if (update.restarts() == restarts) {
         restarts = update.restarts() + 1;
@@ -82,7 +88,8 @@ public final class Feed {
       return Result.GAP;
     }
     Catalog before = catalog();
-    Catalog catalog = catalogAfter(update, time);
+    Catalog catalog = catalogAfter(update, base, time);
+    offered = null;
     noteLiveness(update, catalog, catalog != before);
     view = new View(catalog, update.through(), update.at(), System.nanoTime());
     tell(new TimelineUpdate(time(), catalog, update.cuts(), update.positions()));
@@ -98,11 +105,11 @@ public final class Feed {
     return catalog != before ? Result.CHANGED : Result.APPLIED;
   }
 
-  private Catalog catalogAfter(Update update, long time) {
-    byte[] image = update.image();
-    Catalog catalog = image == null ? catalog() : Catalog.decode(image);
+  private Catalog catalogAfter(Update update, @Nullable Catalog base, long time) {
+    Catalog whole = update.image() instanceof byte[] image ? Catalog.decode(image) : base;
+    Catalog catalog = whole == null ? catalog() : whole;
     for (Update.EntryChanges entry : update.changes()) {
-      if (image != null || entry.time() > time) {
+      if (whole != null || entry.time() > time) {
         catalog = catalog.with(Changes.decode(entry.encoded()));
       }
     }
@@ -133,6 +140,15 @@ public final class Feed {
         LOG.error("A listener of the timeline failed", e);
       }
     }
+  }
+
+  void offer(CatalogAt base) {
+    offered = base;
+  }
+
+  /** See {@link Heartbeat#base}. */
+  public Bookmark base() {
+    return offered instanceof CatalogAt base ? base.entry() : Bookmark.NONE;
   }
 
   public void subscribe(Consumer<TimelineUpdate> listener) {

@@ -1,5 +1,7 @@
 package dev.furrow.timeline.leader;
 
+import dev.furrow.timeline.wire.Bookmark;
+import dev.furrow.timeline.wire.ImagePart;
 import dev.furrow.timeline.wire.Update.EntryChanges;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,25 +17,36 @@ final class CatalogImage {
   /** Long enough for nodes that start together to share one. */
   private static final long KEPT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private final Bookmark entry;
   private final CompletableFuture<byte[]> bytes;
   private final List<EntryChanges> since = new ArrayList<>();
-  private long unfinishedAt;
+  private long neededAt;
 
-  CatalogImage(CompletableFuture<byte[]> bytes, long nanos) {
+  CatalogImage(Bookmark entry, CompletableFuture<byte[]> bytes, long nanos) {
+    this.entry = entry;
     this.bytes = bytes;
-    unfinishedAt = nanos;
+    neededAt = nanos;
   }
 
-  void add(EntryChanges entry) {
-    since.add(entry);
+  void add(EntryChanges later) {
+    since.add(later);
   }
 
   /** To be asked at each entry. One that failed, as for want of memory, is made anew. */
   boolean isWorthKeepingAt(long nanos) {
     if (!bytes.isDone()) {
-      unfinishedAt = nanos;
+      neededAt = nanos;
     }
-    return !bytes.isCompletedExceptionally() && nanos - unfinishedAt < KEPT_NANOS;
+    return !bytes.isCompletedExceptionally() && nanos - neededAt < KEPT_NANOS;
+  }
+
+  Bookmark entry() {
+    return entry;
+  }
+
+  CompletableFuture<ImagePart> part(int offset, long nanos) {
+    neededAt = nanos;
+    return bytes.thenApply(image -> ImagePart.of(entry, image, offset));
   }
 
   boolean isReady() {

@@ -8,6 +8,7 @@ import dev.furrow.catalog.shards.Cut;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Times;
 import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.wire.Behind;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Dispute;
 import dev.furrow.timeline.wire.Halt;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class Fanout {
   /** Bounds the updates that only move time on, to 4,000 a second in all. */
   private static final long QUIET_MICROS_PER_NODE = 250;
+
+  /** A larger catalog would hold up the heartbeats and Raft's messages that share the lane. */
+  private static final long LARGEST_SENT_BYTES = 1 << 20;
 
   private static final class Subscriber {
     final String node;
@@ -237,7 +241,17 @@ final class Fanout {
   private void send(Subscriber subscriber, List<Cut> newCuts, @Nullable Heartbeat toAnswer) {
     List<Update.EntryChanges> changes = state.changesAfter(subscriber.sentThrough);
     byte[] whole = null;
-    if (changes == null) {
+    Bookmark base = null;
+    if (changes == null && state.catalog().size().total() > LARGEST_SENT_BYTES) {
+      base = subscriber.newest.base();
+      changes = state.changesAfter(base);
+      if (changes == null) {
+        var behind = new Behind(subscriber.newest.processId(), base, state.earliestBase());
+        peers.send(subscriber.node, Messages.BEHIND, Messages.encode(behind));
+        subscriber.fed = false;
+        return;
+      }
+    } else if (changes == null) {
       CatalogImage image = state.image(onImageReady);
       if (!image.isReady()) {
         subscriber.fed = false; // A later tick starts it.
@@ -266,6 +280,7 @@ final class Fanout {
             subscriber.sentThrough,
             through,
             whole,
+            base,
             changes,
             cuts,
             positions,

@@ -32,6 +32,10 @@ final class RecentChanges {
     }
   }
 
+  long completeAfter() {
+    return completeAfter;
+  }
+
   /** Oldest first; null if some of them are no longer kept. */
   @Nullable List<EntryChanges> after(long time) {
     if (time < completeAfter) {

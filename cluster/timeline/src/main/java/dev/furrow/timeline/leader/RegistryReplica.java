@@ -11,8 +11,10 @@ import dev.furrow.timeline.raft.RaftLink;
 import dev.furrow.timeline.raft.ReplicatedState;
 import dev.furrow.timeline.threads.Loop;
 import dev.furrow.timeline.wire.Bookmark;
+import dev.furrow.timeline.wire.CatalogAt;
 import dev.furrow.timeline.wire.Dispute;
 import dev.furrow.timeline.wire.Heartbeat;
+import dev.furrow.timeline.wire.ImagePart;
 import dev.furrow.timeline.wire.Testimony;
 import java.io.Closeable;
 import java.io.IOException;
@@ -112,6 +114,15 @@ public final class RegistryReplica implements Closeable {
                 return state.newest();
               }
             }));
+  }
+
+  public @Nullable CatalogAt catalog() {
+    return state.applied();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
+  public CompletableFuture<ImagePart> imagePart(int offset) {
+    return loop.call(() -> state.imagePart(offset)).thenCompose(part -> part);
   }
 
   /** A node's newest heartbeat replaces one that still waits, so a busy leader has no backlog. */

@@ -13,6 +13,8 @@ import dev.furrow.registry.Registry;
 import dev.furrow.registry.Ruling;
 import dev.furrow.timeline.threads.Encoder;
 import dev.furrow.timeline.wire.Bookmark;
+import dev.furrow.timeline.wire.CatalogAt;
+import dev.furrow.timeline.wire.ImagePart;
 import dev.furrow.timeline.wire.Update.EntryChanges;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,7 @@ final class RegistryState {
   private Registry registry = new Registry();
   private RecentChanges recent = new RecentChanges(0);
   private @Nullable CatalogImage image;
+  private volatile @Nullable CatalogAt applied;
   private long stampedBy = System.nanoTime() / 1_000;
 
   /**
@@ -63,6 +66,7 @@ final class RegistryState {
             System.nanoTime() / 1_000,
             stampedBy + EntryClock.longestToPass(outcome.time() - before, ahead));
     reigns.add(term, outcome.time());
+    applied = new CatalogAt(newest(), catalog());
     if (image != null && !image.isWorthKeepingAt(System.nanoTime())) {
       image = null;
     }
@@ -122,6 +126,7 @@ final class RegistryState {
     registry = Registry.restore(in.sized());
     stampedBy = System.nanoTime() / 1_000;
     recent = new RecentChanges(registry.time());
+    applied = new CatalogAt(newest(), catalog());
     image = null;
   }
 
@@ -133,7 +138,7 @@ final class RegistryState {
   CatalogImage image(Runnable onReady) {
     if (image == null) {
       CompletableFuture<byte[]> bytes = Encoder.start(catalog()::encode);
-      image = new CatalogImage(bytes, System.nanoTime());
+      image = new CatalogImage(newest(), bytes, System.nanoTime());
       var _ =
           bytes.whenComplete(
               (_, failure) -> {
@@ -147,8 +152,33 @@ final class RegistryState {
     return image;
   }
 
+  CompletableFuture<ImagePart> imagePart(int offset) {
+    // The changes since go in one update, so nobody begins on an image that has many.
+    if (offset == 0 && image != null && image.isReady() && image.entry().time() < earliestBase()) {
+      image = null;
+    }
+    return image(() -> {}).part(offset, System.nanoTime());
+  }
+
   @Nullable List<EntryChanges> changesAfter(long time) {
     return recent.after(time);
+  }
+
+  /** Null if that entry is too old, or is not known to be of this history. */
+  @Nullable List<EntryChanges> changesAfter(Bookmark base) {
+    if (image != null && image.entry().equals(base)) {
+      return image.since();
+    }
+    return reigns.provedBy(base) == base.time() ? recent.after(base.time()) : null;
+  }
+
+  long earliestBase() {
+    return recent.completeAfter();
+  }
+
+  /** The newest catalog, for any thread. */
+  @Nullable CatalogAt applied() {
+    return applied;
   }
 
   long time() {

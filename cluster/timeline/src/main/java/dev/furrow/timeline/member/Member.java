@@ -82,6 +82,7 @@ public final class Member implements AutoCloseable {
           Thread.ofPlatform().name("registry-call-", 1).daemon().factory());
 
   private volatile @Nullable RegistryReplica replica;
+  private volatile boolean opening;
   private volatile boolean damaged;
   private long stuckAt = -1;
   private int stuckSteps;
@@ -125,6 +126,11 @@ public final class Member implements AutoCloseable {
   /** The running member, if this node has one. */
   public @Nullable RegistryReplica replica() {
     return replica;
+  }
+
+  /** Whether it is reading its snapshot and log. */
+  public boolean isOpening() {
+    return opening;
   }
 
   /** The disk that holds this node's seat, or 0. */
@@ -253,6 +259,7 @@ public final class Member implements AutoCloseable {
 
   private @Nullable RegistryReplica open(Seat seat) {
     boolean firstUse = disk.claimFirstUse();
+    opening = true;
     try {
       var raft =
           new RaftGroup.Settings(
@@ -279,6 +286,8 @@ public final class Member implements AutoCloseable {
       damaged = DamagedLogException.caused(e);
       LOG.error("The registry's log in {} can't be read: {}", disk.raftFolder(), e.toString());
       return null;
+    } finally {
+      opening = false;
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param restarts rises whenever the node finds a gap in its feed
  * @param applied the time of the newest entry that this process has applied
  * @param seen the newest entry that the node has seen, in this process or an earlier one
+ * @param base of a whole catalog from which its feed could start, or {@link Bookmark#NONE}
  * @param arrival of a recent entry; null if the node has had none since its machine started
  * @param claims what the node holds any registry to
  */
@@ -34,6 +35,7 @@ public record Heartbeat(
     int restarts,
     long applied,
     Bookmark seen,
+    Bookmark base,
     List<ShardReport> reports,
     @Nullable Arrival arrival,
     List<Claim> claims) {
@@ -68,6 +70,7 @@ public record Heartbeat(
         .varint(restarts)
         .int64(applied);
     seen.writeTo(out);
+    base.writeTo(out);
     out.varint(reports.size());
     for (ShardReport report : reports) {
       out.varint(report.shard()).varint(report.epoch()).varint(report.durablePosition());
@@ -100,6 +103,7 @@ public record Heartbeat(
         in.int8() == 1,
         in.count(),
         in.int64(),
+        Bookmark.read(in),
         Bookmark.read(in),
         readReports(in),
         in.int8() == 1 ? new Arrival(in.int64(), in.int64()) : null,

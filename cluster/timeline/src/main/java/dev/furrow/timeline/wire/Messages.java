@@ -32,6 +32,12 @@ public final class Messages {
   /** From the leader: show how fast you can send. */
   public static final MessageType BALLAST = new MessageType(11, MessageType.Lane.BULK);
 
+  /** From the leader: get a newer catalog to start from. */
+  public static final MessageType BEHIND = new MessageType(14, CONTROL);
+
+  /** To the leader: the catalog's image from this offset on. */
+  public static final MessageType IMAGE = new MessageType(15, MessageType.Lane.BULK);
+
   public static final MessageType SUBMIT = new MessageType(9, CONTROL);
 
   /** To a node that hung up, or whose name another claims: which process are you? */

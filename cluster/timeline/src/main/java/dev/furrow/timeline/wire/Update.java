@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param first whether it begins the run, and so needs no update before it
  * @param image the whole catalog before {@code changes}, if the node is too far behind for those
  *     alone
+ * @param base in place of a large image, the one that the node's heartbeat named
  * @param roll null if it is the same as in the update before
  * @param at where {@code through} is in the log
  */
@@ -32,6 +33,7 @@ public record Update(
     long after,
     Bookmark through,
     byte @Nullable [] image,
+    @Nullable Bookmark base,
     List<EntryChanges> changes,
     List<Cut> cuts,
     Map<Integer, Long> positions,
@@ -60,6 +62,7 @@ public record Update(
     out.int64(processId).varint(restarts).int8(first ? 1 : 0).int64(after);
     through.writeTo(out);
     optional(out, image, out::sized);
+    optional(out, base, entry -> entry.writeTo(out));
     each(out, changes, entry -> out.int64(entry.time()).sized(entry.encoded()));
     each(
         out,
@@ -80,6 +83,7 @@ public record Update(
         in.int64(),
         Bookmark.read(in),
         in.int8() == 1 ? in.sized() : null,
+        in.int8() == 1 ? Bookmark.read(in) : null,
         list(in, () -> new EntryChanges(in.int64(), in.sized())),
         list(in, () -> new Cut(in.count(), in.varint(), in.varint(), in.int64())),
         readPositions(in),

@@ -26,6 +26,7 @@ class HeartbeatTest {
             0,
             0,
             Bookmark.NONE,
+            new Bookmark(4, 5, 6),
             reports,
             null,
             List.of(new Heartbeat.Claim(new Bookmark(1, 2, 3), 7, true, false)));

@@ -1,6 +1,7 @@
 package dev.furrow.store.table;
 
 import static dev.furrow.core.Times.NEVER;
+
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import java.lang.management.ManagementFactory;
@@ -40,6 +41,7 @@ final class LoadIndexBenchmark {
 
   private static LoadState load(long night, long sealedAt, long publishedAt) {
     TimeRange day = new TimeRange(night, night + 1);
-    return new LoadState(night, LoadState.Kind.LOAD, day, null, sealedAt, publishedAt, NEVER, false);
+    return new LoadState(
+        night, LoadState.Kind.LOAD, day, null, sealedAt, publishedAt, NEVER, false);
   }
 }
