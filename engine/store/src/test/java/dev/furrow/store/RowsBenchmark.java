@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class RowsBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final int SHARDS = 4;
+  private static final int SHARDS = 12;
   private static final int TABLE = 16;
   private static final int MERCHANT = 9;
   private static final int[] CHOICES = {8, 4, 16, 6, 6};
@@ -42,6 +42,8 @@ final class RowsBenchmark {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<ShardStore> stores = new ArrayList<>();
+  private final Storage storage;
+  private final Path folder;
   private final Row row = new Row(TYPES.size());
   private long now = Harness.START;
   private long position;
@@ -49,13 +51,21 @@ final class RowsBenchmark {
   private long applyNanos;
 
   private RowsBenchmark(Storage storage, Path folder) {
+    this.storage = storage;
+    this.folder = folder;
+    open();
+  }
+
+  private void open() {
+    stores.forEach(ShardStore::close);
+    stores.clear();
     for (int shard = 0; shard < SHARDS; shard++) {
       stores.add(storage.open(folder.resolve("" + shard), Loads.NONE, Throwable::printStackTrace));
     }
   }
 
   public static void main(String[] arguments) {
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < Integer.getInteger("rounds", 3); round++) {
       Path folder = Path.of(arguments[0], "round" + round);
       try (Storage storage = new Storage(2L << 30, 2, SegmentHook.NONE)) {
         new RowsBenchmark(storage, folder.resolve("thin")).thin();
@@ -64,15 +74,19 @@ final class RowsBenchmark {
     }
   }
 
-  /** Each store has a 48th of 40 M borrowers, and a flush has about 1.2 events for each in it. */
+  /** A minute of 45,000 events a second, nearly each for another borrower. */
   private void thin() {
-    measure("thin", 3_300_000, 3, 700, 2000, 20 * Times.MILLISECOND);
+    measure("thin", 40_000_000, 2, 1500, 900, 20 * Times.MILLISECOND);
   }
 
-  /** A day in three flushes, and then a read of its fields. */
+  /** Twice six hours. The second has late rows to look up. */
   private void deep() {
-    int borrowers = 6000;
-    measure("deep", borrowers, 3, 12_960, 100, Times.DAY / (3 * 12_960));
+    for (int round = 0; round < 2; round++) {
+      measure("deep", 20_000, 6, 600, 900, 6 * Times.SECOND);
+    }
+  }
+
+  private double readMicros(int borrowers) {
     StoreReader reader = Reader.waiting();
     int[] column = new int[Block.MAX_ROWS + Block.NARROW_SLACK];
     int reads = 100_000;
@@ -88,33 +102,42 @@ final class RowsBenchmark {
         }
       }
     }
-    System.out.printf(
-        "      a day's read %.2f us%n", (THREADS.getCurrentThreadCpuTime() - start) / 1e3 / reads);
+    return (THREADS.getCurrentThreadCpuTime() - start) / 1e3 / reads;
   }
 
-  private void measure(String what, int borrowers, int flushes, int ticks, int rows, long tick) {
-    long flushBefore = nanosOf("flush");
-    long mergeBefore = nanosOf("merge");
-    long memory = 0;
-    for (int flush = 0; flush < flushes; flush++) {
+  private void measure(String what, int borrowers, int saves, int ticks, int rows, long tick) {
+    events = 0;
+    applyNanos = 0;
+    double diskBefore = diskBytes();
+    long writtenBefore = storage.upkeep().writtenBytes();
+    long beforeSaves = nanosOf("flush");
+    double halfwayRead = 0;
+    for (int save = 1; save <= saves; save++) {
       for (int i = 0; i < ticks; i++) {
         write(borrowers, rows, tick);
       }
-      memory += stores.stream().mapToLong(store -> store.stats().memoryBytes()).sum();
-      stores.forEach(store -> store.flush().join());
+      stores.forEach(store -> store.save().join());
+      halfwayRead = 2 * save == saves ? readMicros(borrowers) : halfwayRead;
     }
-    double flushed = diskBytes();
-    stores.forEach(store -> store.compact().join());
+    long beforeFlush = nanosOf("flush");
+    double spilled = storage.upkeep().writtenBytes() - (double) writtenBefore;
+    double memory = stores.stream().mapToLong(store -> store.stats().memoryBytes()).sum();
+    long beforeRestart = THREADS.getCurrentThreadCpuTime();
+    open();
+    long restart = THREADS.getCurrentThreadCpuTime() - beforeRestart;
+    stores.forEach(store -> store.flush().join());
     System.out.printf(
-        "%s: ns an event: append %d, flush %d, merge %d;"
-            + " bytes: memory %d, flushed %.1f, merged %.1f%n",
+        "%s: ns an event: append %d, spill %d, restart %d, flush %d;"
+            + " bytes: memory %.1f, spilled %.1f, flushed %.1f; a read halfway %.2f us%n",
         what,
         applyNanos / events,
-        (nanosOf("flush") - flushBefore) / events,
-        (nanosOf("merge") - mergeBefore) / events,
+        (beforeFlush - beforeSaves) / events,
+        restart / events,
+        (nanosOf("flush") - beforeFlush) / events,
         memory / events,
-        flushed / events,
-        diskBytes() / events);
+        spilled / events,
+        (diskBytes() - diskBefore) / events,
+        halfwayRead);
   }
 
   /** Writes one batch, whose events happened in the last 50 ms but for the late ones. */
@@ -122,7 +145,7 @@ final class RowsBenchmark {
     now += tick;
     RowBatch.Builder builder = new RowBatch.Builder(TYPES, rows);
     for (int i = 0; i < rows; i++) {
-      builder.add(fill(random.nextInt(borrowers)));
+      builder.add(i > 0 && random.nextInt(100) == 0 ? row : fill(random.nextInt(borrowers)));
     }
     List<byte[]> entries =
         builder.build().splitByShard(SHARDS).stream()
