@@ -140,8 +140,7 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
     return idKind(row) == UUID_ID ? Uuids.spell(id, cell(ID_LOW, row)) : spell(id);
   }
 
-  /** A text in UTF-8. */
-  public final byte[] spell(long reference) {
+  private byte[] spell(long reference) {
     int start = textStart(reference);
     return Arrays.copyOfRange(textBytes(reference), start, start + textLength(reference));
   }

@@ -253,7 +253,7 @@ public final class PackedColumns extends Columns {
   }
 
   @Override
-  public int width() {
+  int width() {
     return width;
   }
 
@@ -370,7 +370,7 @@ public final class PackedColumns extends Columns {
   }
 
   @Override
-  public boolean hasAbsent(int column) {
+  boolean hasAbsent(int column) {
     open(column);
     return is(column, SOME_ABSENT | ALL_ABSENT);
   }

@@ -5,6 +5,7 @@ import static dev.furrow.store.block.RowLayout.NUMBER_BITS;
 
 import dev.furrow.store.Block;
 import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
@@ -28,7 +29,9 @@ public final class PackedRows extends Columns {
   private long[] scratch = {};
   private int width;
   private int size;
-  private boolean hasOneLayout;
+
+  /** Where each span of rows with one layout ends. It is empty until that is worked out. */
+  private final IntArrayList spanEnds = new IntArrayList();
 
   // The word of presence bits that was last asked about, and those of its bits that every row has.
   private int presenceWord;
@@ -39,8 +42,7 @@ public final class PackedRows extends Columns {
     whole = this;
     layouts = known;
     width = newWidth;
-    size = 0;
-    presenceWord = -1;
+    forgetRows();
     ownBytes.truncate(0);
     if (texts.size() > 0) {
       texts.truncate(0);
@@ -74,18 +76,12 @@ public final class PackedRows extends Columns {
     return texts;
   }
 
-  /** Call it once all rows are in place. */
-  public void finish() {
-    int others = 0;
-    for (int row = 1; row < size; row++) {
-      others |= entries[row] ^ entries[0];
-    }
-    hasOneLayout = (others & LAST_NUMBER) == 0;
-    unpack(TIME, 0, size, times, 0);
-  }
-
-  /** Sorts rows that are in order of arrival by identity, which they nearly are already. */
+  /** Call it once all rows are in place, in order of arrival. They are nearly sorted already. */
   public void sort() {
+    unpack(TIME, 0, size, times, 0);
+    if (spanEnds.size() > 1) {
+      spanEnds.clear();
+    }
     for (int row = 1; row < size; row++) {
       if (times[row] <= times[row - 1]) {
         insert(row);
@@ -116,10 +112,14 @@ public final class PackedRows extends Columns {
     if (!other.equals(this)) {
       reset(other.layouts, other.width, other.size);
       whole = other;
-      hasOneLayout = other.hasOneLayout;
     }
+    forgetRows();
+  }
+
+  private void forgetRows() {
     size = 0;
     presenceWord = -1;
+    spanEnds.clear();
   }
 
   /** Takes the rows {@code [from, to)} of the whole. Call it in their order. */
@@ -159,19 +159,32 @@ public final class PackedRows extends Columns {
 
   /** Puts enough cells into the scratch to show all of a column's values, and counts them. */
   private int unpackDistinct(int column) {
-    int count = hasOneLayout && layoutOf(0).isConstant(column) ? 1 : size;
-    unpack(column, 0, count, scratch, 0);
+    int count = 0;
+    for (int span = 0, start = 0; start < size; start = spanEnd(span++)) {
+      int end = layoutOf(start).isConstant(column) ? start + 1 : spanEnd(span);
+      layoutOf(start).copy(array(), entries, start, end, column, scratch, count);
+      count += end - start;
+    }
     return count;
   }
 
   private void unpack(int column, int from, int to, long[] target, int offset) {
-    for (int start = from, end; start < to; start = end) {
-      end = hasOneLayout ? to : start + 1;
-      while (end < to && ((entries[end] ^ entries[start]) & LAST_NUMBER) == 0) {
-        end++;
-      }
+    for (int span = 0, start = from; start < to; start = Math.max(start, spanEnd(span++))) {
+      int end = Math.min(to, spanEnd(span));
       layoutOf(start).copy(array(), entries, start, end, column, target, offset + start - from);
     }
+  }
+
+  private int spanEnd(int span) {
+    if (spanEnds.isEmpty()) {
+      for (int row = 1; row < size; row++) {
+        if (((entries[row] ^ entries[row - 1]) & LAST_NUMBER) != 0) {
+          spanEnds.add(row);
+        }
+      }
+      spanEnds.add(size);
+    }
+    return spanEnds.getInt(span);
   }
 
   /** Unpacks one row, as {@link Rows} lays out one of the same width. */
@@ -184,7 +197,7 @@ public final class PackedRows extends Columns {
   }
 
   public int mark(int row) {
-    return array()[entries[row] >>> NUMBER_BITS] & ((1 << RowLayout.MARK_BITS) - 1);
+    return RowLayout.markOf(array(), entries[row] >>> NUMBER_BITS);
   }
 
   /** What its rows take, at most. */
@@ -227,14 +240,15 @@ public final class PackedRows extends Columns {
 
   @Override
   boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {
-    long[] cells = scratch;
-    unpack(column, from, to, cells, 0);
-    long outside = 0;
-    for (int i = 0; i < to - from; i++) {
-      outside |= (cells[i] - least) | (Block.NARROW - 1 - cells[i]);
-      target[offset + i] = (int) cells[i];
+    for (int span = 0, start = from; start < to; start = Math.max(start, spanEnd(span++))) {
+      int end = Math.min(to, spanEnd(span));
+      if (layoutOf(start).isWithin(column, least, Block.NARROW)) {
+        layoutOf(start).copy(array(), entries, start, end, column, target, offset + start - from);
+      } else if (!super.copyNarrow(column, least, start, end, target, offset + start - from)) {
+        return false;
+      }
     }
-    return outside >= 0;
+    return true;
   }
 
   @Override

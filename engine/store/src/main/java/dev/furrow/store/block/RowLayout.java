@@ -6,11 +6,12 @@ import java.util.Arrays;
 /**
  * How a row in memory is packed into a few bytes. It starts with a mark of {@link #MARK_BITS}. Each
  * cell then has a fixed number of bits, and holds its distance from its column's base. The words of
- * presence bits follow the columns, as if they were more of them.
+ * presence bits follow the columns, as if they were more of them. Cells of 64 bits come last, each
+ * at a whole byte. Spill files hold rows in this form.
  */
 public final class RowLayout {
   public static final int NUMBER_BITS = 8;
-  static final int MARK_BITS = 2;
+  private static final int MARK_BITS = 2;
   static final int LAST_NUMBER = (1 << NUMBER_BITS) - 1;
 
   /** After so many layouts, each widening is a bit more generous, so that the numbers last. */
@@ -50,6 +51,25 @@ public final class RowLayout {
     long[] masks = new long[least.length];
     Arrays.setAll(masks, column -> maskOf(BlockPacker.bitLength(greatest[column] - least[column])));
     return new RowLayout(0, least, masks);
+  }
+
+  /** Reads what {@link #write} wrote, for {@link #unpackColumns}. */
+  public static RowLayout read(Buffer.Cursor in, int columns) {
+    long[] bases = new long[columns];
+    long[] masks = new long[columns];
+    for (int column = 0; column < columns; column++) {
+      bases[column] = Buffer.unzigzag(in.varint());
+      masks[column] = maskOf(in.count());
+    }
+    return new RowLayout(0, bases, masks);
+  }
+
+  /** Writes each column's base and bits. */
+  public void write(Buffer out) {
+    for (int column = 0; column < masks.length; column++) {
+      out.varint(Buffer.zigzag(bases[column]));
+      out.varint(Long.bitCount(masks[column]));
+    }
   }
 
   private static long maskOf(int bits) {
@@ -133,6 +153,22 @@ public final class RowLayout {
     return distances;
   }
 
+  /** Undoes {@link #pack}. */
+  public void unpackColumns(byte[] bytes, int offset, int rows, long[] cells, byte[] marks) {
+    for (int row = 0; row < rows; row++) {
+      marks[row] = (byte) markOf(bytes, offset + row * rowBytes);
+    }
+    for (int column = 0; column < masks.length; column++) {
+      for (int row = 0; row < rows; row++) {
+        cells[column * rows + row] = cell(bytes, offset + row * rowBytes, column);
+      }
+    }
+  }
+
+  static int markOf(byte[] bytes, int row) {
+    return bytes[row] & ((1 << MARK_BITS) - 1);
+  }
+
   long cell(byte[] bytes, int row, int column) {
     int place = places[column];
     long word = Buffer.longAt(bytes, row + (place >>> 3));
@@ -156,6 +192,23 @@ public final class RowLayout {
       long word = Buffer.longAt(bytes, (entries[i] >>> NUMBER_BITS) + at);
       target[offset + i - from] = base + ((word >>> shift) & mask);
     }
+  }
+
+  /** The same, for a column whose range is {@linkplain #isWithin within} that of an int. */
+  void copy(byte[] bytes, int[] entries, int from, int to, int column, int[] target, int offset) {
+    int base = (int) bases[column];
+    int mask = (int) masks[column];
+    int at = places[column] >>> 3;
+    int shift = places[column] & 7;
+    for (int i = from; i < to; i++) {
+      long word = Buffer.longAt(bytes, (entries[i] >>> NUMBER_BITS) + at);
+      target[offset + i - from] = base + ((int) (word >>> shift) & mask);
+    }
+  }
+
+  /** Whether every value that a column has room for is in {@code [least, end)}. */
+  boolean isWithin(int column, int least, int end) {
+    return masks[column] >= 0 && bases[column] >= least && bases[column] < end - masks[column];
   }
 
   boolean isConstant(int column) {

@@ -30,7 +30,7 @@ final class DictionaryFiles {
   static final String SUFFIX = ".dict";
 
   private static final SecureRandom UIDS = new SecureRandom();
-  private static final int MAX_FILES = 8;
+  private static final int MAX_FILES = 64;
 
   /** Up to this size, it is simpler to write everything again than to add to the chain. */
   private static final long SMALL_BYTES = 64 << 10;

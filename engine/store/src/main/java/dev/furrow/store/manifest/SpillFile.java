@@ -69,7 +69,7 @@ public record SpillFile(long uid, long bytes) {
       frame.truncate(0);
       scan.copyVerified(at + FRAME_HEADER, (int) header, checksum, frame, false);
       int tableId = in.at(frame.bytes(), 0).count();
-      batch.parse(frame.bytes(), in.position());
+      batch.parse(frame, in.position());
       visitor.accept(batch, tableId);
     }
   }

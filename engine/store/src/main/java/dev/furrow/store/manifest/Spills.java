@@ -44,8 +44,9 @@ public final class Spills {
         try (Table.Pinned streamed = tail.getValue().pin(health, Part::isStreamed)) {
           List<Part> parts = streamed.parts();
           List<Part> earlier = parts.subList(parts.indexOf(rows.table()) + 1, parts.size());
-          SpillFile.append(uid, tail.getValue().id(), rows.batches(earlier), out, health);
+          rows.markLate(earlier, health::check);
         }
+        SpillFile.append(uid, tail.getValue().id(), rows.batches(), out, health);
       }
       out.sync();
       return new SpillFile(uid, out.position());

@@ -22,7 +22,10 @@ final class Chunks {
   private final int width;
   private final Dictionaries dictionaries;
   private final boolean isTail;
-  private final Buffer packed = new Buffer();
+
+  /** The rows of the last run. */
+  final Buffer packed = new Buffer();
+
   private volatile RowLayout[] layouts = {};
 
   Chunks(Slabs slabs, int width, Dictionaries dictionaries, boolean isTail) {
@@ -68,7 +71,7 @@ final class Chunks {
     layouts = grown;
   }
 
-  private RowLayout newest() {
+  RowLayout newest() {
     RowLayout[] all = layouts;
     return all[all.length - 1];
   }
@@ -99,12 +102,18 @@ final class Chunks {
 
   /** Reads, only to bring them into the processor's cache, the bytes around a head's newest row. */
   long touch(long head) {
-    if (Head.rows(head) == 0) {
-      return 0;
-    }
     long row = lastRowOf(head);
     long end = row + layouts[Head.layout(head)].rowBytes() - 1;
     return NativeMemory.word(row & -Long.BYTES) + NativeMemory.word(end & -Long.BYTES);
+  }
+
+  /** Likewise for where its next row will end, if its chunk has room. */
+  long touchNext(long head) {
+    RowLayout layout = newest();
+    return Head.hasRoom(head, layout.number())
+        ? NativeMemory.word(
+            (firstRowOf(head) + (Head.used(head) + 1L) * layout.rowBytes() - 1) & -Long.BYTES)
+        : 0;
   }
 
   /** The head without its newest chunk. */
@@ -134,36 +143,29 @@ final class Chunks {
       NativeMemory.read(firstRowOf(chunk), rows.array(), start, length);
     }
     if (Head.hasText(head)) {
-      copyTexts(rows, 0);
+      copyTexts(rows);
     }
-    rows.finish();
     rows.sort();
     return Head.address(rest);
   }
 
-  /** Starts on rows that come from {@link #gatherLast}. */
-  void beginGathering(PackedRows rows, int most) {
-    rows.reset(layouts, width, most);
-  }
-
-  /** Appends the newest row of a head. */
+  /** Copies only the newest row of a head. */
   void gatherLast(long head, PackedRows rows) {
-    int start = rows.place(rows.size(), 1, Head.layout(head));
+    rows.reset(layouts, width, 1);
+    int start = rows.place(0, 1, Head.layout(head));
     NativeMemory.read(lastRowOf(head), rows.array(), start, layouts[Head.layout(head)].rowBytes());
-    if (Head.hasText(head)) {
-      copyTexts(rows, rows.size() - 1);
-    }
+    copyTexts(rows);
+    rows.sort();
   }
 
-  private void copyTexts(PackedRows rows, int firstRow) {
-    for (int row = firstRow; row < rows.size(); row++) {
+  private void copyTexts(PackedRows rows) {
+    for (int row = 0; row < rows.size(); row++) {
       if ((rows.cell(Columns.KIND, row) & Columns.TEXT_ID) != 0) {
         copyText(rows.cell(Columns.ID, row), rows);
       }
     }
     for (int column = Columns.FIRST_FIELD; column < width; column++) {
-      int end = dictionaries.isString(column) ? rows.size() : firstRow;
-      for (int row = firstRow; row < end; row++) {
+      for (int row = dictionaries.isString(column) ? rows.size() - 1 : -1; row >= 0; row--) {
         long cell = rows.cell(column, row);
         if (cell < 0) {
           copyText(cell, rows);
@@ -173,11 +175,18 @@ final class Chunks {
   }
 
   private void copyText(long reference, PackedRows rows) {
-    long location = slabs.locate((int) ~reference);
-    int length = (int) NativeMemory.word(location);
-    Buffer texts = rows.placeText(reference, length);
-    int start = texts.claim(length);
-    NativeMemory.read(location + Integer.BYTES, texts.bytes(), start, length);
+    appendText(reference, rows.placeText(reference, textLength(reference)));
+  }
+
+  int textLength(long reference) {
+    return (int) NativeMemory.word(slabs.locate((int) ~reference));
+  }
+
+  void appendText(long reference, Buffer target) {
+    int length = textLength(reference);
+    int start = target.claim(length);
+    NativeMemory.read(
+        slabs.locate((int) ~reference) + Integer.BYTES, target.bytes(), start, length);
   }
 
   long heapBytes() {

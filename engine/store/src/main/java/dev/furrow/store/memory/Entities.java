@@ -106,10 +106,9 @@ final class Entities {
     return table[home(hash, table)];
   }
 
-  /** Likewise for a record. */
-  long touch(int entity) {
-    long record = slabs.locate(entity);
-    return NativeMemory.word(record) + NativeMemory.word(record + SHAPE);
+  /** Likewise for the end of an entity's key. */
+  long touchKey(int entity) {
+    return NativeMemory.word((slabs.locate(entity) + KEY + keyLength(entity) - 1) & -Long.BYTES);
   }
 
   /** For the writer: the entity that probably has a hash, or 0. */
@@ -154,7 +153,7 @@ final class Entities {
         | NativeMemory.word(slabs.locate((int) entry) + SHAPE) >>> Integer.SIZE;
   }
 
-  int keyLength(int entity) {
+  private int keyLength(int entity) {
     return (int) NativeMemory.word(slabs.locate(entity) + SHAPE);
   }
 

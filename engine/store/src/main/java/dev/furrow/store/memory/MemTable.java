@@ -11,8 +11,6 @@ import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -44,9 +42,10 @@ public final class MemTable implements Part {
   private final Dictionaries dictionaries;
   private final Slabs slabs = new Slabs();
   private final Entities entities = new Entities(slabs);
-  private final Chunks chunks;
+  final Chunks chunks;
   private final SealedBlocks sealed;
   private final @Nullable Tail tail;
+  private @Nullable UnsavedRows unsaved;
 
   private volatile long minTime = Long.MAX_VALUE;
   private volatile long maxTime = Long.MIN_VALUE;
@@ -95,13 +94,33 @@ public final class MemTable implements Part {
 
   /** Stores a text, and returns the reference to put in a row. */
   public long addText(byte[] bytes, int offset, int length) {
-    return chunks.addText(bytes, offset, length);
+    long reference = chunks.addText(bytes, offset, length);
+    if (tail != null) {
+      unsaved().addText(reference);
+    }
+    return reference;
   }
 
   /** Gives each row to its entity, and returns whether a spill would look some of them up. */
   public boolean append(RowRun run) {
-    long earliest = run.least(Columns.TIME);
-    minTime = Math.min(minTime, earliest);
+    store(run);
+    // Without the second bound, one event dated far ahead would make every later row late.
+    boolean hasLateRows =
+        tail != null
+            && unsaved().add(run, settles ? Math.min(tail.horizon, minAccepted) : Long.MIN_VALUE);
+    run.release();
+    return hasLateRows;
+  }
+
+  private UnsavedRows unsaved() {
+    if (unsaved == null) {
+      unsaved = new UnsavedRows(this, entities, chunks);
+    }
+    return unsaved;
+  }
+
+  void store(RowRun run) {
+    minTime = Math.min(minTime, run.least(Columns.TIME));
     maxTime = Math.max(maxTime, run.greatest(Columns.TIME));
     minAccepted = Math.min(minAccepted, run.cell(Columns.ACCEPTED, 0));
     maxAccepted = run.cell(Columns.ACCEPTED, run.size() - 1);
@@ -116,13 +135,11 @@ public final class MemTable implements Part {
       add(run, row);
     }
     rowCount += run.size();
-    run.release();
-    return earliest <= lateUpTo();
   }
 
   /** Cache misses are most of an append's cost. In these short loops, many overlap. */
   private void prefetch(RowRun run) {
-    long[] found = run.scratch;
+    long[] found = run.heads;
     long touched = 0;
     for (int row = 0; row < run.size(); row++) {
       touched += entities.touchSlot(run.hashes[row]);
@@ -133,28 +150,27 @@ public final class MemTable implements Part {
       known += (int) Math.min(1, found[known]);
     }
     for (int i = 0; i < known; i++) {
+      touched += entities.touchKey((int) found[i]);
       found[i] = entities.head((int) found[i]);
     }
     for (int i = 0; i < known; i++) {
-      touched += chunks.touch(found[i]);
+      touched += chunks.touchNext(found[i]);
     }
     prefetched = touched;
   }
 
   private void add(RowRun run, int row) {
     long hash = run.hashes[row];
-    int entity = entities.find(hash, run.keys, run.keyOffsets[row], run.keyLengths[row]);
+    int entity = entities.find(hash, run.keys, run.keyStarts[row], run.keyLength(row));
     long head = entity < 0 ? Head.ofChain(0) : entities.head(entity);
     head = chunks.append(isFull(head) ? seal(entity, head) : head, row, run.textBytes[row]);
     if (entity < 0) {
-      entity = entities.add(entity, head, hash, run.keys, run.keyOffsets[row], run.keyLengths[row]);
+      entity = entities.add(entity, head, hash, run.keys, run.keyStarts[row], run.keyLength(row));
     } else {
       entities.publish(entity, head);
     }
-    if (tail != null && !run.isSaved) {
-      tail.unsavedEntities.add(entity);
-      tail.unsavedHeads.add(head);
-    }
+    run.entities[row] = entity;
+    run.heads[row] = head;
   }
 
   private boolean isFull(long head) {
@@ -169,22 +185,10 @@ public final class MemTable implements Part {
     return Head.ofChain(sealed.add(chain, entities.keyOf(entity), width, dictionaries));
   }
 
-  /**
-   * A spill looks up the rows up to this time. One event dated far ahead would otherwise have it
-   * look up all.
-   */
-  long lateUpTo() {
-    return tail != null && settles ? Math.min(tail.horizon, minAccepted) : Long.MIN_VALUE;
-  }
-
   /** For the writer: hands over a tail's rows since the last call, if there are any. */
   public @Nullable UnsavedRows takeUnsaved() {
-    if (tail == null || tail.unsavedHeads.isEmpty()) {
-      return null;
-    }
-    var rows = new UnsavedRows(this, entities, chunks, tail.unsavedEntities, tail.unsavedHeads);
-    tail.unsavedEntities = new IntArrayList();
-    tail.unsavedHeads = new LongArrayList();
+    UnsavedRows rows = unsaved;
+    unsaved = null;
     return rows;
   }
 
@@ -252,6 +256,9 @@ public final class MemTable implements Part {
 
   /** Call it once, when the table is no longer among the parts that a new read would list. */
   public void retire() {
+    if (takeUnsaved() instanceof UnsavedRows rows) {
+      rows.release();
+    }
     CompletableFuture.delayedExecutor(GRACE_SECONDS, TimeUnit.SECONDS, Runnable::run)
         .execute(slabs::release);
   }
@@ -268,12 +275,12 @@ public final class MemTable implements Part {
   /** For the writer only: what counts toward {@link MemoryBudget#others}. */
   public long otherBytes() {
     long heap = entities.heapBytes() + chunks.heapBytes() + sealed.bytes();
-    return heap + (tail == null ? slabs.bytes() : tail.heapBytes());
+    return heap + (tail == null ? slabs.bytes() : passingBytes());
   }
 
   /** For the writer only: the part of that which a save frees. */
   public long passingBytes() {
-    return tail == null ? otherBytes() : tail.heapBytes();
+    return tail == null ? otherBytes() : unsaved == null ? 0 : unsaved.bytes();
   }
 
   /** Whether it is running out of addresses, or one entity's reads would gain from a flush. */

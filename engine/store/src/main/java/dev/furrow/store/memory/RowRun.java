@@ -20,13 +20,12 @@ public final class RowRun {
   final byte[] marks = new byte[MAX_ROWS];
 
   final long[] hashes = new long[MAX_ROWS];
-  final int[] keyOffsets = new int[MAX_ROWS];
-  final int[] keyLengths = new int[MAX_ROWS];
-  final long[] scratch = new long[MAX_ROWS];
+  final int[] keyStarts = new int[MAX_ROWS + 1];
   byte[] keys = NO_KEYS;
 
-  /** Whether the rows come from a spill. */
-  boolean isSaved;
+  // Once a row is stored: its entity, and the head that it gave that.
+  final int[] entities = new int[MAX_ROWS];
+  final long[] heads = new long[MAX_ROWS];
 
   private long[] cells = {};
   private int width;
@@ -39,11 +38,10 @@ public final class RowRun {
   /**
    * Starts over with rows of zeros. Their first so many columns are present, bar the availability.
    *
-   * @param keyBytes where their entities' keys are
+   * @param keyBytes where their entities' keys are, end to end
    */
   public void reset(int newWidth, int rows, int present, byte[] keyBytes) {
     keys = keyBytes;
-    isSaved = false;
     width = newWidth;
     size = rows;
     if (cells.length < start(stride())) {
@@ -64,8 +62,12 @@ public final class RowRun {
 
   public void setEntity(int row, long hash, int keyOffset, int keyLength) {
     hashes[row] = hash;
-    keyOffsets[row] = keyOffset;
-    keyLengths[row] = keyLength;
+    keyStarts[row] = keyOffset;
+    keyStarts[row + 1] = keyOffset + keyLength;
+  }
+
+  int keyLength(int row) {
+    return keyStarts[row + 1] - keyStarts[row];
   }
 
   public void setText(int column, int row, long reference, int length) {

@@ -1,92 +1,116 @@
 package dev.furrow.store.memory;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.Columns;
-import dev.furrow.store.block.PackedColumns;
+import dev.furrow.store.block.RowLayout;
+import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable view of up to {@link RowRun#MAX_ROWS} rows of a spill file, in order of arrival.
+ * Reads the batches of a spill file, one after another. Numbers are varints. A batch starts with
+ * its kind and its tail's number of columns.
  *
- * <p>A batch is its number of rows, its first row's time and its last acceptance time, as varints.
- * For each row there follows a varint, with the length of its key above the two bits of its
- * {@linkplain Tail mark}, and that key. The rest is a {@linkplain PackedColumns block's body}.
+ * <p>One of <b>texts</b> then has, for each, the complement of the cell that refers to it in the
+ * next batch of rows, its length, and its bytes.
+ *
+ * <p>One of <b>rows</b> has a {@link RowLayout}, unless that is the same as the last; the number of
+ * rows; the length of each row's key; the keys; and the rows, in order of arrival.
  */
 public final class SpilledBatch {
-  private static final int MARK_BITS = 2;
+  private static final int TEXTS = 0;
+  private static final int ROWS = 1;
+  private static final int LAYOUT_AND_ROWS = 2;
 
-  private final BlockHeader header = new BlockHeader();
-  private final PackedColumns columns = new PackedColumns();
   private final Buffer.Cursor in = new Buffer.Cursor();
-  private int keysAt;
 
-  static void appendHeader(BlockHeader header, Buffer out) {
-    out.varint(header.rows);
-    out.varint(Buffer.zigzag(header.minTime));
-    out.varint(header.maxAccepted);
+  /** For the cells that refer to the latest texts, the cells to put in their place. */
+  private final Long2LongOpenHashMap references = new Long2LongOpenHashMap();
+
+  private @Nullable RowLayout layout;
+  private int kind;
+  private int width;
+  private int end;
+
+  static void beginTexts(int width, Buffer out) {
+    out.varint(TEXTS);
+    out.varint(width);
   }
 
-  static void beginKey(int length, int mark, Buffer out) {
-    out.varint((long) length << MARK_BITS | mark);
+  static void beginText(long reference, int length, Buffer out) {
+    out.varint(~reference);
+    out.varint(length);
   }
 
-  /** Takes verified bytes. */
-  public void parse(byte[] bytes, int offset) {
-    in.at(bytes, offset);
-    header.rows = in.count();
-    header.minTime = Buffer.unzigzag(in.varint());
-    header.maxAccepted = in.varint();
-    keysAt = in.position();
-    for (int row = 0; row < header.rows; row++) {
-      in.skip(in.count() >>> MARK_BITS);
+  static void beginRows(RowRun run, int width, @Nullable RowLayout newLayout, Buffer out) {
+    out.varint(newLayout == null ? ROWS : LAYOUT_AND_ROWS);
+    out.varint(width);
+    if (newLayout != null) {
+      newLayout.write(out);
     }
-    columns.parse(bytes, in.position(), header);
+    out.varint(run.size());
+    for (int row = 0; row < run.size(); row++) {
+      out.varint(run.keyLength(row));
+    }
+    out.append(run.keys, run.keyStarts[0], run.keyStarts[run.size()] - run.keyStarts[0]);
+  }
+
+  /** Moves to the batch in the rest of some verified bytes. */
+  public void parse(Buffer bytes, int offset) {
+    kind = in.at(bytes.bytes(), offset).count();
+    width = in.count();
+    end = bytes.size();
   }
 
   public int width() {
-    return columns.width();
+    return width;
   }
 
-  /** Makes its rows those of a run, with their texts in the tail that they are for. */
-  public void fill(RowRun run, MemTable tail) {
-    run.reset(tail.width(), header.rows, width(), in.bytes());
-    run.isSaved = true;
-    in.at(in.bytes(), keysAt);
-    for (int row = 0; row < header.rows; row++) {
-      int lengthAndMark = in.count();
-      int length = lengthAndMark >>> MARK_BITS;
-      int offset = in.skip(length);
-      run.marks[row] = (byte) (lengthAndMark & ((1 << MARK_BITS) - 1));
-      run.setEntity(row, EntityKey.hash(in.bytes(), offset, length), offset, length);
+  /** Adds it to a tail of its width. */
+  public void restoreTo(MemTable tail, RowRun run) {
+    if (kind == TEXTS) {
+      while (in.position() < end) {
+        long reference = ~in.varint();
+        int length = in.count();
+        references.put(reference, tail.chunks.addText(in.bytes(), in.skip(length), length));
+      }
+      return;
     }
-    for (int column = 0; column < width(); column++) {
-      columns.copy(column, 0, header.rows, run.cells(), run.start(column));
-      if (column == Columns.AVAILABLE || columns.hasAbsent(column)) {
-        copyPresence(column, run);
+    if (kind == LAYOUT_AND_ROWS) {
+      layout = RowLayout.read(in, Rows.strideOf(width));
+    }
+    run.reset(width, in.count(), width, in.bytes());
+    readKeys(run);
+    Objects.requireNonNull(layout)
+        .unpackColumns(in.bytes(), in.position(), run.size(), run.cells(), run.marks);
+    for (int column = Columns.ID; !references.isEmpty() && column < width; column++) {
+      if (column == Columns.ID || tail.dictionaries().isString(column)) {
+        replaceReferences(column, run, tail.chunks);
       }
-      if (columns.hasTexts() && (column == Columns.ID || tail.dictionaries().isString(column))) {
-        copyTexts(column, run, tail);
-      }
+    }
+    references.clear();
+    tail.store(run);
+  }
+
+  private void readKeys(RowRun run) {
+    int[] lengths = run.entities;
+    for (int row = 0; row < run.size(); row++) {
+      lengths[row] = in.count();
+    }
+    for (int row = 0; row < run.size(); row++) {
+      int offset = in.skip(lengths[row]);
+      run.setEntity(row, EntityKey.hash(in.bytes(), offset, lengths[row]), offset, lengths[row]);
     }
   }
 
-  private void copyPresence(int column, RowRun run) {
-    for (int row = 0; row < header.rows; row++) {
-      if (columns.isPresent(column, row)) {
-        run.setPresent(column, row, run.cell(column, row));
-      } else {
-        run.clear(column, row);
-      }
-    }
-  }
-
-  private void copyTexts(int column, RowRun run, MemTable tail) {
-    for (int row = 0; row < header.rows; row++) {
+  private void replaceReferences(int column, RowRun run, Chunks chunks) {
+    for (int row = 0; row < run.size(); row++) {
       long cell = run.cell(column, row);
       if (column == Columns.ID ? (run.cell(Columns.KIND, row) & Columns.TEXT_ID) != 0 : cell < 0) {
-        byte[] text = columns.spell(cell);
-        run.setText(column, row, tail.addText(text, 0, text.length), text.length);
+        long reference = references.get(cell);
+        run.setText(column, row, reference, chunks.textLength(reference));
       }
     }
   }

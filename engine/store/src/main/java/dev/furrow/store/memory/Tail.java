@@ -4,36 +4,34 @@ import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.PackedRows;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.furrow.store.block.Predecessors.Verdict;
 
 /**
- * What a memory table needs in order to stay for hours: a list of the rows that no spill has yet,
- * and a way to tell a read which rows it need not compare with earlier parts.
+ * Tells a read which rows of a tail it need not compare with those of earlier parts.
  *
  * <p>A row after the horizon has no version in an earlier part. Any other is looked up when it is
  * spilled, and may then get a mark, which never changes. A row without one is always safe.
  */
 final class Tail {
   /** The mark of a row whose identity no earlier part has. */
-  static final int FIRST = 1;
+  private static final int FIRST = 1;
 
   /** That of a row with the same values as its last version in those parts. */
-  static final int SAME = 2;
+  private static final int SAME = 2;
 
   /** No earlier part has a streamed row after this time. */
   final long horizon;
-
-  // For each row since the last spill, its entity and the head that it gave that.
-  IntArrayList unsavedEntities = new IntArrayList();
-  LongArrayList unsavedHeads = new LongArrayList();
 
   Tail(long horizon) {
     this.horizon = horizon;
   }
 
-  long heapBytes() {
-    return (long) (Integer.BYTES + Long.BYTES) * unsavedHeads.elements().length;
+  static int markOf(Verdict verdict) {
+    return switch (verdict) {
+      case FIRST -> FIRST;
+      case SAME -> SAME;
+      case DIFFERENT -> 0;
+    };
   }
 
   /** Offers all of an entity's sorted rows: mostly one block, and never an identity in two. */

@@ -1,117 +1,152 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.core.LoadState;
 import dev.furrow.store.block.BlockHeader;
-import dev.furrow.store.block.BlockPacker;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Predecessors;
+import dev.furrow.store.block.RowLayout;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
-/** The rows that a tail took between two saves, in order. They stay where they are. */
+/**
+ * What a tail has taken between two saves. Rows are copied here as they come, while they are in the
+ * processor's cache, and already in the form of {@link SpilledBatch}es. Texts are only listed.
+ *
+ * <p>The writer fills it, and then hands it to the one thread that spills and releases it.
+ */
 public final class UnsavedRows {
   private final MemTable table;
   private final Entities entities;
   private final Chunks chunks;
-  private final IntArrayList owners;
-  private final LongArrayList heads;
 
-  UnsavedRows(
-      MemTable table, Entities entities, Chunks chunks, IntArrayList owners, LongArrayList heads) {
+  /** Each batch follows a word with the number of texts so far, above its length. */
+  private final Slabs slabs = new Slabs();
+
+  private final IntArrayList batches = new IntArrayList();
+  private final IntArrayList texts = new IntArrayList();
+  private final Buffer header = new Buffer();
+
+  // For each late row: its entity, the head that it gave that, and where its copy is.
+  private final IntArrayList lateEntities = new IntArrayList();
+  private final LongArrayList lateHeads = new LongArrayList();
+  private final LongArrayList lateCopies = new LongArrayList();
+
+  private int lastLayout = -1;
+  private long rowCount;
+
+  UnsavedRows(MemTable table, Entities entities, Chunks chunks) {
     this.table = table;
     this.entities = entities;
     this.chunks = chunks;
-    this.owners = owners;
-    this.heads = heads;
   }
 
   public MemTable table() {
     return table;
   }
 
-  /**
-   * @param earlier all the streamed parts from before the tail, from the newest to the oldest
-   */
-  public Batches batches(List<Part> earlier) {
-    return new Batches(earlier);
+  void addText(long reference) {
+    texts.add((int) ~reference);
   }
 
-  /** Writes the rows as {@link SpilledBatch}es, and marks the late ones on the way. */
-  public final class Batches {
-    private final List<Part> earlier;
-    private final Predecessors predecessors = new Predecessors(false);
-    private final PackedRows packed = new PackedRows();
-    private final Rows rows = new Rows();
-    private final Rows late = new Rows();
-    private final BlockHeader header = new BlockHeader();
-    private final BlockPacker packer = new BlockPacker();
-    private int lookUpsLeft =
-        Predecessors.FREE_LOOK_UPS + heads.size() / Predecessors.ROWS_PER_LOOK_UP;
-    private int next;
+  /** Takes a run that has just been appended, and returns whether any of its rows is late. */
+  boolean add(RowRun run, long lateUpTo) {
+    RowLayout layout = chunks.newest();
+    header.truncate(0);
+    SpilledBatch.beginRows(
+        run, table.width(), layout.number() == lastLayout ? null : layout, header);
+    lastLayout = layout.number();
+    Buffer rows = chunks.packed;
+    batches.add(slabs.allocate(Long.BYTES + header.size() + rows.size()));
+    long start = slabs.locate(batches.topInt());
+    long firstRow = start + Long.BYTES + header.size();
+    NativeMemory.setWord(
+        start, (long) texts.size() << Integer.SIZE | (header.size() + rows.size()));
+    NativeMemory.write(start + Long.BYTES, header.bytes(), 0, header.size());
+    NativeMemory.write(firstRow, rows.bytes(), 0, rows.size());
+    rowCount += run.size();
 
-    @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
-    private long prefetched;
-
-    private Batches(List<Part> earlier) {
-      this.earlier = earlier;
+    int before = lateEntities.size();
+    long most = Predecessors.FREE_LOOK_UPS + rowCount / Predecessors.ROWS_PER_LOOK_UP;
+    for (int row = 0; row < run.size(); row++) {
+      if (run.cell(Columns.TIME, row) <= lateUpTo && lateEntities.size() < most) {
+        lateEntities.add(run.entities[row]);
+        lateHeads.add(run.heads[row]);
+        lateCopies.add(firstRow + (long) row * layout.rowBytes());
+      }
     }
+    return lateEntities.size() > before;
+  }
+
+  long bytes() {
+    long ints = batches.size() + texts.size() + 5L * lateEntities.size();
+    return slabs.bytes() + Integer.BYTES * ints;
+  }
+
+  /**
+   * Gives the late rows their {@linkplain Tail marks}, in the tail and in their copies.
+   *
+   * @param earlier all the streamed parts from before the tail, from the newest to the oldest
+   */
+  public void markLate(List<Part> earlier, Runnable check) {
+    Predecessors predecessors = new Predecessors(false);
+    PackedRows packed = new PackedRows();
+    Rows row = new Rows();
+    for (int i = 0; i < lateEntities.size(); i++) {
+      check.run();
+      chunks.gatherLast(lateHeads.getLong(i), packed);
+      row.reset(table.width(), table.dictionaries());
+      row.append(packed);
+      predecessors.reset(row);
+      predecessors.ask(0);
+      predecessors.begin();
+      predecessors.lookUp(entities.keyOf(lateEntities.getInt(i)), earlier);
+      int mark = Tail.markOf(predecessors.of(0));
+      NativeMemory.setBits(chunks.lastRowOf(lateHeads.getLong(i)), mark);
+      NativeMemory.setBits(lateCopies.getLong(i), mark);
+    }
+  }
+
+  public Batches batches() {
+    return new Batches();
+  }
+
+  /** Gives the batches in order, each batch of rows after those of its texts. */
+  public final class Batches {
+    private int nextBatch;
+    private int nextText;
+
+    private Batches() {}
 
     public boolean hasNext() {
-      return next < heads.size();
+      return nextBatch < batches.size();
     }
 
     public void appendNext(Buffer out) {
-      int first = next;
-      gather(Math.min(heads.size(), next + RowRun.mostRows(table.width())));
-      header.describe(rows, 0, rows.size(), LoadState.STREAMED);
-      SpilledBatch.appendHeader(header, out);
-      long lateUpTo = table.lateUpTo();
-      for (int row = 0; row < rows.size(); row++) {
-        int entity = owners.getInt(first + row);
-        int mark = packed.mark(row);
-        if (mark == 0 && rows.cell(Columns.TIME, row) <= lateUpTo && lookUpsLeft > 0) {
-          mark = lookUp(entity, row);
-          NativeMemory.setBits(chunks.lastRowOf(heads.getLong(first + row)), mark);
-        }
-        SpilledBatch.beginKey(entities.keyLength(entity), mark, out);
-        entities.appendKey(entity, out);
+      long start = slabs.locate(batches.getInt(nextBatch));
+      long word = NativeMemory.word(start);
+      int textCount = (int) (word >>> Integer.SIZE);
+      if (nextText == textCount) {
+        int at = out.claim((int) word);
+        NativeMemory.read(start + Long.BYTES, out.bytes(), at, (int) word);
+        nextBatch++;
+        return;
       }
-      packer.pack(rows, 0, header, out);
+      SpilledBatch.beginTexts(table.width(), out);
+      for (int end = out.size() + BlockHeader.MAX_TEXT_BYTES;
+          nextText < textCount && out.size() < end;
+          nextText++) {
+        long reference = ~(long) texts.getInt(nextText);
+        SpilledBatch.beginText(reference, chunks.textLength(reference), out);
+        chunks.appendText(reference, out);
+      }
     }
+  }
 
-    private void gather(int end) {
-      long touched = 0;
-      for (int i = next; i < end; i++) {
-        touched += chunks.touch(heads.getLong(i)) + entities.touch(owners.getInt(i));
-      }
-      prefetched = touched;
-      chunks.beginGathering(packed, end - next);
-      while (next < end && packed.bytes() < BlockHeader.MAX_TEXT_BYTES) {
-        chunks.gatherLast(heads.getLong(next++), packed);
-      }
-      packed.finish();
-      rows.reset(table.width(), table.dictionaries());
-      rows.append(packed);
-    }
-
-    private int lookUp(int entity, int row) {
-      lookUpsLeft--;
-      late.reset(table.width(), table.dictionaries());
-      late.append(rows, row);
-      predecessors.reset(late);
-      predecessors.ask(0);
-      predecessors.begin();
-      predecessors.lookUp(entities.keyOf(entity), earlier);
-      return switch (predecessors.of(0)) {
-        case FIRST -> Tail.FIRST;
-        case SAME -> Tail.SAME;
-        case DIFFERENT -> 0;
-      };
-    }
+  public void release() {
+    slabs.release();
   }
 }

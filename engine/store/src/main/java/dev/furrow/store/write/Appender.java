@@ -95,8 +95,7 @@ final class Appender {
   /** Puts rows back in their table's tail. */
   void restore(Table table, SpilledBatch batch) {
     MemTable memory = begin(new Target(table, LoadState.STREAMED), batch.width());
-    batch.fill(run, memory);
-    memory.append(run);
+    batch.restoreTo(memory, run);
     end(memory);
   }
 

@@ -57,7 +57,7 @@ public final class Flusher {
   CompletableFuture<Void> flush(Work work, Manifest.State state) {
     Flush flush = new Flush(work, state);
     last = last.thenCompose(_ -> attempt(flush, threads));
-    return last;
+    return last.whenComplete((_, _) -> work.unsaved().keySet().forEach(UnsavedRows::release));
   }
 
   private CompletableFuture<Void> attempt(Flush flush, Executor executor) {
