@@ -86,7 +86,7 @@ public class ScoreReads {
             .map(refs -> Plan.compile(catalog, refs))
             .toArray(Plan[]::new);
     long now = registry.time();
-    ExtentCache cache = new ExtentCache(2667L * data.borrowers());
+    ExtentCache cache = new ExtentCache(3200L * data.borrowers());
     int[] tables = Arrays.stream(plans).flatMapToInt(Plan::tableIds).distinct().toArray();
     CacheFiller filler = new CacheFiller(cache.small());
     filler.holdIndexes(stores, tables, catalog::loadStates, now);
@@ -119,9 +119,10 @@ public class ScoreReads {
           nanos[0] += Math.min(200_000, System.nanoTime() - began);
           if (fetch.lacksBytes()) {
             began = System.nanoTime();
-            var done = fetch.read();
+            boolean[] done = {false};
+            fetch.read(() -> done[0] = true);
             nanos[1] += Math.min(200_000, System.nanoTime() - began);
-            while (!done.isDone()) {
+            while (!done[0]) {
               device.reap();
             }
           }

@@ -36,7 +36,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -228,9 +228,12 @@ class ColdReadTest {
     Cost before = new Cost(reads.startedReads(), reads.startedBytes());
     fetch.prepare(() -> evaluator.prefetch(plan, shard.catalog(), shard.store, key, now, now));
     while (true) {
-      for (CompletableFuture<?> done = fetch.lacksBytes() ? fetch.read() : null;
-          done != null && !done.isDone(); ) {
-        reads.reap();
+      if (fetch.lacksBytes()) {
+        AtomicBoolean isDone = new AtomicBoolean();
+        fetch.read(() -> isDone.set(true));
+        while (!isDone.get()) {
+          reads.reap();
+        }
       }
       try {
         Values values =

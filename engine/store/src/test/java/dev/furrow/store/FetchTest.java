@@ -202,7 +202,9 @@ class FetchTest {
     } catch (NotResidentException _) {
       if (fetch.lacksBytes()) {
         batches++;
-        return fetch.read().thenCompose(_ -> serve(fetch, entity));
+        CompletableFuture<Fetch> read = new CompletableFuture<>();
+        fetch.read(() -> read.complete(fetch));
+        return read.thenCompose(_ -> serve(fetch, entity));
       }
       restarts++;
       return CompletableFuture.completedFuture(fetch.using(() -> read(waiting, entity)));

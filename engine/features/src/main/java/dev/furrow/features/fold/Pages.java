@@ -53,21 +53,15 @@ final class Pages {
    */
   boolean merge(Summary summary, SummaryRecord record, @Nullable Fold lost) {
     SummaryLayout.Use use = fold.plan().useOf(summary);
-    for (int window = 0; window < use.readings().length; window++) {
-      Steps steps = use.readings()[window].steps();
-      int[] pages = use.readings()[window].pages();
-      starts = IntArrays.grow(starts, pages.length);
-      for (int i = 0; i < pages.length; i++) {
-        int listed = record.notesAt() + Integer.BYTES * (use.firstPages()[window] + pages[i]);
-        starts[i] = record.notesAt() + (int) Buffer.longAt(record.bytes(), listed);
-      }
-      if (!(lost == null
-          ? mergeAll(steps, record.bytes(), 0)
-          : mergeWithout(lost, steps, record))) {
-        return false;
-      }
+    int[] pages = use.pages();
+    starts = IntArrays.grow(starts, pages.length);
+    for (int i = 0; i < pages.length; i++) {
+      int listed = record.notesAt() + Integer.BYTES * pages[i];
+      starts[i] = record.notesAt() + (int) Buffer.longAt(record.bytes(), listed);
     }
-    return true;
+    return lost == null
+        ? mergeAll(use.steps(), record.bytes(), 0)
+        : mergeWithout(lost, use.steps(), record);
   }
 
   private boolean mergeAll(Steps steps, byte[] pages, long place) {

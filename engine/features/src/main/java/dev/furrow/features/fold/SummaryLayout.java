@@ -4,7 +4,11 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.TimeRange;
 import dev.furrow.features.fold.CheckpointLayout.Reading;
 import dev.furrow.store.Summary;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +28,13 @@ public final class SummaryLayout {
   /**
    * Where a plan's windows find their measures.
    *
-   * @param firstPages what the numbers of each reading's pages count from
+   * @param pages the numbers of those that it reads
+   * @param steps of all windows together, whose operands are a place among these pages, and a
+   *     word's on that page
    * @param isComplete false if a measure is lacking
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Use(SummaryLayout layout, Reading[] readings, int[] firstPages, boolean isComplete) {}
+  record Use(SummaryLayout layout, int[] pages, Steps steps, boolean isComplete) {}
 
   private record Section(CheckpointLayout pages, int firstPage) {}
 
@@ -80,15 +86,29 @@ public final class SummaryLayout {
 
   Use useFor(FoldPlan plan) {
     Window[] windows = plan.windows();
-    Reading[] readings = new Reading[windows.length];
-    int[] firstPages = new int[windows.length];
+    IntArrayList pages = new IntArrayList();
+    List<Slot> slots = new ArrayList<>();
+    Int2IntMap pageOfCell = new Int2IntOpenHashMap();
+    Int2IntMap wordOfCell = new Int2IntOpenHashMap();
     boolean isComplete = true;
     for (int i = 0; i < windows.length; i++) {
       Section section = sections.getOrDefault(windows[i], new Section(CheckpointLayout.EMPTY, 0));
-      readings[i] = section.pages().readingOf(plan.steps(i).slots(), windows[i].reach());
-      firstPages[i] = section.firstPage();
-      isComplete &= readings[i].pages().length > 0;
+      Reading reading = section.pages().readingOf(plan.steps(i).slots(), windows[i].reach());
+      Steps steps = reading.steps();
+      for (int run = 0; run < steps.end(); run = steps.end(run)) {
+        for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {
+          pageOfCell.put(steps.cell(step), pages.size() + steps.left(step));
+          wordOfCell.put(steps.cell(step), steps.right(step));
+        }
+      }
+      slots.addAll(steps.slots());
+      for (int page : reading.pages()) {
+        pages.add(section.firstPage() + page);
+      }
+      isComplete &= reading.pages().length > 0;
     }
-    return new Use(this, readings, firstPages, isComplete);
+    Steps all =
+        new Steps(slots, slot -> pageOfCell.get(slot.cell()), slot -> wordOfCell.get(slot.cell()));
+    return new Use(this, pages.toIntArray(), all, isComplete);
   }
 }

@@ -34,7 +34,8 @@ public final class EntityCache {
   private static final int TAG = -2 * STRIPE_BYTES;
   private static final VarHandle SLOT = ValueLayout.JAVA_INT.varHandle();
 
-  private static final int BUCKET_BYTES = 64;
+  private static final int SLOTS = 16;
+  private static final int BUCKET_BYTES = SLOTS * Integer.BYTES;
 
   /** A slot for each 80 bytes, which leaves a third free if the entries are rows of 20 values. */
   private static final int BYTES_PER_BUCKET = 1280;
@@ -79,14 +80,27 @@ public final class EntityCache {
     return (long) stripes.length * (stripeBytes - buckets * BUCKET_BYTES);
   }
 
-  /** Reads, only to bring it into the processor's cache, where a look-up starts. */
-  public int touch(long owner, EntityKey entity) {
-    long mixed = mix(owner, entity.hash());
-    return slotAt((long) stripeOf(mixed) * stripeBytes + bucketOf(mixed, 0));
+  /** Reads, only to bring them into the processor's cache all at once, some owners' entries. */
+  public long touch(long[] owners, int count, EntityKey entity) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long mixed = mix(owners[i], entity.hash());
+      sum += slotAt(startOf(mixed) + bucketOf(mixed, 0));
+    }
+    for (int i = 0; i < count; i++) {
+      long mixed = mix(owners[i], entity.hash());
+      long bucket = startOf(mixed) + bucketOf(mixed, 0);
+      int likely = Integer.numberOfTrailingZeros(tagged(bucket, tagOf(mixed))) & (SLOTS - 1);
+      int offset = slotAt(bucket + (long) Integer.BYTES * likely) & OFFSET;
+      long entry = startOf(mixed) + Math.min(offset, stripeBytes - 2 * BUCKET_BYTES);
+      sum += headerAt(entry) + headerAt(entry + BUCKET_BYTES);
+      sum += headerAt(entry + 2 * BUCKET_BYTES - Long.BYTES);
+    }
+    return sum;
   }
 
-  /** Whether {@link #find} is likely to hit. It also gets the entry on its way from memory. */
-  public boolean mayHave(long owner, EntityKey entity) {
+  /** Whether {@link #find} would hit just now. It is only a hint. */
+  public boolean has(long owner, EntityKey entity) {
     long mixed = mix(owner, entity.hash());
     return slotOf(mixed, nameOf(owner, entity), entity.bytes()) >= 0;
   }
@@ -147,18 +161,31 @@ public final class EntityCache {
 
   /** Where an entry's slot is, or -1. Without the lock it may be wrong, but stays in bounds. */
   private long slotOf(long mixed, long name, byte[] key) {
-    long start = (long) stripeOf(mixed) * stripeBytes;
-    int tag = tagOf(mixed);
+    long start = startOf(mixed);
     for (int choice = 0; choice < 2; choice++) {
       long bucket = start + bucketOf(mixed, choice);
-      for (int at = 0; at < BUCKET_BYTES; at += Integer.BYTES) {
-        int slot = slotAt(bucket + at);
-        if ((slot & TAG) == tag && slot != 0 && isEntryOf(start + (slot & OFFSET), name, key)) {
-          return bucket + at;
+      for (int rest = tagged(bucket, tagOf(mixed)); rest != 0; rest &= rest - 1) {
+        long place = bucket + (long) Integer.BYTES * Integer.numberOfTrailingZeros(rest);
+        if (isEntryOf(start + (slotAt(place) & OFFSET), name, key)) {
+          return place;
         }
       }
     }
     return -1;
+  }
+
+  /** A bit for each of a bucket's slots that has a tag, found without a branch. */
+  private int tagged(long bucket, int tag) {
+    int found = 0;
+    for (int i = 0; i < SLOTS; i++) {
+      int difference = (slotAt(bucket + (long) Integer.BYTES * i) ^ tag) & TAG;
+      found |= ((difference >>> 1) - 1) >>> 31 << i;
+    }
+    return found;
+  }
+
+  private long startOf(long mixed) {
+    return (long) stripeOf(mixed) * stripeBytes;
   }
 
   private boolean isEntryOf(long entry, long name, byte[] key) {
@@ -204,8 +231,10 @@ public final class EntityCache {
     return (int) Math.unsignedMultiplyHigh(again, buckets) * BUCKET_BYTES;
   }
 
+  /** Never that of an empty slot. */
   private static int tagOf(long mixed) {
-    return (int) mixed & TAG;
+    int tag = (int) mixed & TAG;
+    return tag == 0 ? TAG : tag;
   }
 
   private int slotAt(long place) {

@@ -31,6 +31,7 @@ import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Edition;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -50,6 +51,7 @@ public final class Reader implements StoreReader {
   private final Prefetcher prefetcher;
   private final boolean residentOnly;
   private @Nullable Cached cached;
+  private long[] owners = {};
   private boolean wasCached;
   private EventFinder events;
   private ValueFinder latest;
@@ -58,6 +60,11 @@ public final class Reader implements StoreReader {
   private OldDoubles oldDoubles;
   private SummaryFinder summarised;
   private RejectMarkFinder rejectMarks;
+
+  /** Whether one of the four finders of marks was used since the last release. Few reads do. */
+  private boolean hasJudged;
+
+  private long judgesHold;
   private Runnable onLongWork = () -> {};
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
@@ -100,6 +107,12 @@ public final class Reader implements StoreReader {
     oldDoubles = new OldDoubles(residentOnly);
     summarised = new SummaryFinder(residentOnly, events);
     rejectMarks = new RejectMarkFinder(residentOnly);
+    judgesHold = 0;
+  }
+
+  private <T> T judging(T finder) {
+    hasJudged = true;
+    return finder;
   }
 
   @Override
@@ -118,15 +131,13 @@ public final class Reader implements StoreReader {
     if (cached != null) {
       cached.rows.release();
     }
-    boolean isLarge =
-        events.release()
-                + latest.release()
-                + oldDeletions.release()
-                + moved.release()
-                + oldDoubles.release()
-                + summarised.release()
-                + rejectMarks.release()
-            > KEPT_BYTES;
+    long held = events.release() + summarised.release() + latest.release();
+    if (hasJudged) {
+      hasJudged = false;
+      judgesHold =
+          oldDeletions.release() + moved.release() + oldDoubles.release() + rejectMarks.release();
+    }
+    boolean isLarge = held + judgesHold > KEPT_BYTES;
     if (isLarge) {
       makeFinders();
     }
@@ -167,13 +178,16 @@ public final class Reader implements StoreReader {
     }
     FolderStore folder = (FolderStore) store;
     Cached own = cached();
-    // A loop of its own, and a short one, so that the processor waits for all the tables at once.
-    for (int tableId : latestOf) {
-      Table table = folder.tableAt(tableId, sight);
-      touched +=
-          own != null && table.edition(to - 1, sight) instanceof Edition edition
-              ? own.cache.touch(edition.owner(), entity)
-              : table.touch();
+    owners = LongArrays.grow(owners, latestOf.length);
+    // Loops of their own, and short ones, so that the processor waits for all the tables at once.
+    for (int i = 0; i < latestOf.length; i++) {
+      Table table = folder.tableAt(latestOf[i], sight);
+      Edition edition = own == null ? null : table.edition(to - 1, sight);
+      owners[i] = edition == null ? 0 : edition.owner();
+      touched += edition == null ? table.touch() : 0;
+    }
+    if (own != null) {
+      touched += own.cache.touch(owners, latestOf.length, entity);
     }
     for (int i = 0; i < eventsOf.length; i++) {
       Table table = folder.tableAt(eventsOf[i], sight);
@@ -187,12 +201,11 @@ public final class Reader implements StoreReader {
       }
       expect(table, from, to, adapted, since, Want.ALL_BLOCKS);
     }
-    for (int tableId : latestOf) {
-      Table table = folder.tableAt(tableId, sight);
-      if (own == null || !(table.edition(to - 1, sight) instanceof Edition edition)) {
-        expect(table, Times.BEGINNING, to, sight, EventFinder.EVER, Want.NEWEST_BLOCK);
-      } else if (!own.cache.mayHave(edition.owner(), entity)) {
-        expect(table, Times.BEGINNING, to, sight, EventFinder.EVER, Want.NEWEST_BLOCK_ONCE);
+    for (int i = 0; i < latestOf.length; i++) {
+      if (own == null || owners[i] == 0 || !own.cache.has(owners[i], entity)) {
+        Want want = owners[i] == 0 ? Want.NEWEST_BLOCK : Want.NEWEST_BLOCK_ONCE;
+        expect(
+            folder.tableAt(latestOf[i], sight), Times.BEGINNING, to, sight, EventFinder.EVER, want);
       }
     }
     prefetcher.fetch(entity);
@@ -247,17 +260,19 @@ public final class Reader implements StoreReader {
   public boolean anyRejectMark(
       ShardStore store, EntityKey entity, long from, Sight sight, Predicate<RejectMark> matters) {
     Table marks = ((FolderStore) store).tableAt(TableSchema.REJECT_MARKS_ID, sight);
-    return rejectMarks.any(marks, entity, from, sight, matters, onLongWork);
+    return judging(rejectMarks).any(marks, entity, from, sight, matters, onLongWork);
   }
 
   @Override
   public boolean isMadeUp(ShardStore store, RejectMark mark, Sight sight) {
-    return rejectMarks.isMadeUp(id -> ((FolderStore) store).tableAt(id, sight), mark, sight);
+    return judging(rejectMarks)
+        .isMadeUp(id -> ((FolderStore) store).tableAt(id, sight), mark, sight);
   }
 
   @Override
   public boolean isMadeUpByTopic(ShardStore store, RejectMark mark, Sight sight) {
-    return rejectMarks.isMadeUpByTopic(id -> ((FolderStore) store).tableAt(id, sight), mark, sight);
+    return judging(rejectMarks)
+        .isMadeUpByTopic(id -> ((FolderStore) store).tableAt(id, sight), mark, sight);
   }
 
   @Override
@@ -303,7 +318,7 @@ public final class Reader implements StoreReader {
       ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     return table.has(Companion.MOVED)
-        ? moved.newest(table, entity, from, to, sight)
+        ? judging(moved).newest(table, entity, from, to, sight)
         : Times.BEGINNING;
   }
 
@@ -318,7 +333,8 @@ public final class Reader implements StoreReader {
       Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     return from < to && OldDoubles.mayBeChangeFeed(table, sight.acceptedBy())
-        ? oldDoubles.newest(table, entity, new TimeRange(from, to), upgradedAt, sight, onLongWork)
+        ? judging(oldDoubles)
+            .newest(table, entity, new TimeRange(from, to), upgradedAt, sight, onLongWork)
         : Times.BEGINNING;
   }
 
@@ -333,28 +349,30 @@ public final class Reader implements StoreReader {
       long eventTime,
       Sight sight) {
     return !wasCached
-        && oldDeletions.castDoubtOn(
-            found,
-            upgradedAt,
-            isKeyed,
-            ((FolderStore) store).tableAt(tableId, sight),
-            entity,
-            eventTime,
-            sight,
-            onLongWork);
+        && judging(oldDeletions)
+            .castDoubtOn(
+                found,
+                upgradedAt,
+                isKeyed,
+                ((FolderStore) store).tableAt(tableId, sight),
+                entity,
+                eventTime,
+                sight,
+                onLongWork);
   }
 
   @Override
   public boolean mayHideReturn(
       Slice found, long before, ShardStore store, int tableId, EntityKey entity, Sight sight) {
     FolderStore folder = (FolderStore) store;
-    return oldDeletions.mayHideReturn(
-        found,
-        before,
-        folder.tableAt(tableId, sight),
-        folder.tableAt(TableSchema.REPLAYED_ID, sight),
-        entity,
-        sight,
-        onLongWork);
+    return judging(oldDeletions)
+        .mayHideReturn(
+            found,
+            before,
+            folder.tableAt(tableId, sight),
+            folder.tableAt(TableSchema.REPLAYED_ID, sight),
+            entity,
+            sight,
+            onLongWork);
   }
 }

@@ -9,7 +9,6 @@ import dev.furrow.store.segment.RecordFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ public final class Fetch extends Extents {
   private final Fetcher fetcher;
   private final List<EntityPiece> pool = new ArrayList<>();
   private final List<Piece> missing = new ArrayList<>();
-  private @Nullable CompletableFuture<Fetch> done;
+  private @Nullable Runnable done;
   private int unfinished;
   private boolean isPreparing;
   private boolean takesRanges;
@@ -124,15 +123,13 @@ public final class Fetch extends Extents {
     return !missing.isEmpty();
   }
 
-  /** Reads what is missing. Call it on the event loop, where the result also completes. */
-  public CompletableFuture<Fetch> read() {
-    CompletableFuture<Fetch> result = new CompletableFuture<>();
-    done = result;
+  /** Reads what is missing. Call it on the event loop, where {@code then} also runs. */
+  public void read(Runnable then) {
+    done = then;
     unfinished = missing.size();
     missing.forEach(fetcher.reads::add);
     missing.clear();
     fetcher.submitSoon();
-    return result;
   }
 
   int sectorBytes() {
@@ -146,7 +143,7 @@ public final class Fetch extends Extents {
   void finished(Piece piece) {
     isComplete &= piece.suffices();
     if (--unfinished == 0) {
-      Objects.requireNonNull(done).complete(this);
+      Objects.requireNonNull(done).run();
     }
   }
 

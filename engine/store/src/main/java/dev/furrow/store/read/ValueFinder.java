@@ -25,6 +25,12 @@ public final class ValueFinder {
   private boolean hasHadDeletion;
   private boolean isInDoubt;
 
+  // Which finders were used since the last release, and what the others held then.
+  private boolean hasSearched;
+  private boolean hasSoughtDeletions;
+  private long searchHolds;
+  private long deletionsHold;
+
   public ValueFinder(boolean residentOnly) {
     latest = new LatestFinder(residentOnly);
     stamped = new StampedDeletions(residentOnly);
@@ -38,7 +44,12 @@ public final class ValueFinder {
     hasMetDeletion = false;
     hasHadDeletion = false;
     isInDoubt = false;
+    hasSearched = true;
     BlockSlice top = latest.find(table, entity, eventTime, sight, onLongWork);
+    if (table.hasOnlyLoads()) {
+      return top;
+    }
+    hasSoughtDeletions = true;
     BlockSlice oldNulls = stamped.nullsOver(top, table, entity, eventTime, sight, onLongWork);
     if (oldNulls == null && !table.has(Companion.DELETIONS)) {
       return top;
@@ -144,6 +155,14 @@ public final class ValueFinder {
 
   /** See {@link LatestFinder#release}. */
   public long release() {
-    return latest.release() + stamped.release() + notes.release() + steps.release();
+    if (hasSearched) {
+      searchHolds = latest.release();
+    }
+    if (hasSoughtDeletions) {
+      deletionsHold = stamped.release() + notes.release() + steps.release();
+    }
+    hasSearched = false;
+    hasSoughtDeletions = false;
+    return searchHolds + deletionsHold;
   }
 }

@@ -107,6 +107,11 @@ public final class Table {
     return visible;
   }
 
+  /** Whether it has never had a streamed row, and so no deletion. */
+  public boolean hasOnlyLoads() {
+    return hasOnlyLoads;
+  }
+
   /** The edition that serves a read of the latest row, if one does. */
   @SuppressWarnings("ReferenceEquality") // an equal list only costs a closer look
   public @Nullable Edition edition(long eventTime, Sight sight) {

@@ -3,7 +3,6 @@ package dev.furrow.server.scheduling;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -67,19 +66,18 @@ public final class LoopQueue {
     return System.nanoTime() - sharedAt < SHARED_FOR_NANOS;
   }
 
-  /** Completes in the team's next turn after a read, which must end on this loop. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The turn passes its outcome on.
-  public <T> CompletableFuture<T> afterDisk(Ticket ticket, CompletableFuture<T> read) {
-    CompletableFuture<Void> turn = new CompletableFuture<>();
+  /**
+   * Counts a request as waiting for the disk. Returns what ends that, which must run on this loop,
+   * and has the task run in the team's next turn.
+   */
+  public Runnable afterDisk(Ticket ticket, Runnable task) {
     queue.begin(ticket);
     queue.charge(ticket, DISK_WAIT_NANOS);
-    read.whenComplete(
-        (_, _) -> {
-          queue.end(ticket);
-          queue.resume(ticket, () -> turn.complete(null), System.nanoTime());
-          wake();
-        });
-    return turn.thenCompose(_ -> read);
+    return () -> {
+      queue.end(ticket);
+      queue.resume(ticket, task, System.nanoTime());
+      wake();
+    };
   }
 
   private void wake() {

@@ -87,9 +87,8 @@ public record Assessment(
     return new Gatherer.Ask(question.request().entity(), question.request().entities(), asOf, asOf);
   }
 
-  /** Fetches what {@link #make} will read, unless that is sure to refuse. */
+  /** Fetches what {@link #make} will read. */
   void prefetch(Evaluator evaluator) {
-    requireWithinLag();
     evaluator.prefetch(model.plan(), catalog, store, question.request().entity(), asOf, asOf);
   }
 

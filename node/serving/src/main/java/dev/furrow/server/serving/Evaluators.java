@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -106,19 +107,8 @@ public final class Evaluators {
         instanceof FurrowException refusal) {
       return Futures.refusal(refusal);
     }
-    Fetch fetch = fetchers.lend();
-    if (fetch == null) {
-      return attempt(evaluator -> make(assessment, evaluator), ticket, null, 0);
-    }
-    Function<Evaluator, Assessment.Answer> work =
-        evaluator -> fetch.using(() -> make(assessment, evaluator));
-    return CompletableFuture.completedFuture(fetch)
-        .thenCompose(
-            _ ->
-                lacksBytes(assessment, fetch)
-                    ? readAndAttempt(work, ticket, fetch, 0)
-                    : attempt(work, ticket, fetch, 0))
-        .whenComplete((_, _) -> fetch.release());
+    return new OnLoop<>(evaluator -> make(assessment, evaluator), ticket)
+        .start(assessment::prefetch);
   }
 
   private Assessment.Answer make(Assessment assessment, Evaluator evaluator) {
@@ -134,47 +124,93 @@ public final class Evaluators {
     return List.of(assessment.version().digest(), assessment.question().request().entity());
   }
 
-  private boolean lacksBytes(Assessment assessment, Fetch fetch) {
-    try {
-      fetch.prepare(() -> assessment.prefetch(residentOnly.get()));
-    } catch (NotResidentException _) {
-      // It needs a file that cannot be read directly, and will meet that again.
-    }
-    return fetch.lacksBytes();
-  }
+  /** Work that this loop tries, again after each batch of reads, until it is done or must move. */
+  private final class OnLoop<T> implements Runnable {
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final Evaluator evaluator = residentOnly.get();
+    private final @Nullable Fetch fetch = fetchers.lend();
+    private final Function<Evaluator, T> work;
+    private final Ticket ticket;
+    private @Nullable Consumer<Evaluator> prefetch;
+    private int batches;
 
-  private <T> CompletableFuture<T> readAndAttempt(
-      Function<Evaluator, T> work, Ticket ticket, Fetch fetch, int batches) {
-    if (batches == 0) {
-      diskWaits.increment();
-      ticket.countDiskWait();
+    OnLoop(Function<Evaluator, T> work, Ticket ticket) {
+      this.work = work;
+      this.ticket = ticket;
     }
-    return LoopQueue.ofThisLoop()
-        .afterDisk(ticket, fetch.read())
-        .thenCompose(
-            _ -> {
-              ticket.check();
-              return attempt(work, ticket, fetch, batches + 1);
-            });
-  }
 
-  private <T> CompletableFuture<T> attempt(
-      Function<Evaluator, T> work, Ticket ticket, @Nullable Fetch fetch, int batches) {
-    try {
-      return CompletableFuture.completedFuture(work.apply(residentOnly.get()));
-    } catch (NotResidentException _) {
-      if (fetch != null && fetch.lacksBytes() && batches < MAX_BATCHES) {
-        return readAndAttempt(work, ticket, fetch, batches);
+    /**
+     * @param listsNeeds spares the work from starting, only to find what it lacks
+     */
+    CompletableFuture<T> start(@Nullable Consumer<Evaluator> listsNeeds) {
+      prefetch = listsNeeds;
+      run();
+      return result;
+    }
+
+    @Override
+    public void run() {
+      try {
+        attempt();
+      } catch (RuntimeException | Error failure) {
+        end(null, failure);
       }
+    }
+
+    private void attempt() {
+      if (batches > 0) {
+        ticket.check();
+      }
+      try {
+        if (fetch != null && prefetch instanceof Consumer<Evaluator> first) {
+          prefetch = null;
+          fetch.prepare(() -> first.accept(evaluator));
+        }
+        if (!startsReads()) {
+          end(apply(evaluator), null);
+        }
+      } catch (NotResidentException _) {
+        if (!startsReads()) {
+          countWait();
+          restarts.increment();
+          fetchers.noteNeed();
+          var _ = onWorker(ticket, this::apply).whenComplete(this::end);
+        }
+      } catch (LongWork | HeavyWork kind) {
+        var _ = startOver(kind, ticket, this::apply).whenComplete(this::end);
+      }
+    }
+
+    private T apply(Evaluator any) {
+      return fetch == null ? work.apply(any) : fetch.using(() -> work.apply(any));
+    }
+
+    private boolean startsReads() {
+      if (fetch == null || !fetch.lacksBytes() || batches == MAX_BATCHES) {
+        return false;
+      }
+      countWait();
+      batches++;
+      fetch.read(LoopQueue.ofThisLoop().afterDisk(ticket, this));
+      return true;
+    }
+
+    private void countWait() {
       if (batches == 0) {
         diskWaits.increment();
         ticket.countDiskWait();
       }
-      restarts.increment();
-      fetchers.noteNeed();
-      return onWorker(ticket, work);
-    } catch (LongWork | HeavyWork kind) {
-      return startOver(kind, ticket, work);
+    }
+
+    private void end(@Nullable T value, @Nullable Throwable failure) {
+      if (fetch != null) {
+        fetch.release();
+      }
+      if (failure == null) {
+        result.complete(value);
+      } else {
+        result.completeExceptionally(failure);
+      }
     }
   }
 
@@ -195,7 +231,7 @@ public final class Evaluators {
 
   /** Runs work on this thread, and over again elsewhere if it would wait or take long. */
   <T> CompletableFuture<T> hereIfQuick(Ticket ticket, Function<Evaluator, T> work) {
-    return attempt(work, ticket, null, 0);
+    return new OnLoop<>(work, ticket).start(null);
   }
 
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */
