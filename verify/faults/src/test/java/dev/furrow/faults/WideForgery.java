@@ -71,6 +71,9 @@ enum WideForgery {
   WRONG_SUMMARY(
       "P4.*DEEP_RATIO",
       when(scoreOf(Model.DEEP), edit(Fact.Score.class, f -> flipLastBit(f, Feature.DEEP_RATIO)))),
+  WRONG_OTHER_ENTITY("P4.*SHOP_TOTAL", misread(Feature.SHOP_TOTAL)),
+  WRONG_LINK("P4.*OWNERS_TOTAL", misread(Feature.OWNERS_TOTAL)),
+  WRONG_EARLIER_VALUE("P4.*EARLIER", misread(Feature.EARLIER)),
   WRONG_ADDED_AGGREGATE(
       "P4.*AddedScore.*ADDED",
       edit(Fact.AddedScore.class, f -> ((ObjectNode) f.at("/values/0")).put("value", -1))),
@@ -170,6 +173,21 @@ enum WideForgery {
                 null,
                 new Fact.Burst(burst.versions().reversed(), pipelined))
             : op;
+  }
+
+  /** The score still adds up, so that only the oracle can object. */
+  private static UnaryOperator<Op<?>> misread(Feature feature) {
+    int position = Model.SEVERAL.manifest(1).indexOf(feature);
+    return when(
+        scoreOf(Model.SEVERAL),
+        edit(
+            Fact.Score.class,
+            f -> {
+              ObjectNode value = (ObjectNode) f.get("values").get(position);
+              value.put("value", value.path("value").asLong(0) + 1);
+              f.put(
+                  "score", f.get("score").asDouble() + (double) Model.SEVERAL.weight(1, position));
+            }));
   }
 
   private static Predicate<Op<?>> scoreOf(Model model) {

@@ -81,36 +81,19 @@ public record ScoreRequest(
 
   /** The same as one of a call's rows, which are a batch if there are several. */
   public ScoreRequest among(int rows) {
-    return new ScoreRequest(
-        entity,
-        entities,
-        alias,
-        inputs,
-        reference,
-        includeFeatures,
-        asOf,
-        durable,
-        rows > 1,
-        null,
-        floatTypes);
+    return copy(entities, rows > 1, floatTypes);
   }
 
   public ScoreRequest heldAs(Map<String, FloatType> types) {
-    return new ScoreRequest(
-        entity,
-        entities,
-        alias,
-        inputs,
-        reference,
-        includeFeatures,
-        asOf,
-        durable,
-        batch,
-        null,
-        types);
+    return copy(entities, batch, types);
   }
 
   public ScoreRequest with(@Nullable Entities others) {
+    return copy(others, batch, floatTypes);
+  }
+
+  private ScoreRequest copy(
+      @Nullable Entities others, boolean batch, @Nullable Map<String, FloatType> floatTypes) {
     return new ScoreRequest(
         entity,
         others,
