@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -72,10 +74,20 @@ class AnnexTest {
 
       CLUSTER.nodes().stop();
       LocalCluster nodes =
-          LocalCluster.start(CLUSTER.dir().resolve("restored"), SMALL.nodes(1).restore(backup()));
-      try (FurrowClient restored = FurrowClient.connect(nodes.urls().getFirst(), nodes.token())) {
+          LocalCluster.start(
+              CLUSTER.dir().resolve("restored"), SMALL.nodes(3).copies(1).restore(backup()));
+      try (FurrowClient restored =
+          FurrowClient.connect(String.join(",", nodes.urls()), nodes.token())) {
         answers.forEach(
             (path, answer) -> assertThat(restored.get(path)).as(path).isEqualTo(answer));
+
+        nodes.kill(holderOfResults(restored));
+        JsonNode model =
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> restored.get("/v1/models/risk"), JsonNode::isObject);
+        assertThat(model.at("/results/0/annex").isString()).isTrue();
       } finally {
         nodes.stop();
       }
@@ -128,6 +140,29 @@ class AnnexTest {
   private String backedUpCatalog() throws IOException {
     backups++;
     CLUSTER.cli().json("backup", backup());
+    return catalogOfBackup();
+  }
+
+  private String holderOfResults(FurrowClient client) throws IOException {
+    Matcher page = Pattern.compile("AddGateResult.*?\"annex\":\"(\\w+)").matcher(catalogOfBackup());
+    assertThat(page.find()).isTrue();
+    int shard = EntityKey.of(page.group(1)).shard(SMALL.shards());
+    return client
+        .get("/v1/status")
+        .get("nodes")
+        .valueStream()
+        .filter(
+            node ->
+                node.get("copies")
+                    .valueStream()
+                    .anyMatch(copy -> copy.get("shard").asInt() == shard))
+        .findAny()
+        .orElseThrow()
+        .get("name")
+        .asString();
+  }
+
+  private String catalogOfBackup() throws IOException {
     try (InputStream file = Files.newInputStream(backup().resolve("catalog"))) {
       file.skipNBytes(1);
       return new String(new InflaterInputStream(file).readAllBytes(), StandardCharsets.UTF_8);
