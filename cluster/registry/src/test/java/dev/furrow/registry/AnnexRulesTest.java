@@ -100,7 +100,10 @@ class AnnexRulesTest {
       long from = Harness.daysAgo(random.nextInt(5, 60));
       long id =
           cluster.load(
-              "bureau@v1", LoadState.Kind.values()[random.nextInt(3)], from, from + 4 * Times.DAY);
+              "bureau@v1",
+              List.of(LoadState.Kind.values()).get(random.nextInt(3)),
+              from,
+              from + 4 * Times.DAY);
       instants.add(cluster.now());
       if (random.nextInt(3) == 0) {
         cluster.run(new Command.RevertLoad(random.nextLong(id) + 1, null));

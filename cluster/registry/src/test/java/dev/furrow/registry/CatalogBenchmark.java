@@ -32,9 +32,12 @@ final class CatalogBenchmark {
     System.out.printf("decoding: %d ms%n", (cpu() - began) / 1_000_000);
     System.out.printf("heap of a node: %d MiB%n", (heap() - empty) >> 20);
     Catalog second = Catalog.decode(Files.readAllBytes(file));
-    System.out.printf("heap of a member, which has two: %d MiB%n", (heap() - empty) >> 20);
-    Reference.reachabilityFence(first);
-    Reference.reachabilityFence(second);
+    try {
+      System.out.printf("heap of a member, which has two: %d MiB%n", (heap() - empty) >> 20);
+    } finally {
+      Reference.reachabilityFence(first);
+      Reference.reachabilityFence(second);
+    }
   }
 
   private static void live(int nights, long keptBytes, Path file) throws IOException {

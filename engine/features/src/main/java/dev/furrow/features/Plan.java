@@ -145,9 +145,7 @@ public final class Plan {
     return compile(catalog, spec.features(), spec.subject());
   }
 
-  /**
-   * @param subject null for the type of the first feature
-   */
+  /** A null {@code subject} means the type of the first feature. */
   public static Plan compile(
       Catalog catalog, List<ModelSpec.Input> columns, @Nullable String subject) {
     return compile(catalog, columns, subject, PlanCompiler.Detail.VALUES);

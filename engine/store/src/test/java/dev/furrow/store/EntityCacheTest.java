@@ -59,7 +59,7 @@ class EntityCacheTest {
     SplittableRandom random = new SplittableRandom(seed);
     int hits = 0;
     for (int i = 0; i < 200_000; i++) {
-      long owner = 1 + random.nextInt(3);
+      long owner = 1L + random.nextInt(3);
       int key = random.nextInt(2000);
       if (random.nextInt(10) > 0 && has(owner, key)) {
         hits++;

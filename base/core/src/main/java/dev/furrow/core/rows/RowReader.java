@@ -170,9 +170,7 @@ public final class RowReader {
     row.provenance = schema.hasIds() ? Provenance.POSTED : null;
   }
 
-  /**
-   * @param keyFields those that hold the keys of other entity types, and so follow a key's rules
-   */
+  /** The {@code keyFields} hold the keys of other entity types, and so follow a key's rules. */
   public static RowReader forLabels(TableSchema schema, List<String> keyFields) {
     return new RowReader(schema, Scope.UNFLAGGED, keyFields);
   }

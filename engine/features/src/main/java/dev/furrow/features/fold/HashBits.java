@@ -50,7 +50,7 @@ final class HashBits {
   }
 
   private static int bitOf(long hash) {
-    int level = Long.numberOfTrailingZeros(hash | 1L << (LEVELS - 1));
+    int level = Long.numberOfTrailingZeros(hash | (1L << (LEVELS - 1)));
     return level * LEVEL_BITS + (int) ((hash >>> 32) * LEVEL_BITS >>> 32);
   }
 

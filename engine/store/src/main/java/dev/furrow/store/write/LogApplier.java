@@ -208,9 +208,7 @@ public final class LogApplier {
     var _ = request(2 * appender.passingBytes() < appender.otherBytes());
   }
 
-  /**
-   * @param withTails true for a flush, and false for a save
-   */
+  /** Asks for a flush if {@code withTails}, and otherwise for a save. */
   public synchronized CompletableFuture<Progress> request(boolean withTails) {
     if (closed) {
       return CompletableFuture.failedFuture(Health.closed());

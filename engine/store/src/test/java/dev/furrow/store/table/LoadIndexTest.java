@@ -40,7 +40,8 @@ class LoadIndexTest {
 
   private static LoadState begun(long id, SplittableRandom random) {
     boolean usual = random.nextInt(5) > 0;
-    LoadState.Kind kind = usual ? LoadState.Kind.LOAD : LoadState.Kind.values()[random.nextInt(3)];
+    LoadState.Kind kind =
+        usual ? LoadState.Kind.LOAD : List.of(LoadState.Kind.values()).get(random.nextInt(3));
     long from = usual ? 10 * id : random.nextLong(10 * id);
     TimeRange range = kind == LoadState.Kind.PATCH ? TimeRange.ALL : new TimeRange(from, from + 10);
     return new LoadState(id, kind, range, null, NEVER, NEVER, NEVER, false);

@@ -7,7 +7,8 @@ import dev.furrow.server.http.Disclosures.Grant;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ public record DisclosureLog(Timeline timeline, ShardedLog<Disclosure> log) imple
       return;
     }
     List<String> targets = grant.restrictions().targets();
-    Set<CompletableFuture<Void>> storing = new HashSet<>();
+    Set<CompletableFuture<Void>> storing = Collections.newSetFromMap(new IdentityHashMap<>());
     long bytes = 0;
     for (EntityKey entity : entities.distinct().toList()) {
       for (Disclosure entry : entries(grant, targets, entity)) {

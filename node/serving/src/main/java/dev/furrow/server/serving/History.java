@@ -125,7 +125,7 @@ public final class History implements RouteGroup {
       List<String> columns = catalog.table(Bodies.required(target, "target")).schema().keyColumns();
       List<@Nullable EntityKey> parts = new ArrayList<>();
       columns.forEach(column -> parts.add(entities.keys().getOrDefault(column, entity)));
-      if (columns.stream().filter(entities.keys()::containsKey).count() < columns.size() - 1
+      if (columns.stream().filter(entities.keys().keySet()::contains).count() < columns.size() - 1
           || !(CompositeKey.of(parts) instanceof EntityKey whole)) {
         throw FurrowException.badInput(target + " takes a key of each of " + columns);
       }

@@ -129,6 +129,7 @@ public final class Reading implements RouteGroup {
                 .thenApply(answer -> Response.of(Response.JSON, answer)));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes up the inner future.
   private ShardCall<byte[], byte[]> call(String name, boolean refusesLag) {
     return calls.cancellable(
         name,
