@@ -1,101 +1,130 @@
 package dev.furrow.scorers.onnx;
 
+import java.util.Arrays;
+
 /**
- * Decision trees in one array, walked without a branch. Many trees go down a level at a time, so
- * that the processor waits for their cache misses together.
+ * Decision trees in one array, walked without a branch. A node with many models finds their trees
+ * out of the processor's caches, so all trees go down a level at a time and their misses overlap.
+ * The array has the roots, and then each level of every tree.
  *
- * <p>A node is two longs: a limit, and then the slot of the row to compare with it and the distance
- * to the first of its two children. The second is taken if the slot is above the limit. A leaf has
- * its weight for a limit, and leads to itself. Slots and limits are {@linkplain #rank ranks}. A
- * null has the highest, and a node that sends nulls the other way adds one, which makes it the
- * lowest.
+ * <p>A node is a long: a limit, the place of the first of its two children, and the slot of the row
+ * to compare. The second child is taken if the slot is above the limit. A leaf has its weight for a
+ * limit, and leads to itself. Slots and limits are the ranks of floats, and each feature has two
+ * slots: a null is above everything in one, and below everything in the other.
  */
 final class FlatTrees {
-  private static final int TREES_AT_ONCE = 32;
+  private static final int TREES_AT_ONCE = 128;
+
+  /** It is below every limit. */
+  private static final int SLOT_OF_LEAVES = 0;
 
   private final long[] nodes;
-  private final int[] roots;
+
+  /** They decide where two doubles round to the same float. Empty for trees of floats. */
+  private final double[] exactLimits;
+
+  private final int trees;
   private final int width;
-  private final boolean inFloats;
+  private final int slotBits;
 
-  FlatTrees(int size, int[] roots, int width, boolean inFloats) {
-    nodes = new long[2 * size];
-    this.roots = roots;
+  FlatTrees(int size, int trees, int width, boolean inFloats) {
+    nodes = new long[size];
+    exactLimits = new double[inFloats ? 0 : size];
+    this.trees = trees;
     this.width = width;
-    this.inFloats = inFloats;
+    slotBits = slotBits(width);
   }
 
-  /** It looks at the slot after the features', which is above no limit. */
-  void setLeaf(int place, double weight) {
-    set(place, Double.doubleToRawLongBits(weight), width, 0, 0);
+  static boolean canHold(int size, int width) {
+    return size <= 1L << (Integer.SIZE - slotBits(width));
   }
 
-  void setBranch(int place, int feature, long limit, boolean nullIsAbove, int firstChild) {
-    int added = nullIsAbove ? 0 : 1;
-    set(place, limit + added, feature, added, firstChild - place);
+  void setLeaf(int place, float weight) {
+    // The bits of -0.0 are the lowest rank, and in a sum from 0 it counts as 0 does.
+    set(place, Float.floatToRawIntBits(weight + 0f), place, SLOT_OF_LEAVES);
   }
 
-  private void set(int place, long limit, long slot, long added, long distance) {
-    nodes[2 * place] = limit;
-    nodes[2 * place + 1] = distance << Integer.SIZE | slot << 1 | added;
+  /** The threshold must be above the lowest number, if a tie is to count as above it. */
+  void setBranch(
+      int place, int feature, double threshold, boolean tieIsAbove, boolean nullIsAbove, int child) {
+    int limit = rank((float) threshold);
+    if (exactLimits.length > 0) {
+      exactLimits[child] = tieIsAbove ? Math.nextDown(threshold) : threshold;
+    } else if (tieIsAbove) {
+      limit--;
+    }
+    set(place, limit, child, slot(feature, nullIsAbove));
   }
 
-  /** Orders numbers as they compare, with no gap between neighbours. */
-  static long rank(double value) {
-    long bits = Double.doubleToRawLongBits(value);
-    long sign = bits >> (Long.SIZE - 1);
-    return ((bits & Long.MAX_VALUE) ^ sign) - sign;
+  private void set(int place, long limit, long child, long slot) {
+    nodes[place] = limit << Integer.SIZE | child << slotBits | slot;
   }
 
   int kib() {
-    return Math.ceilDiv(nodes.length, 1024 / Long.BYTES);
+    return Math.ceilDiv(nodes.length + exactLimits.length, 1024 / Long.BYTES);
   }
 
   /** The weights of the row's leaves in the order of their trees, and then the base. */
   double sum(double[] row, float base) {
-    long[] slots = slotsOf(row);
-    int[] places = roots.clone();
+    int[] slots = slotsOf(row);
+    long[] reached = Arrays.copyOf(nodes, trees);
+    for (int from = 0; from < trees; from += TREES_AT_ONCE) {
+      boolean hasBranches;
+      do {
+        hasBranches = descend(row, slots, reached, from, Math.min(from + TREES_AT_ONCE, trees));
+      } while (hasBranches);
+    }
     float ofFloats = 0;
     double ofDoubles = 0;
-    for (int from = 0; from < places.length; from += TREES_AT_ONCE) {
-      int to = Math.min(from + TREES_AT_ONCE, places.length);
-      descend(slots, places, from, to);
-      for (int tree = from; tree < to; tree++) {
-        double weight = Double.longBitsToDouble(nodes[2 * places[tree]]);
-        ofFloats += (float) weight;
-        ofDoubles += weight;
-      }
+    for (long leaf : reached) {
+      float weight = Float.intBitsToFloat((int) (leaf >> Integer.SIZE));
+      ofFloats += weight;
+      ofDoubles += weight;
     }
-    return inFloats ? (double) (ofFloats + base) : ofDoubles + base;
+    return exactLimits.length == 0 ? (double) (ofFloats + base) : ofDoubles + base;
   }
 
-  private void descend(long[] slots, int[] places, int from, int to) {
-    for (int moved = 1; moved != 0; ) {
-      moved = 0;
-      for (int tree = from; tree < to; tree++) {
-        long limit = nodes[2 * places[tree]];
-        long way = nodes[2 * places[tree] + 1];
-        int step =
-            (int) (way >> Integer.SIZE) + oneIfAbove(slots[(int) way >> 1] + (way & 1), limit);
-        places[tree] += step;
-        moved |= step;
+  /** Goes down one level. Returns whether any of those trees has yet to reach a leaf. */
+  private boolean descend(double[] row, int[] slots, long[] reached, int from, int to) {
+    long all = 0;
+    for (int tree = from; tree < to; tree++) {
+      long node = reached[tree];
+      int slot = (int) node & (slots.length - 1);
+      int child = (int) node >>> slotBits;
+      long margin = (node >> Integer.SIZE) - slots[slot];
+      if (exactLimits.length > 0 && margin == 0 && row[(slot - 1) / 2] > exactLimits[child]) {
+        margin = -1;
       }
+      reached[tree] = nodes[child + (int) (margin >>> (Long.SIZE - 1))];
+      all |= reached[tree];
     }
+    return (all & (slots.length - 1)) != SLOT_OF_LEAVES;
   }
 
-  /** The sign of their difference, put right where that overflows. */
-  private static int oneIfAbove(long value, long limit) {
-    long margin = limit - value;
-    return (int) ((margin ^ ((limit ^ value) & (margin ^ limit))) >>> (Long.SIZE - 1));
-  }
-
-  private long[] slotsOf(double[] row) {
-    long[] slots = new long[width + 1];
-    slots[width] = Long.MIN_VALUE;
+  private int[] slotsOf(double[] row) {
+    int[] slots = new int[1 << slotBits];
+    slots[SLOT_OF_LEAVES] = Integer.MIN_VALUE;
     for (int feature = 0; feature < width; feature++) {
-      double value = inFloats ? (double) (float) row[feature] : row[feature];
-      slots[feature] = Double.isNaN(value) ? Long.MAX_VALUE : rank(value);
+      float value = (float) row[feature];
+      boolean isNull = Float.isNaN(value);
+      slots[slot(feature, false)] = isNull ? Integer.MIN_VALUE : rank(value);
+      slots[slot(feature, true)] = isNull ? Integer.MAX_VALUE : rank(value);
     }
     return slots;
+  }
+
+  private static int slot(int feature, boolean nullIsAbove) {
+    return 2 * feature + (nullIsAbove ? 2 : 1);
+  }
+
+  private static int slotBits(int width) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(2 * width);
+  }
+
+  /** Orders floats as they compare, with no gap between neighbours. */
+  private static int rank(float value) {
+    int bits = Float.floatToRawIntBits(value);
+    int sign = bits >> (Integer.SIZE - 1);
+    return ((bits & Integer.MAX_VALUE) ^ sign) - sign;
   }
 }

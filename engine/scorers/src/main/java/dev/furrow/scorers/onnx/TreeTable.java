@@ -21,7 +21,7 @@ final class TreeTable {
   private static final int ABOVE = 3;
   private static final int AT_LEAST = 4;
 
-  /** The depths of all trees together. So many steps take well under a millisecond. */
+  /** The number of trees times the greatest depth. So many steps take well under a millisecond. */
   private static final int MOST_STEPS = 50_000;
 
   private final int[] modes;
@@ -65,12 +65,12 @@ final class TreeTable {
     }
     TreeTable table = new TreeTable(ensemble);
     return table.fits(width) && table.findRows() && table.takeWeights(ensemble)
-        ? table.layOut(new FlatTrees(table.rows.length, table.roots, width, inFloats))
+        ? table.layOut(new FlatTrees(table.rows.length, table.roots.length, width, inFloats))
         : null;
   }
 
   private boolean fits(int width) {
-    return values.length == rows.length
+    return FlatTrees.canHold(rows.length, width) && values.length == rows.length
         && Stream.of(trees, ids, features, ifTrue, ifFalse).allMatch(c -> c.length == rows.length)
         && IntStream.range(0, rows.length)
             .allMatch(
@@ -78,7 +78,7 @@ final class TreeTable {
                     modes[row] >= 0
                         && features[row] >= 0
                         && features[row] < width
-                        && !Double.isNaN(values[row]));
+                        && values[row] > Double.NEGATIVE_INFINITY);
   }
 
   private boolean findRows() {
@@ -126,29 +126,25 @@ final class TreeTable {
     return weights.length == IntStream.of(modes).filter(mode -> mode == LEAF).count();
   }
 
-  /** Each tree keeps its stretch of rows, and fills it a level at a time. */
   private @Nullable FlatTrees layOut(FlatTrees flat) {
-    int[] rowAt = new int[rows.length];
+    int[] rowAt = Arrays.copyOf(roots, rows.length);
     BitSet reached = new BitSet();
-    int steps = 0;
-    for (int root : roots) {
-      rowAt[root] = root;
-      reached.set(root);
-      for (int place = root, levelEnd = root, end = root + 1; place < end; place++) {
-        if (place == levelEnd) {
-          levelEnd = end;
-          steps++;
+    IntStream.of(roots).forEach(reached::set);
+    long steps = 0;
+    for (int place = 0, levelEnd = 0, end = roots.length; place < end; place++) {
+      if (place == levelEnd) {
+        levelEnd = end;
+        steps += roots.length;
+      }
+      int row = rowAt[place];
+      put(row, flat, place, end);
+      for (int id : childrenOf(row)) {
+        int child = rowOf(trees[row], id);
+        if (child < 0 || reached.get(child)) {
+          return null;
         }
-        int row = rowAt[place];
-        put(row, flat, place, end);
-        for (int id : childrenOf(row)) {
-          int child = rowOf(trees[row], id);
-          if (child < 0 || reached.get(child)) {
-            return null;
-          }
-          reached.set(child);
-          rowAt[end++] = child;
-        }
+        reached.set(child);
+        rowAt[end++] = child;
       }
     }
     return steps <= MOST_STEPS ? flat : null;
@@ -156,13 +152,12 @@ final class TreeTable {
 
   private void put(int row, FlatTrees flat, int place, int firstChild) {
     if (modes[row] == LEAF) {
-      flat.setLeaf(place, values[row]);
+      flat.setLeaf(place, (float) values[row]);
       return;
     }
     boolean tieIsAbove = modes[row] == BELOW || modes[row] == AT_LEAST;
     boolean nullIsAbove = (nullIsTrue[row] == 1) == isTrueAbove(row);
-    long limit = FlatTrees.rank(values[row]) - (tieIsAbove ? 1 : 0);
-    flat.setBranch(place, features[row], limit, nullIsAbove, firstChild);
+    flat.setBranch(place, features[row], values[row], tieIsAbove, nullIsAbove, firstChild);
   }
 
   /** That for the lower values comes first. */
