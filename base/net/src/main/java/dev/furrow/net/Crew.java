@@ -1,15 +1,18 @@
 package dev.furrow.net;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorChooserFactory;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps as few of a group's event loops at work as its load allows. A loop that mostly sleeps finds
@@ -18,7 +21,42 @@ import java.util.concurrent.TimeUnit;
 public final class Crew implements EventExecutorChooserFactory {
   private static final long REVIEW_MILLIS = 100;
 
-  private final List<TimedIo> timers = new ArrayList<>();
+  /** One of a crew's loops. */
+  public static final class Member {
+    private static final FastThreadLocal<Member> OF_THREAD = new FastThreadLocal<>();
+
+    private final Crew crew;
+    private final int place;
+    private final TimedIo timer;
+    private volatile boolean isPressed;
+
+    private Member(Crew crew, int place, IoHandler handler) {
+      this.crew = crew;
+      this.place = place;
+      timer = new TimedIo(handler, () -> OF_THREAD.set(this));
+    }
+
+    public static @Nullable Member ofThisThread() {
+      return OF_THREAD.getIfExists();
+    }
+
+    /** For work that came in here: this loop, unless it has too much or should have none. */
+    public EventLoop loopForWork() {
+      return place < crew.working && !isPressed ? crew.loopAt(place) : crew.anyLoop();
+    }
+
+    int place() {
+      return place;
+    }
+
+    private double takeBusyShare(double elapsed) {
+      double share = timer.takeBusyNanos() / elapsed;
+      isPressed = share > Staffing.COMFORTABLE;
+      return share;
+    }
+  }
+
+  private final List<Member> members = new ArrayList<>();
   private final Staffing staffing;
   private List<EventLoop> loops = List.of();
   private long reviewedAt = System.nanoTime();
@@ -34,15 +72,24 @@ public final class Crew implements EventExecutorChooserFactory {
     return loops.get(Math.floorMod(number, working));
   }
 
+  /** Whether it is at work or not. */
+  EventLoop loopAt(int place) {
+    return loops.get(place % loops.size());
+  }
+
+  private EventLoop anyLoop() {
+    return loopOf(ThreadLocalRandom.current().nextInt());
+  }
+
   int size() {
     return staffing.size();
   }
 
   IoHandlerFactory timing(IoHandlerFactory handlers) {
     return executor -> {
-      TimedIo timer = new TimedIo(handlers.newHandler(executor));
-      timers.add(timer);
-      return timer;
+      Member member = new Member(this, members.size(), handlers.newHandler(executor));
+      members.add(member);
+      return member.timer;
     };
   }
 
@@ -54,7 +101,7 @@ public final class Crew implements EventExecutorChooserFactory {
     loops
         .getFirst()
         .scheduleWithFixedDelay(this::review, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
-    return () -> loopOf(ThreadLocalRandom.current().nextInt());
+    return this::anyLoop;
   }
 
   private void review() {
@@ -62,7 +109,7 @@ public final class Crew implements EventExecutorChooserFactory {
     double elapsed = now - reviewedAt;
     reviewedAt = now;
     DoubleSummaryStatistics busy =
-        timers.stream().mapToDouble(timer -> timer.takeBusyNanos() / elapsed).summaryStatistics();
+        members.stream().mapToDouble(member -> member.takeBusyShare(elapsed)).summaryStatistics();
     working = staffing.review(busy.getSum(), busy.getMax());
   }
 }

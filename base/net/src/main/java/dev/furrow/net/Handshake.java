@@ -37,8 +37,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
 
   private final LocalNode self;
   private final Side side;
-  private final Lane lane;
-  private final @Nullable Function<Lane, EventLoop> loops;
+  private final Track track;
+  private final @Nullable Function<Track, EventLoop> loops;
   private final Consumer<String> onTrusted;
   private final String challenge = UUID.randomUUID().toString();
   private @Nullable String peer;
@@ -47,24 +47,24 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
   private Handshake(
       LocalNode self,
       Side side,
-      Lane lane,
-      @Nullable Function<Lane, EventLoop> loops,
+      Track track,
+      @Nullable Function<Track, EventLoop> loops,
       Consumer<String> onTrusted) {
     this.self = self;
     this.side = side;
-    this.lane = lane;
+    this.track = track;
     this.loops = loops;
     this.onTrusted = onTrusted;
   }
 
-  static Handshake ofCaller(LocalNode self, Lane lane, Consumer<String> onTrusted) {
-    return new Handshake(self, Side.CALLER, lane, null, onTrusted);
+  static Handshake ofCaller(LocalNode self, Track track, Consumer<String> onTrusted) {
+    return new Handshake(self, Side.CALLER, track, null, onTrusted);
   }
 
   /** Every connection is accepted as if it were of the control lane. */
   static Handshake ofListener(
-      LocalNode self, Function<Lane, EventLoop> loops, Consumer<String> onTrusted) {
-    return new Handshake(self, Side.LISTENER, Lane.CONTROL, loops, onTrusted);
+      LocalNode self, Function<Track, EventLoop> loops, Consumer<String> onTrusted) {
+    return new Handshake(self, Side.LISTENER, new Track(Lane.CONTROL, 0), loops, onTrusted);
   }
 
   @Override
@@ -74,7 +74,12 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
     hello.varint(Level.OLDEST_RUN.number()).varint(Level.NEWEST.number());
     send(
         context.channel(),
-        hello.string(self.name()).string(challenge).string(lane.name()).toArray());
+        hello
+            .string(self.name())
+            .string(challenge)
+            .string(track.lane().name())
+            .varint(track.number())
+            .toArray());
     Runnable giveUp =
         () -> {
           if (!context.isRemoved()) {
@@ -94,7 +99,9 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
       byte[] signature = signature(side, self.name(), challenge, peerChallenge);
       Channel channel = context.channel();
       EventLoop loop =
-          loops == null ? channel.eventLoop() : loops.apply(Lane.valueOf(hello.string()));
+          loops == null
+              ? channel.eventLoop()
+              : loops.apply(new Track(Lane.valueOf(hello.string()), hello.count()));
       EventLoops.move(channel, loop, () -> send(channel, signature));
       return;
     }

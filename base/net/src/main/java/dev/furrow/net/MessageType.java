@@ -10,6 +10,12 @@ public record MessageType(int id, Lane lane) {
   public enum Lane {
     CONTROL,
     DATA,
-    BULK
+    BULK,
+    /**
+     * For what a client waits for. From a loop that serves clients it goes straight to such a loop
+     * of the other node, which spares four wake-ups, and from elsewhere as DATA. So it has no
+     * order.
+     */
+    REQUESTS
   }
 }

@@ -36,7 +36,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
   private static final AttributeKey<String> PEER = AttributeKey.valueOf("peer");
 
-  private record Route(NodeAddress to, Lane lane) {}
+  private record Route(NodeAddress to, Track track) {}
 
   private final LocalNode self;
 
@@ -63,6 +63,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
           Thread.ofPlatform().name("peer-tls-", 1).daemon().factory());
 
   private volatile Consumer<String> hangUps = _ -> {};
+  private volatile @Nullable Crew serving;
   private volatile boolean closed;
 
   /** Starts listening. Until a type has its handler, calls of that type are UNAVAILABLE. */
@@ -87,13 +88,24 @@ public final class NettyTransport implements Transport, AutoCloseable {
     loops =
         new EventLoops("peer", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
     for (Lane lane : Lane.values()) {
-      selfLoops.put(lane, loopFor(lane));
+      selfLoops.put(lane, loopFor(new Track(lane, 0)));
     }
     control.listen(self.listenHost(), self.address().peerPort(), this::accept);
   }
 
-  private EventLoop loopFor(Lane lane) {
-    return (lane == Lane.CONTROL ? control : loops).group().next();
+  /** Names the loops that serve clients, for {@link Lane#REQUESTS}. */
+  public void carryRequestsOn(Crew crew) {
+    serving = crew;
+  }
+
+  private EventLoop loopFor(Track track) {
+    if (track.lane() == Lane.REQUESTS && serving instanceof Crew crew) {
+      EventLoop loop = crew.loopAt(track.number());
+      if (!loop.isShuttingDown()) {
+        return loop;
+      }
+    }
+    return (track.lane() == Lane.CONTROL ? control : loops).group().next();
   }
 
   private EventLoop selfLoop(MessageType type) {
@@ -164,9 +176,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private Link link(NodeAddress to, MessageType type) {
     return links.computeIfAbsent(
-        new Route(to, type.lane()),
+        new Route(to, Track.forThisThread(type.lane())),
         route -> {
-          EventLoop loop = loopFor(route.lane());
+          EventLoop loop = loopFor(route.track());
           return new Link(to, loop, link -> connect(route, loop, link));
         });
   }
@@ -192,7 +204,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   channel.close();
                 }
               };
-          setUp(channel, Handshake.ofCaller(self, route.lane(), onTrusted), link::onReply);
+          setUp(channel, Handshake.ofCaller(self, route.track(), onTrusted), link::onReply);
         },
         link::onClosed);
   }

@@ -6,7 +6,7 @@ final class Staffing {
   private static final double SATURATED = 0.95;
 
   private static final double PRESSED = 0.65;
-  private static final double COMFORTABLE = 0.45;
+  static final double COMFORTABLE = 0.45;
 
   /** The weight of the last review in what is usual. */
   private static final double SMOOTHING = 0.2;

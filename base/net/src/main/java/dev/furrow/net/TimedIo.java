@@ -9,10 +9,12 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Counts the time that an event loop spends on anything but waiting for events. */
 final class TimedIo implements IoHandler {
   private final IoHandler handler;
+  private final Runnable onItsThread;
   private final AtomicLong busyNanos = new AtomicLong();
   private long tasksBeganAt;
 
-  TimedIo(IoHandler handler) {
+  TimedIo(IoHandler handler, Runnable onItsThread) {
+    this.onItsThread = onItsThread;
     this.handler = handler;
   }
 
@@ -33,6 +35,7 @@ final class TimedIo implements IoHandler {
   @Override
   public void initialize() {
     handler.initialize();
+    onItsThread.run();
     tasksBeganAt = System.nanoTime();
   }
 

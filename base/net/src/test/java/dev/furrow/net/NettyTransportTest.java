@@ -11,6 +11,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
 import dev.furrow.testing.TestPorts;
+import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,41 @@ class NettyTransportTest {
     }
   }
 
+  @Test
+  void aRequestGoesFromOneServingLoopStraightToAnother() throws IOException {
+    ClusterIdentity cluster = cluster(true);
+    LocalNode callee = node(cluster, "b");
+    MessageType where = new MessageType(9, MessageType.Lane.REQUESTS);
+    Crew near = new Crew(2);
+    Crew far = new Crew(2);
+    try (var b = new NettyTransport(callee);
+        var a = new NettyTransport(node(cluster, "a"));
+        var _ = new EventLoops("near", near);
+        var _ = new EventLoops("far", far)) {
+      a.carryRequestsOn(near);
+      b.carryRequestsOn(far);
+      b.on(
+          where,
+          (_, _) -> {
+            int place = Crew.Member.ofThisThread() instanceof Crew.Member loop ? loop.place() : -1;
+            return CompletableFuture.completedFuture(new byte[] {(byte) place});
+          });
+      Supplier<CompletableFuture<byte[]>> ask =
+          () -> a.call(callee.address(), where, Transport.EMPTY, PATIENCE);
+
+      for (byte place = 0; place < 2; place++) {
+        EventLoop loop = near.loopAt(place);
+        CompletableFuture<byte[]> answer =
+            CompletableFuture.completedFuture(null)
+                .thenComposeAsync(
+                    _ -> ask.get().thenApply(body -> loop.inEventLoop() ? body : Transport.EMPTY),
+                    loop);
+        assertThat(answer.join()).containsExactly(place);
+      }
+      assertThat(ask.get().join()).as("from another thread").containsExactly(-1);
+    }
+  }
+
   /** The listener moves a connection to its lane's thread while the first messages wait. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -159,7 +196,8 @@ class NettyTransportTest {
   @ValueSource(ints = {1, 6})
   void aNodeOfAnEarlierReleaseIsTurnedAway(int protocol) throws IOException {
     EmbeddedChannel channel =
-        new EmbeddedChannel(Handshake.ofCaller(node(cluster(false), "b"), NAME.lane(), _ -> {}));
+        new EmbeddedChannel(
+            Handshake.ofCaller(node(cluster(false), "b"), new Track(NAME.lane(), 0), _ -> {}));
     byte[] hello = new Bytes.Writer().int8(protocol).string("a").string("challenge").toArray();
 
     assertThatThrownBy(
@@ -173,7 +211,8 @@ class NettyTransportTest {
   void aPeerIsAnsweredIfItHasAnyLevelInCommon(int below, int above, boolean answered)
       throws IOException {
     EmbeddedChannel channel =
-        new EmbeddedChannel(Handshake.ofCaller(node(cluster(false), "b"), NAME.lane(), _ -> {}));
+        new EmbeddedChannel(
+            Handshake.ofCaller(node(cluster(false), "b"), new Track(NAME.lane(), 0), _ -> {}));
     int oldest = (below > 0 ? Level.NEWEST : Level.OLDEST_RUN).number() + below;
     int newest = (above < 0 ? Level.OLDEST_RUN : Level.NEWEST).number() + above;
     Bytes.Writer hello = new Bytes.Writer().int8(7).varint(oldest).varint(newest);

@@ -170,13 +170,15 @@ final class Node implements AutoCloseable {
     }
     serve(new BackupRoutes(timeline, shards.leases()));
 
-    own(
-        new HttpServer(
-            self,
-            routes,
-            accounts,
-            new Tokens(timeline),
-            serve(new Metrics(self, dataFolder, timeline, shards, storage, metrics))));
+    HttpServer http =
+        own(
+            new HttpServer(
+                self,
+                routes,
+                accounts,
+                new Tokens(timeline),
+                serve(new Metrics(self, dataFolder, timeline, shards, storage, metrics))));
+    transport.carryRequestsOn(http.crew());
     timeline.start();
     LOG.info("Node {} of {} has started", self, self.cluster());
   }

@@ -46,7 +46,12 @@ final class FlatTrees {
 
   /** The threshold must be above the lowest number, if a tie is to count as above it. */
   void setBranch(
-      int place, int feature, double threshold, boolean tieIsAbove, boolean nullIsAbove, int child) {
+      int place,
+      int feature,
+      double threshold,
+      boolean tieIsAbove,
+      boolean nullIsAbove,
+      int child) {
     int limit = rank((float) threshold);
     if (exactLimits.length > 0) {
       exactLimits[child] = tieIsAbove ? Math.nextDown(threshold) : threshold;

@@ -70,7 +70,8 @@ final class TreeTable {
   }
 
   private boolean fits(int width) {
-    return FlatTrees.canHold(rows.length, width) && values.length == rows.length
+    return FlatTrees.canHold(rows.length, width)
+        && values.length == rows.length
         && Stream.of(trees, ids, features, ifTrue, ifFalse).allMatch(c -> c.length == rows.length)
         && IntStream.range(0, rows.length)
             .allMatch(

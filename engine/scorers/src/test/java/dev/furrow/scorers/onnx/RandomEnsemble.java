@@ -114,7 +114,11 @@ final class RandomEnsemble {
     add("nodes_nodeids", ids.getFirst());
     add("nodes_modes", isLeaf ? "LEAF" : oddly() ? "BRANCH_EQ" : pick(modes));
     add("nodes_featureids", random.nextInt(WIDTH));
-    add("nodes_values", !isLeaf && oddly() ? pick(List.of(Float.NaN, Float.NEGATIVE_INFINITY)) : Math.max(value(), -Float.MAX_VALUE));
+    add(
+        "nodes_values",
+        !isLeaf && oddly()
+            ? pick(List.of(Float.NaN, Float.NEGATIVE_INFINITY))
+            : Math.max(value(), -Float.MAX_VALUE));
     add("nodes_truenodeids", isLeaf ? 0 : ids.get(1));
     add("nodes_falsenodeids", isLeaf ? 0 : ids.get(split));
     if (routesNulls) {

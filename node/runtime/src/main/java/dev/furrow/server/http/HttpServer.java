@@ -93,6 +93,10 @@ public final class HttpServer implements AutoCloseable {
             });
   }
 
+  public Crew crew() {
+    return crew;
+  }
+
   /** Half of the file descriptors are left for files and other nodes. */
   private static int mostConnections() {
     long descriptors =

@@ -12,6 +12,7 @@ import dev.furrow.replication.Shards;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which copy of a shard to ask first, by what the registry says and what this node has seen. */
@@ -30,6 +30,7 @@ final class Copies {
   private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
 
   private static final long SILENCE_COUNTS_FOR = Duration.ofSeconds(1).toNanos();
+  private static final Comparator<Ranked> BEST_FIRST = Comparator.comparing(Ranked::rank);
   private static final long LATE = Duration.ofMillis(10).toNanos();
 
   /** The best first. */
@@ -86,11 +87,18 @@ final class Copies {
     }
     ShardPlacement placement = catalog.placement(shard);
     Set<String> live = timeline.liveNodes();
-    return Stream.concat(placement.members().stream(), placement.retiring().stream())
-        .map(node -> new Ranked(node, rank(node, placement, live, time)))
-        .sorted(Comparator.comparing(Ranked::rank))
-        .map(Ranked::node)
-        .toList();
+    List<Ranked> ranked = new ArrayList<>();
+    for (List<String> nodes : List.of(placement.members(), placement.retiring())) {
+      for (String node : nodes) {
+        ranked.add(new Ranked(node, rank(node, placement, live, time)));
+      }
+    }
+    ranked.sort(BEST_FIRST);
+    List<String> nodes = new ArrayList<>(ranked.size());
+    for (Ranked copy : ranked) {
+      nodes.add(copy.node());
+    }
+    return nodes;
   }
 
   private Rank rank(String node, ShardPlacement placement, Set<String> live, long time) {

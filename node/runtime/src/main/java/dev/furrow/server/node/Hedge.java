@@ -3,13 +3,16 @@ package dev.furrow.server.node;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -64,9 +67,11 @@ final class Hedge<R> {
             hedge.giveUpIfOnlyLeft(silent);
           };
       long nanos = patience.toNanos();
-      Future<?> timer =
-          ForkJoinPool.commonPool()
-              .scheduleWithFixedDelay(check, nanos, nanos, TimeUnit.NANOSECONDS);
+      // An event loop's own timer wakes no other thread.
+      ScheduledExecutorService timers =
+          Objects.requireNonNullElse(
+              ThreadExecutorMap.currentExecutor(), ForkJoinPool.commonPool());
+      Future<?> timer = timers.scheduleWithFixedDelay(check, nanos, nanos, TimeUnit.NANOSECONDS);
       hedge.result.whenComplete(
           (_, _) -> {
             timer.cancel(false);

@@ -33,7 +33,7 @@ public final class ShardCalls {
   public enum Pace {
     /** A user waits: a slow copy is raced against the next. */
     INTERACTIVE(
-        new MessageType(64, MessageType.Lane.DATA),
+        new MessageType(64, MessageType.Lane.REQUESTS),
         Duration.ofSeconds(2),
         Duration.ofSeconds(10),
         Duration.ofMillis(50)),

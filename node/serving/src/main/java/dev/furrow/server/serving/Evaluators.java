@@ -3,6 +3,7 @@ package dev.furrow.server.serving;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.features.Evaluator;
+import dev.furrow.net.Crew;
 import dev.furrow.server.node.HeavyWork;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
@@ -15,6 +16,7 @@ import dev.furrow.store.engine.Reader;
 import dev.furrow.store.read.Fetch;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -89,10 +91,24 @@ public final class Evaluators {
 
   /** For a request that another node has passed on. */
   Executor threadsForForwarded(Ticket ticket) {
-    Executor loop = fetchers.anyLoop();
-    return loop == null
-        ? task -> workers.interactive().execute(ticket, task)
-        : task -> loop.execute(() -> LoopQueue.ofThisLoop().add(ticket, task));
+    return task -> {
+      EventLoop loop =
+          Crew.Member.ofThisThread() instanceof Crew.Member here
+              ? here.loopForWork()
+              : fetchers.anyLoop();
+      if (loop == null) {
+        workers.interactive().execute(ticket, task);
+      } else if (loop.inEventLoop()) {
+        queueHere(ticket, task);
+      } else {
+        loop.execute(() -> queueHere(ticket, task));
+      }
+    };
+  }
+
+  private void queueHere(Ticket ticket, Runnable task) {
+    adoptThread();
+    LoopQueue.ofThisLoop().add(ticket, task);
   }
 
   /** Assesses on this event loop, which never waits, and otherwise on another thread. */

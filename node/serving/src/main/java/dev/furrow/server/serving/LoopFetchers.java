@@ -9,6 +9,7 @@ import dev.furrow.store.read.Fetch;
 import dev.furrow.store.read.Fetcher;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import java.util.Set;
@@ -83,17 +84,7 @@ final class LoopFetchers {
   }
 
   /** One of the loops that score, once they have fetchers. */
-  @Nullable Executor anyLoop() {
-    EventLoopGroup group = loops;
-    if (group == null) {
-      return null;
-    }
-    Executor loop = group.next();
-    return task ->
-        loop.execute(
-            () -> {
-              adoptThread();
-              task.run();
-            });
+  @Nullable EventLoop anyLoop() {
+    return loops instanceof EventLoopGroup group ? group.next() : null;
   }
 }

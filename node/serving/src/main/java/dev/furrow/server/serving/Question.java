@@ -2,13 +2,18 @@ package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,30 @@ public record Question(
   /** One whose answer goes nowhere. */
   public Question(String model, String caller, ScoreRequest request, @Nullable String accept) {
     this(model, caller, request, accept, null);
+  }
+
+  /** For another node, with the body that the request was read from. */
+  byte[] encode(byte[] body) {
+    Actor actor = Objects.requireNonNull(recipient);
+    Bytes.Writer out = new Bytes.Writer(body.length + 128).sized(body).string(model);
+    out.string(accept == null ? "" : accept).string(actor.name()).string(actor.team());
+    actor.roles().forEach(role -> out.string(role.name()));
+    return out.toArray();
+  }
+
+  static Question decode(byte[] encoded) {
+    Bytes.Reader in = new Bytes.Reader(encoded);
+    ScoreRequest request = ScoreRequest.read(in.sized());
+    String model = in.string();
+    String accept = in.string();
+    String caller = in.string();
+    String team = in.string();
+    Set<Role> roles = EnumSet.noneOf(Role.class);
+    while (in.remaining() > 0) {
+      roles.add(Role.valueOf(in.string()));
+    }
+    return new Question(
+        model, new Actor(caller, team, roles), request, accept.isEmpty() ? null : accept);
   }
 
   ModelVersion resolve(Catalog catalog, long asOf) {

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a scoring request to a copy of its entity's shard, has it answered there, and logs it. */
 public final class Scoring implements RouteGroup {
@@ -93,7 +94,7 @@ public final class Scoring implements RouteGroup {
 
   /** Completes with the answer in JSON. Never blocks. */
   public CompletableFuture<byte[]> score(String model, Actor caller, ScoreRequest request) {
-    return score(new Question(model, caller, request, null));
+    return score(new Question(model, caller, request, null), null);
   }
 
   public RecentCalls recentCalls() {
@@ -103,15 +104,18 @@ public final class Scoring implements RouteGroup {
   private CompletableFuture<Response> respond(Request request) {
     String accept = request.header("accept");
     ScoreRequest body = ScoreRequest.read(request.body());
-    return score(new Question(request.parameter("name"), request.actor(), body, accept))
+    return score(
+            new Question(request.parameter("name"), request.actor(), body, accept), request.body())
         .thenApply(answer -> Response.of(ScoreWriter.mediaTypeOf(answer), answer));
   }
 
-  private CompletableFuture<byte[]> score(Question question) {
+  /**
+   * @param body what the request was read from, if that was a score's own JSON
+   */
+  private CompletableFuture<byte[]> score(Question question, byte @Nullable [] body) {
     evaluators.adoptThread();
     long began = System.nanoTime();
-    return CompletableFuture.completedFuture(question)
-        .thenCompose(this::route)
+    return Futures.attempt(() -> route(question, body))
         .whenComplete(
             (_, failure) -> {
               if (timeline.catalog().findModel(question.model()) != null) {
@@ -125,12 +129,12 @@ public final class Scoring implements RouteGroup {
             });
   }
 
-  private CompletableFuture<byte[]> route(Question question) {
+  private CompletableFuture<byte[]> route(Question question, byte @Nullable [] body) {
     return Instants.unlessUncommitted(
-        timeline, question.request().asOf(), time -> route(question, time));
+        timeline, question.request().asOf(), time -> route(question, body, time));
   }
 
-  private CompletableFuture<byte[]> route(Question question, long time) {
+  private CompletableFuture<byte[]> route(Question question, byte @Nullable [] body, long time) {
     int shard = question.request().entity().shard(timeline.shardCount());
     ShardStore local = shards.local(shard);
     if (local != null
@@ -139,7 +143,8 @@ public final class Scoring implements RouteGroup {
             || forwarded.get() >= MOST_FORWARDED)) {
       return answerHere(shard, local, question, Ticket.current());
     }
-    CompletableFuture<byte[]> answer = onAnyCopy.on(shard, time, Json.bytes(question));
+    byte[] encoded = question.encode(body != null ? body : Json.bytes(question.request()));
+    CompletableFuture<byte[]> answer = onAnyCopy.on(shard, time, encoded);
     forwarded.incrementAndGet();
     forwardedInAll.increment();
     return answer.whenComplete((_, _) -> forwarded.decrementAndGet());
@@ -150,7 +155,7 @@ public final class Scoring implements RouteGroup {
       int shard, ShardStore store, byte[] body, Ticket ticket) {
     return CompletableFuture.completedFuture(body)
         .thenComposeAsync(
-            _ -> answerHere(shard, store, Json.read(body, Question.class), ticket),
+            _ -> answerHere(shard, store, Question.decode(body), ticket),
             evaluators.threadsForForwarded(ticket));
   }
 
