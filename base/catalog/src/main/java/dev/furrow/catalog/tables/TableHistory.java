@@ -12,8 +12,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -51,8 +49,8 @@ public final class TableHistory {
   private final Levels levels;
   private final long inheritedStart;
   private final AtomicReferenceArray<@Nullable Extent> served;
-  private final Map<List<Integer>, Extent> simulated = new ConcurrentHashMap<>();
-  private final Map<List<Integer>, Extent> hindsight = new ConcurrentHashMap<>();
+  private final ExtentsByEras simulated = new ExtentsByEras();
+  private final ExtentsByEras hindsight = new ExtentsByEras();
 
   /**
    * @param earlierVersion of a stored view, whose history this one is expected to have too
@@ -199,8 +197,7 @@ public final class TableHistory {
 
   /** The same rows, with the rules and the gaps that {@code snapshot} knows of. */
   public Extent inHindsight(long asOf, long snapshot) {
-    return hindsight.computeIfAbsent(
-        List.of(eraIndex(asOf), eraIndex(snapshot)), _ -> servedExtent(asOf, snapshot));
+    return hindsight.get(eraIndex(asOf), eraIndex(snapshot), () -> servedExtent(asOf, snapshot));
   }
 
   /** Whether {@link #inHindsight} may mark more than serving did at {@code asOf}. */
@@ -215,8 +212,7 @@ public final class TableHistory {
    * time.
    */
   public Extent simulated(long asOf, long snapshot) {
-    return simulated.computeIfAbsent(
-        List.of(eraIndex(asOf), eraIndex(snapshot)), _ -> simulatedExtent(asOf, snapshot));
+    return simulated.get(eraIndex(asOf), eraIndex(snapshot), () -> simulatedExtent(asOf, snapshot));
   }
 
   /** See {@link Extent#losses}. */

@@ -390,18 +390,18 @@ public final class PackedColumns extends Columns {
         : existing;
   }
 
-  /** A block of one row, as a stored view's mostly is, has nothing but least values. */
   @Override
   void copyRow(int row, int[] fields, int[] places, long[] values, byte[] nulls) {
-    if (size > 1 || fields[fields.length - 1] >= width - FIRST_FIELD) {
+    if (fields[fields.length - 1] >= width - FIRST_FIELD) {
       super.copyRow(row, fields, places, values, nulls);
       return;
     }
-    long[] parsed = columns;
     for (int i = 0; i < fields.length; i++) {
-      int at = 2 * (FIRST_FIELD + fields[i]);
-      values[places[i]] = parsed[at];
-      nulls[places[i]] = (byte) ((parsed[at + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT);
+      int column = FIRST_FIELD + fields[i];
+      // A block of one row, as a stored view's mostly is, has nothing but least values.
+      values[places[i]] = size == 1 ? base(column) : packedCell(column, row);
+      long isAbsent = (columns[2 * column + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT;
+      nulls[places[i]] = (byte) (is(column, SOME_ABSENT) && !isPresent(column, row) ? 1 : isAbsent);
     }
   }
 

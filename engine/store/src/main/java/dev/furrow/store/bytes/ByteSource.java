@@ -120,10 +120,4 @@ public interface ByteSource extends AutoCloseable {
     }
     return touched;
   }
-
-  /** Reads a little past an offset, only to fill the cache, and without leaving its page. */
-  default long touchOnPageOf(long offset, int distance) {
-    long lastWord = Math.min(offset | (PAGE_BYTES - 1), size() - 1) - (Long.BYTES - 1);
-    return word(Math.min(offset + distance, lastWord));
-  }
 }

@@ -85,6 +85,20 @@ public final class LocalFile implements ByteSource {
     return OpenFiles.COPIED.weight() + INDEX_BYTES.get();
   }
 
+  /**
+   * Reads, only to bring them into the processor's cache all at once, some cache lines from an
+   * offset in each file. It leaves no offset's page.
+   */
+  public static long touchAll(ByteSource[] files, long[] offsets, int count, int lines) {
+    @Nullable Mapping[] mappings = new Mapping[count];
+    for (int i = 0; i < count; i++) {
+      if (files[i] instanceof LocalFile file && file.contents instanceof Mapping mapping) {
+        mappings[i] = mapping;
+      }
+    }
+    return Mapping.touchAll(mappings, offsets, count, lines);
+  }
+
   /** Keeps a range in memory until the file is closed, for {@link #words} to read. */
   public void holdIndex(long start, long end) {
     if (holdsIndex()) {

@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that is read through the page cache. It is unmapped only once its readers have left. The
@@ -18,6 +19,7 @@ final class Mapping implements Contents {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final int CACHE_LINE = 64;
   private static final int CLOSED = Integer.MIN_VALUE;
 
   /** How many are reading, plus {@link #CLOSED} once no more may start. */
@@ -63,6 +65,40 @@ final class Mapping implements Contents {
     }
   }
 
+  /** See {@link LocalFile#touchAll}. Any of them may be null. */
+  static long touchAll(@Nullable Mapping[] mappings, long[] offsets, int count, int lines) {
+    for (int i = 0; i < count; i++) {
+      if (mappings[i] instanceof Mapping mapping && !mapping.tryEnter()) {
+        mappings[i] = null;
+      }
+    }
+    // An atomic update waits for all loads before it, so there is none among these.
+    long sum = 0;
+    try {
+      for (int i = 0; i < count; i++) {
+        sum += mappings[i] instanceof Mapping mapping ? mapping.touch(offsets[i], lines) : 0;
+      }
+    } catch (InternalError _) {
+      // The read itself will meet the damage.
+    } finally {
+      for (int i = 0; i < count; i++) {
+        if (mappings[i] instanceof Mapping mapping) {
+          mapping.leave();
+        }
+      }
+    }
+    return sum;
+  }
+
+  private long touch(long offset, int lines) {
+    long last = Math.min(offset | (ByteSource.PAGE_BYTES - 1), bytes.byteSize() - 1);
+    long sum = 0;
+    for (long line = 0; line < lines; line++) {
+      sum += bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset + line * CACHE_LINE, last));
+    }
+    return sum;
+  }
+
   @Override
   public boolean isResident(long offset, int length) {
     return residency.isTrusted(offset, length) || isResident(offset, length, false);
@@ -83,8 +119,12 @@ final class Mapping implements Contents {
     }
   }
 
+  private boolean tryEnter() {
+    return readers.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
+  }
+
   private void enter() {
-    if (readers.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+    if (!tryEnter()) {
       throw new IllegalStateException("The mapping is closed");
     }
   }

@@ -78,7 +78,7 @@ public final class BlockSlice implements Slice {
     if (visibility.standsIn(load)) {
       dropTakenBack();
     }
-    if (!visibility.acceptsAll(load, source)) {
+    if (!visibility.acceptsAll(load, source, last)) {
       dropUnaccepted();
     }
     if (source.has(BlockHeader.REPEATS)) {

@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.Block;
 import dev.furrow.store.Sight;
+import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Dictionaries;
@@ -183,7 +184,9 @@ public final class LatestFinder {
   }
 
   private boolean isPassed(BlockSlice slice) {
-    return slice.block().columns().isRetraction(slice.to() - 1) || passesLast.test(slice);
+    BlockView block = slice.block();
+    return (block.has(BlockHeader.RETRACTIONS) && block.columns().isRetraction(slice.to() - 1))
+        || passesLast.test(slice);
   }
 
   private static void offer(BlockSlice slice, Queue<Tail> tails) {

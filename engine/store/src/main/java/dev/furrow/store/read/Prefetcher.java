@@ -6,6 +6,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.EntitySpan;
 import dev.furrow.store.bytes.Extents;
+import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.segment.ExtentFinder.Want;
 import dev.furrow.store.segment.HashIndex;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Prefetcher {
   private static final int MAX_PARTS = 64;
-  private static final int CACHE_LINE = 64;
+  private static final int RECORD_LINES = 3;
 
   private final boolean mayWait;
 
@@ -34,6 +35,7 @@ public final class Prefetcher {
   private final ByteSource[] files = new ByteSource[MAX_PARTS];
   private final long[] offsets = new long[MAX_PARTS];
   private final MemTable[] memTables = new MemTable[MAX_PARTS];
+  private final long[] slots = new long[HashIndex.SLOTS];
   private @Nullable Fetch fetch;
   private int count;
   private int inMemory;
@@ -144,22 +146,12 @@ public final class Prefetcher {
   private void touch(long hash) {
     isOnDisk = false;
     int lines = requestLines(hash);
-    long sum = 0;
-    for (int i = 0; i < lines; i++) {
-      sum += files[i].word(offsets[i]);
-    }
+    long sum = LocalFile.touchAll(files, offsets, lines, 1);
     for (int i = 0; i < inMemory; i++) {
       sum += memTables[i].touch(hash);
     }
     int records = requestRecords(hash, lines);
-    for (int i = 0; i < records; i++) {
-      sum += files[i].word(offsets[i]);
-    }
-    for (int i = 0; i < records; i++) {
-      sum += files[i].touchOnPageOf(offsets[i], CACHE_LINE);
-      sum += files[i].touchOnPageOf(offsets[i], 2 * CACHE_LINE);
-    }
-    touched = sum;
+    touched = sum + LocalFile.touchAll(files, offsets, records, RECORD_LINES);
     if (isOnDisk && !mayWait) {
       throw new NotResidentException();
     }
@@ -191,7 +183,7 @@ public final class Prefetcher {
   private int requestRecords(long hash, int lines) {
     int kept = 0;
     for (int i = 0; i < lines; i++) {
-      long record = segments[i].requestRecord(hash, offsets[i], wants[i]);
+      long record = segments[i].requestRecord(hash, offsets[i], wants[i], slots);
       isOnDisk |= record == RecordFile.ON_ITS_WAY;
       if (record > 0) {
         files[kept] = files[i];

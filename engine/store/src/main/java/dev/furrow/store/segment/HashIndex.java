@@ -14,7 +14,7 @@ import dev.furrow.store.bytes.ByteSource;
  * @param lines those, and any that the last overflowed into
  */
 public record HashIndex(long offset, long homeLines, long lines, long minHash, long maxHash) {
-  static final int SLOTS = 7;
+  public static final int SLOTS = 7;
   public static final int LINE_BYTES = 64;
   public static final int LINE_WORDS = SLOTS + 1;
   private static final int OFFSET_BITS = 40;

@@ -120,13 +120,16 @@ public final class RecordFile {
   /**
    * Where the record of a hash probably is, 0 if there is none, or {@link #ON_ITS_WAY} from disk.
    * Nothing is verified, so it is only a hint.
+   *
+   * @param slots room for those of a line
    */
-  public long requestRecord(long hash, long lineOffset, Want want) {
+  public long requestRecord(long hash, long lineOffset, Want want, long[] slots) {
+    file.words(lineOffset, slots);
     int slot = 0;
-    while (slot < HashIndex.SLOTS && !HashIndex.matches(slotAt(lineOffset, slot), hash)) {
+    while (slot < HashIndex.SLOTS && !HashIndex.matches(slots[slot], hash)) {
       slot++;
     }
-    long offset = HashIndex.recordOffset(slotAt(lineOffset, slot));
+    long offset = recordIn(slots, slot);
     if (offset == 0 || offset >= index.offset()) {
       return 0;
     }
@@ -134,8 +137,8 @@ public final class RecordFile {
       return offset;
     }
     // The entity lies between its neighbours' records, and one read can fetch its bodies as well.
-    long previous = HashIndex.recordOffset(slotAt(lineOffset, slot - 1));
-    long next = HashIndex.recordOffset(slotAt(lineOffset, slot + 1));
+    long previous = recordIn(slots, slot - 1);
+    long next = recordIn(slots, slot + 1);
     boolean isAlone = want == Want.RECORD;
     long start =
         previous == 0 || isAlone ? offset : Math.clamp(previous, offset - BODIES_AHEAD, offset);
@@ -145,11 +148,14 @@ public final class RecordFile {
     return ON_ITS_WAY;
   }
 
-  /** A slot of an index line, unverified, or 0 if the line has no such slot. */
+  /** 0 if the line has no such slot. */
+  private static long recordIn(long[] slots, int slot) {
+    return slot < 0 || slot >= HashIndex.SLOTS ? 0 : HashIndex.recordOffset(slots[slot]);
+  }
+
+  /** A slot of an index line, unverified. */
   private long slotAt(long lineOffset, int slot) {
-    return slot < 0 || slot >= HashIndex.SLOTS
-        ? 0
-        : file.word(lineOffset + (long) Long.BYTES * slot);
+    return file.word(lineOffset + (long) Long.BYTES * slot);
   }
 
   /** Of an entity, roughly. */

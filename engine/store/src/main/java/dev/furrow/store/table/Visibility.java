@@ -195,11 +195,16 @@ public final class Visibility {
 
   /** Whether a block's header alone shows that all its rows are accepted. */
   public boolean acceptsAll(@Nullable LoadState load, BlockHeader block) {
+    return acceptsAll(load, block, block.maxTime);
+  }
+
+  /** The same for its rows up to an event time. */
+  public boolean acceptsAll(@Nullable LoadState load, BlockHeader block, long last) {
     if (load == null) {
       return block.maxAccepted <= acceptedBy;
     }
     return !isSimulated(load)
-        || (!block.has(BlockHeader.AVAILABILITY) && availableAt(load, block.maxTime) <= acceptedBy);
+        || (!block.has(BlockHeader.AVAILABILITY) && availableAt(load, last) <= acceptedBy);
   }
 
   private static long availableAt(LoadState load, long eventTime) {
