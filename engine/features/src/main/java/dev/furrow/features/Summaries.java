@@ -32,7 +32,7 @@ import java.util.function.Supplier;
  * never change an answer, so each copy writes its own. One thread at a time may write a store's.
  */
 public final class Summaries {
-  /** How long one summary serves. Shorter ones have shorter edges, but more copies of the pages. */
+  /** The longest that one summary serves. Shorter ones have shorter edges, but more copies of the pages. */
   private static final long STRETCH = 8 * Times.HOUR;
 
   /** With this many, a summary is due to be written again with all their measures. */
@@ -125,7 +125,7 @@ public final class Summaries {
    * Replaces a store's summaries.
    *
    * @param asOf a time that the store has flushed
-   * @param until they serve reads from {@code asOf} to at least this time
+   * @param until they serve reads from {@code asOf} up to this time
    */
   public void write(ShardStore store, long asOf, long until) {
     List<TimeRange> serves = stretches(asOf, until);
@@ -169,8 +169,10 @@ public final class Summaries {
 
   private static List<TimeRange> stretches(long asOf, long until) {
     List<TimeRange> serves = new ArrayList<>();
-    for (long from = asOf; from <= until; from = serves.getLast().to()) {
-      serves.add(new TimeRange(from, from - Math.floorMod(from, STRETCH) + STRETCH));
+    for (long from = asOf; from < until; from = serves.getLast().to()) {
+      // Across midnight, a window that hops by a day would put that whole day in the edge.
+      long midnight = from - Math.floorMod(from, Times.DAY) + Times.DAY;
+      serves.add(new TimeRange(from, Math.min(Math.min(from + STRETCH, midnight), until)));
     }
     return serves;
   }

@@ -70,7 +70,7 @@ class DerivedFilesTest {
       shard.restart(() -> assertThat(file.delete()).isTrue());
       assertThat(files(".summary")).hasSizeLessThan(all - 1);
       summariesRead("old@v1:n", "old@v1:total");
-      shard.summaries.write(shard.store, shard.store.flushed().time(), START + DAY);
+      shard.summarise();
     }
   }
 

@@ -205,7 +205,7 @@ final class Shard implements AutoCloseable {
     flush();
     long closedAt = store.compact().join();
     buildCheckpoints();
-    summaries.write(store, closedAt, closedAt + Times.DAY);
+    summaries.write(store, closedAt, closedAt + Times.DAY + Times.HOUR);
   }
 
   boolean isIdle() {

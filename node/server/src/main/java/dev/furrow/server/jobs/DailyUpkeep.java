@@ -1,5 +1,6 @@
 package dev.furrow.server.jobs;
 
+import java.util.stream.Stream;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -28,16 +29,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Closes the runs of each of this node's copies and writes its summaries: once a day, and sooner if
+ * Closes the runs of each of this node's copies and writes its summaries: in {@link Rounds}, and sooner if
  * they no longer serve. It takes a few copies at a time, so the work rolls through the node's
  * hashes.
  */
 public final class DailyUpkeep implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(5);
   private static final Duration FLUSH_WAIT = Duration.ofMinutes(5);
-
-  /** Summaries serve for this long past the next day's start, while copies wait for their turn. */
-  private static final long GRACE = 4 * Times.HOUR;
 
   /** A copy rests this many times as long as its upkeep took, however often loads overtake it. */
   private static final int REST = 4;
@@ -99,18 +97,19 @@ public final class DailyUpkeep implements AutoCloseable {
   public void tendAll(Urgency urgency) {
     Futures.awaitAll(
         shards.status().stream()
-            .map(copy -> shards.local(copy.shard()))
-            .filter(Objects::nonNull)
-            .map(store -> tend(store, urgency))
+            .flatMap(
+                copy ->
+                    Stream.ofNullable(shards.local(copy.shard()))
+                        .map(store -> tend(copy.shard(), store, urgency)))
             .toList());
   }
 
-  CompletableFuture<Void> tend(ShardStore store, Urgency urgency) {
+  CompletableFuture<Void> tend(int shard, ShardStore store, Urgency urgency) {
     return inTurn(
         store,
         turn -> {
-          if (urgency == Urgency.NOW || isDue(store, turn, urgency)) {
-            run(store, turn);
+          if (urgency == Urgency.NOW || isDue(store, roundsOf(shard), turn, urgency)) {
+            run(store, roundsOf(shard), turn);
           }
         });
   }
@@ -135,12 +134,12 @@ public final class DailyUpkeep implements AutoCloseable {
   }
 
   /** Writes summaries for when a sealed load is published. The copy must have flushed it. */
-  CompletableFuture<Void> foresee(ShardStore store, Load load) {
+  CompletableFuture<Void> foresee(int shard, ShardStore store, Load load) {
     return inTurn(
         store,
         _ -> {
           long closedAt = closeRuns(store);
-          summaries.foresee(store, load.tableId(), load.id(), closedAt, servedUntil(closedAt));
+          summaries.foresee(store, load.tableId(), load.id(), closedAt, roundsOf(shard).servedUntil(closedAt));
         });
   }
 
@@ -150,8 +149,8 @@ public final class DailyUpkeep implements AutoCloseable {
     return closedAt;
   }
 
-  private long servedUntil(long closedAt) {
-    return lastDue(closedAt) + Times.DAY + GRACE;
+  private Rounds roundsOf(int shard) {
+    return Rounds.of(shard, Math.max(1, timeline.catalog().placements().size()), dayStart);
   }
 
   private CompletableFuture<Void> inTurn(ShardStore store, Consumer<Turn> work) {
@@ -165,24 +164,24 @@ public final class DailyUpkeep implements AutoCloseable {
         threads);
   }
 
-  private boolean isDue(ShardStore store, Turn turn, Urgency urgency) {
+  private boolean isDue(ShardStore store, Rounds rounds, Turn turn, Urgency urgency) {
     long now = store.readableAt();
     if (now < timeline.time() - Times.MINUTE) {
-      return false; // A copy that is catching up would summarise a day that is over.
+      return false; // A copy that is catching up would summarise a round that is over.
     }
     if (turn.closedAt == Times.NEVER) {
       turn.closedAt = summaries.madeAt(store);
     }
     boolean isRested = urgency == Urgency.IF_DUE || System.nanoTime() - turn.restsUntilNanos >= 0;
-    return isRested && (turn.closedAt < lastDue(now) || summaries.areLacking(store));
+    return isRested && (turn.closedAt < rounds.lastDue(now) || summaries.areLacking(store));
   }
 
-  private void run(ShardStore store, Turn turn) {
+  private void run(ShardStore store, Rounds rounds, Turn turn) {
     long started = System.nanoTime();
     try {
       Futures.await(store.flush().copy().orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS));
       long closedAt = closeRuns(store);
-      summaries.write(store, closedAt, servedUntil(closedAt));
+      summaries.write(store, closedAt, rounds.servedUntil(closedAt));
       turn.closedAt = closedAt;
     } finally {
       long ended = System.nanoTime();

@@ -102,14 +102,14 @@ public final class Foresight {
                     shards
                         .awaitReadable(copy.shard(), sealedAt, CATCH_UP_WAIT)
                         .thenComposeAsync(
-                            store -> prepare(store, timeline.catalog().load(loadId)),
+                            store -> prepare(copy.shard(), store, timeline.catalog().load(loadId)),
                             Thread::startVirtualThread))
             .toList();
     return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))
         .thenApply(_ -> Transport.EMPTY);
   }
 
-  private CompletableFuture<Void> prepare(ShardStore store, Load load) {
+  private CompletableFuture<Void> prepare(int shard, ShardStore store, Load load) {
     if (!daily.shouldForesee(store, load)) {
       return CompletableFuture.completedFuture(null);
     }
@@ -117,6 +117,6 @@ public final class Foresight {
         .flush()
         .copy()
         .orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS)
-        .thenCompose(_ -> daily.foresee(store, load));
+        .thenCompose(_ -> daily.foresee(shard, store, load));
   }
 }

@@ -71,8 +71,8 @@ public final class Nightly implements RouteGroup, AutoCloseable {
         calls.async(
             "nightly",
             ShardCalls.Pace.BACKGROUND,
-            (_, store, tendsFirst) ->
-                check(store, Json.read(tendsFirst, Boolean.class)).thenApply(Json::bytes));
+            (shard, store, tendsFirst) ->
+                check(shard, store, Json.read(tendsFirst, Boolean.class)).thenApply(Json::bytes));
     Gauge.builder("furrow.nightly.age.seconds", this::ageSeconds).register(metrics);
     schedule = new Periodic("nightly", PAUSE, this::runIfDue);
   }
@@ -121,12 +121,12 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   }
 
   /** The long steps take the upkeep's threads, so that loads keep the batch threads. */
-  private CompletableFuture<Checkpoints.Verification> check(ShardStore store, boolean tendsFirst) {
+  private CompletableFuture<Checkpoints.Verification> check(int shard, ShardStore store, boolean tendsFirst) {
     return CompletableFuture.runAsync(this::requireRoom, workers.background())
         .thenCompose(
             _ ->
                 tendsFirst
-                    ? daily.tend(store, DailyUpkeep.Urgency.NOW)
+                    ? daily.tend(shard, store, DailyUpkeep.Urgency.NOW)
                     : CompletableFuture.completedFuture(null))
         .thenApplyAsync(_ -> verify(store), daily.threads());
   }

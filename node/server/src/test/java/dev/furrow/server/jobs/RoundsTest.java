@@ -1,0 +1,24 @@
+package dev.furrow.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Times;
+import org.junit.jupiter.api.Test;
+
+/** The memory that a node has for tails counts on its shards taking turns. */
+class RoundsTest {
+  private static final int SHARDS = 24;
+
+  @Test
+  void tailsAreNeverMuchOverHalfFullTogether() {
+    for (long now = 9 * Times.DAY; now < 10 * Times.DAY; now += 7 * Times.SECOND) {
+      long ages = 0;
+      for (int shard = 0; shard < SHARDS; shard++) {
+        Rounds rounds = Rounds.of(shard, SHARDS, 2 * Times.HOUR);
+        ages += now - rounds.lastDue(now);
+        assertThat(rounds.servedUntil(rounds.lastDue(now))).isGreaterThan(now + Times.HOUR);
+      }
+      assertThat(ages / SHARDS).isLessThan(Rounds.LENGTH * 53 / 100);
+    }
+  }
+}
