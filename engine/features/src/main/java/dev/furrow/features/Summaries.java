@@ -32,7 +32,10 @@ import java.util.function.Supplier;
  * never change an answer, so each copy writes its own. One thread at a time may write a store's.
  */
 public final class Summaries {
-  /** The longest that one summary serves. Shorter ones have shorter edges, but more copies of the pages. */
+  /**
+   * The longest that one summary serves. Shorter ones have shorter edges, but more copies of the
+   * pages.
+   */
   private static final long STRETCH = 8 * Times.HOUR;
 
   /** With this many, a summary is due to be written again with all their measures. */

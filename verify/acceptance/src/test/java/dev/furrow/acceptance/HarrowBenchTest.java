@@ -41,7 +41,7 @@ class HarrowBenchTest {
     assertThat(caveats.contains("events held")).isEqualTo(held > 8_000 + 45e6 / 100);
     assertThat(caveats.contains("warm-up"))
         .isEqualTo(figures.required("warmup_misses").asInt() > 0);
-    // Each event is flushed, and merged several times within the day.
+    // Each event is spilled and flushed, and some are merged within the day.
     assertThat(figures.path("written_bytes_per_event").asDouble())
         .isGreaterThan(2 * figures.path("stored_bytes_per_event").asDouble());
     assertThat(figures.path("event_upkeep_us_per_request").asDouble())

@@ -61,7 +61,7 @@ final class Options {
   @Option(
       names = "--live-bytes",
       description =
-          "For harrow: how much of a borrower's 8,000 bytes holds recent events. Default: 280.")
+          "For harrow: how much of a borrower's 8,000 bytes holds recent events. Default: 3,600.")
   long liveBytes = Harrow.LIVE_BYTES_PER_BORROWER;
 
   @Option(

@@ -25,6 +25,9 @@ final class SimulatedDays {
 
   private static final long SHORT_STEP = 4 * Times.HOUR;
 
+  /** In these last hours each is a step, so that the shards' tails are of all ages. */
+  private static final long HOURLY = 8 * Times.HOUR;
+
   /** A day's last step stops short of midnight, so that its events arrive before the day closes. */
   private static final long LAST_STEP = Harrow.END_TIME_OF_DAY + 12 * Times.HOUR;
 
@@ -93,7 +96,10 @@ final class SimulatedDays {
         cpuSeconds / MEASURED_DAYS, writtenBytes / MEASURED_DAYS, streamBytes / MEASURED_DAYS);
   }
 
-  private static long nextStop(long from, long shortStepsFrom) {
+  private long nextStop(long from, long shortStepsFrom) {
+    if (from >= data.historyEnd() - HOURLY) {
+      return from + Times.HOUR;
+    }
     long step = from + Times.HOUR < shortStepsFrom ? Times.DAY : SHORT_STEP;
     return from + step - Math.floorMod(from - LAST_STEP, step);
   }

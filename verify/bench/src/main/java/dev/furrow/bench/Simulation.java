@@ -104,7 +104,7 @@ final class Simulation {
     }
   }
 
-  /** Returns once the live nodes have flushed, and done all the upkeep that is due. */
+  /** Returns once the live nodes have saved their stores, and done all the upkeep that is due. */
   void finishUpkeep() {
     Request request = upkeepCall("/v1/simulation/upkeep");
     // The leader's daily job may leave work to a node that had already answered.
@@ -112,7 +112,7 @@ final class Simulation {
     ask(liveNodes(), request, Status.class);
   }
 
-  /** The same, without emptying the memory tables. */
+  /** The same, without the save. */
   void awaitDueUpkeep() {
     ask(liveNodes(), upkeepCall("/v1/simulation/wait"), Status.class);
   }

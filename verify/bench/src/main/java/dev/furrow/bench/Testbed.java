@@ -163,7 +163,7 @@ final class Testbed implements AutoCloseable {
       jvmOptions.addAll(Simulation.jvmOptions(options.days(), options.miniature(shards)));
     }
     if (options.isWholeDay) {
-      jvmOptions.add("-Dfurrow.memoryTableBytes=" + options.liveBytes * options.dayBorrowers);
+      jvmOptions.add("-Dfurrow.tailBytes=" + WholeDay.tailBytes(options));
     }
     if (options.shape == Shape.CROWD) {
       // Only a simulated cluster flushes when it is asked to.

@@ -9,13 +9,20 @@ import dev.furrow.client.FurrowClient;
 import dev.furrow.core.Times;
 
 /**
- * What it costs to flush and merge a whole day of live events, which a short run would put off.
+ * What it costs to spill, flush and merge a whole day of live events, which a short run would put
+ * off.
  *
  * <p>A cluster of its own takes the day in one shard, so that a flush is large beside its fixed
- * costs. Its memory tables get what a real node has for as many borrowers, and fill as often.
+ * costs. A real node has 24 shards that flush by turns, so at its fullest it holds what this one
+ * does on average at the ends of its steps. The log would have every event spilled, so each is.
  */
 final class WholeDay {
-  private static final long STEP = 10 * Times.MINUTE;
+  private static final long STEP = 15 * Times.MINUTE;
+
+  /** A node's default {@code --nightly-at}. */
+  private static final long FIRST_ROUND = 30 * Times.MINUTE;
+
+  private static final long SENDING = Times.MINUTE;
 
   /** An event takes about 100 bytes, and one write must be small beside the memory tables. */
   private static final long MEMORY_PER_EVENT_WRITTEN = 800;
@@ -24,7 +31,7 @@ final class WholeDay {
    * Each for one copy.
    *
    * @param liveBytes what a borrower's recent events were allowed
-   * @param mostLiveBytes what they took at the fullest
+   * @param mostLiveBytes what they take at a real node's fullest
    */
   record Cost(
       double cpuMicrosPerEvent, double bytesPerEvent, long liveBytes, double mostLiveBytes) {}
@@ -42,10 +49,15 @@ final class WholeDay {
     simulation = new Simulation(client);
     simulation.join(0, true);
     meter = new Meter(testbed, client.topology());
-    long start = Harrow.startOfDay(Clock.now()) + Times.DAY + Harrow.END_TIME_OF_DAY;
+    long start = Harrow.startOfDay(Clock.now()) + Times.DAY + FIRST_ROUND;
     data = options.dataset(start);
     long events = (long) data.borrowers() * Harrow.EVENTS_PER_DAY;
-    stream = new LiveStream(start, events / Clock.seconds(Times.DAY), events, 0, 1);
+    stream = new LiveStream(start - SENDING, events / Clock.seconds(Times.DAY), events, 0, 1);
+  }
+
+  /** While one shard is full, another is empty. */
+  static long tailBytes(Options options) {
+    return 2 * options.liveBytes * options.dayBorrowers;
   }
 
   static Cost measure(Options options, Progress progress) {
@@ -57,18 +69,22 @@ final class WholeDay {
 
   private Cost run() {
     SetUp.apply(client, new Definitions(data).postedSource());
-    simulation.stepTo(stream.start());
+    simulation.stepTo(stream.start() + SENDING);
     simulation.finishUpkeep();
     Usage before = meter.read();
     long steps = Times.DAY / STEP;
-    double mostMemory = 0;
+    double meanMemory = 0;
     for (long step = 1; step <= steps; step++) {
+      // Just short of the step's end, so that its events are in before a round that is due then.
       simulation.stepTo(stream.start() + step * STEP);
       simulation.awaitDueUpkeep();
-      meter.read();
-      mostMemory = Math.max(mostMemory, meter.memoryTableBytes());
       send(stream.count() * (step - 1) / steps, stream.count() * step / steps);
+      simulation.finishUpkeep();
+      meter.read();
+      meanMemory += meter.memoryTableBytes() / steps;
     }
+    // Whenever rounds are due, one now flushes the last events.
+    simulation.stepTo(Clock.now() + Times.DAY);
     simulation.finishUpkeep();
     Usage day = meter.read().minus(before);
     double stored = (double) stream.count() * options.nodes;
@@ -76,7 +92,7 @@ final class WholeDay {
         day.upkeep() * Times.SECOND / stored,
         day.upkeepBytes() / stored,
         options.liveBytes,
-        mostMemory / data.borrowers() / options.nodes);
+        meanMemory / data.borrowers() / options.nodes);
   }
 
   private void send(long from, long to) {

@@ -1,6 +1,5 @@
 package dev.furrow.server.jobs;
 
-import java.util.stream.Stream;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.util.Collections;
 import java.util.Map;
-import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,11 +25,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Closes the runs of each of this node's copies and writes its summaries: in {@link Rounds}, and sooner if
- * they no longer serve. It takes a few copies at a time, so the work rolls through the node's
- * hashes.
+ * Closes the runs of each of this node's copies and writes its summaries: in {@link Rounds}, and
+ * sooner if they no longer serve. It takes a few copies at a time, so the work rolls through the
+ * node's hashes.
  */
 public final class DailyUpkeep implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(5);
@@ -139,7 +138,8 @@ public final class DailyUpkeep implements AutoCloseable {
         store,
         _ -> {
           long closedAt = closeRuns(store);
-          summaries.foresee(store, load.tableId(), load.id(), closedAt, roundsOf(shard).servedUntil(closedAt));
+          summaries.foresee(
+              store, load.tableId(), load.id(), closedAt, roundsOf(shard).servedUntil(closedAt));
         });
   }
 

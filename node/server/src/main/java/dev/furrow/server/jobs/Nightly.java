@@ -121,7 +121,8 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   }
 
   /** The long steps take the upkeep's threads, so that loads keep the batch threads. */
-  private CompletableFuture<Checkpoints.Verification> check(int shard, ShardStore store, boolean tendsFirst) {
+  private CompletableFuture<Checkpoints.Verification> check(
+      int shard, ShardStore store, boolean tendsFirst) {
     return CompletableFuture.runAsync(this::requireRoom, workers.background())
         .thenCompose(
             _ ->

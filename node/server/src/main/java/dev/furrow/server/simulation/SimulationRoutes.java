@@ -82,14 +82,14 @@ public final class SimulationRoutes implements RouteGroup {
   }
 
   /** Does all that is due by the cluster's clock, and waits for it. */
-  private Status finishUpkeep(boolean flush) throws InterruptedException {
+  private Status finishUpkeep(boolean saves) throws InterruptedException {
     long now = awaitClusterTime(clock.now());
     Futures.awaitAll(
         shards.status().stream()
             .map(copy -> shards.awaitReadable(copy.shard(), now, CATCH_UP_LIMIT))
             .map(
                 store ->
-                    store.thenCompose(readable -> flush ? readable.flush() : completedFuture(null)))
+                    store.thenCompose(readable -> saves ? readable.save() : completedFuture(null)))
             .toList());
     daily.tendAll(DailyUpkeep.Urgency.IF_DUE);
     nightly.runIfDue();

@@ -26,8 +26,8 @@ public record Harrow(int days, boolean hot, int treeModels) {
   /** For one copy: its recent events, the node's own cache and the page cache together. */
   public static final long MEMORY_PER_BORROWER = 8_000;
 
-  /** A third of a heap of 8 GiB, on each of 12 nodes that hold three copies. */
-  public static final long LIVE_BYTES_PER_BORROWER = 280;
+  /** What tails get on each of 12 nodes of 88 GB that hold three copies. */
+  public static final long LIVE_BYTES_PER_BORROWER = 3_600;
 
   public static final int TREE_MODELS = 20;
 
