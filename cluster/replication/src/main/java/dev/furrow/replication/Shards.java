@@ -26,11 +26,8 @@ public interface Shards {
    */
   CompletableFuture<Receipt> write(int shard, ShardWrite write);
 
-  /**
-   * When the copies are next expected to sync, at or after a {@code nanoTime}. A writer that
-   * batches loses no time by having its batch with them only just before that.
-   */
-  long syncAfter(long nanos);
+  /** Holds back the {@link #write}s that a task makes until it ends, so that they share packets. */
+void together(Runnable writes);
 
   /**
    * This node's copy, or null if it has none to read. A copy that is catching up is right as of its

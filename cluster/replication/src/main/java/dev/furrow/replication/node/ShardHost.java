@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import java.util.ArrayList;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHost implements Shards, AutoCloseable {
   private static final int MAX_WRITE_BYTES = 64 << 20;
+private static final ScopedValue<List<Runnable>> HELD_WRITES = ScopedValue.newInstance();
 
   /**
    * Under what a shard and the journal each admit, so that loads leave room for streams. Stores
@@ -102,10 +104,7 @@ public final class ShardHost implements Shards, AutoCloseable {
 
   private final Jobs jobs;
 
-  /** Keeps callers' code out of the protocol's turns. */
-  private final ExecutorService answers =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("shard-answers").daemon().factory());
+  private final Answers answers = new Answers();
 
   private volatile List<ShardReport> reports = List.of();
   private volatile List<CopyStatus> status = List.of();
@@ -194,9 +193,16 @@ public final class ShardHost implements Shards, AutoCloseable {
   }
 
   @Override
-  public long syncAfter(long nanos) {
-    return wal.syncAfter(nanos);
-  }
+  public void together(Runnable writes) {
+List<Runnable> held = new ArrayList<>();
+try {
+ScopedValue.where(HELD_WRITES, held).run(writes);
+} finally {
+if (!held.isEmpty()) {
+turns.execute(() -> held.forEach(Runnable::run));
+}
+}
+}
 
   @Override
   public @Nullable ShardStore local(int shard) {
@@ -211,7 +217,7 @@ public final class ShardHost implements Shards, AutoCloseable {
       return CompletableFuture.completedFuture(store);
     }
     long deadline = System.nanoTime() + timeout.toNanos();
-    return ask(reader -> readers.add(shard, time, deadline, reader));
+    return ask(turns::handOver, reader -> readers.add(shard, time, deadline, reader));
   }
 
   @Override
@@ -232,7 +238,8 @@ public final class ShardHost implements Shards, AutoCloseable {
     if (!queued.tryAdd(shard, weight)) {
       return refuseForWaiting(shard);
     }
-    return this.<Receipt>ask(caller -> router.write(shard, kind, payload, caller))
+    Executor way = HELD_WRITES.isBound() ? HELD_WRITES.get()::add : turns::handOver;
+return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, caller))
         .whenComplete((_, _) -> queued.add(shard, -weight));
   }
 
@@ -286,8 +293,8 @@ public final class ShardHost implements Shards, AutoCloseable {
         ErrorCode.OVERLOADED, peers.self() + " has too many writes waiting for shard " + shard);
   }
 
-  private <T> CompletableFuture<T> ask(Consumer<CompletableFuture<T>> question) {
-    return inTurn(turns::handOver, question).whenCompleteAsync((_, _) -> {}, answers);
+  private <T> CompletableFuture<T> ask(Executor way, Consumer<CompletableFuture<T>> question) {
+return inTurn(way, caller -> question.accept(answers.passingOnTo(caller)));
   }
 
   private <T> CompletableFuture<T> inTurn(Executor way, Consumer<CompletableFuture<T>> question) {
@@ -327,6 +334,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   private void endTurn() {
     jobs.flush();
     outbox.flush();
+answers.flush();
     if (reportIsDue) {
       reportIsDue = false;
       reports = ownReports();
@@ -347,6 +355,7 @@ public final class ShardHost implements Shards, AutoCloseable {
           () -> {
             router.failAll();
             readers.failAll();
+answers.flush();
           });
       auditor.close();
       jobs.stop();

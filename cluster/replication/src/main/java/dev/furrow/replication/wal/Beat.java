@@ -1,26 +1,36 @@
 package dev.furrow.replication.wal;
 
+import java.util.function.LongUnaryOperator;
+import dev.furrow.core.Cadence;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 
 /**
  * Times a busy log's syncs: one for each cut, just soon enough to be in it. An earlier sync would
- * get no write accepted sooner, and each brings a round of messages. All times are {@code
+ * get no write accepted sooner, and each brings a round of messages. For that reason, a sync that would just precede the streams' {@link Cadence beat} waits for it. All times are {@code
  * nanoTime}.
  */
 final class Beat {
   /** For the sync, its acknowledgement, the report, and the cut's way back. */
   private static final long LEAD_NANOS = MILLISECONDS.toNanos(8);
 
-  private final long tickNanos;
+  /** The streams' writes come within this time before their beat. */
+private static final long GATHER_NANOS = MILLISECONDS.toNanos(16);
+
+/** Even a silent stream writes more often than this. */
+private static final long QUIET_NANOS = MILLISECONDS.toNanos(1_000);
+
+private final LongUnaryOperator beatAfter;
+private final long tickNanos;
   private volatile long cutAt;
   private volatile long syncAt;
 
-  /** Takes the shortest time between two cuts. */
-  Beat(Duration tick, long now) {
+  /** Takes the shortest time between two cuts, and {@link Cadence#beatAfter}. */
+Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
+this.beatAfter = beatAfter;
     tickNanos = tick.toNanos();
-    cutAt = syncAt = now - 2 * tickNanos;
+    cutAt = syncAt = now - Math.max(QUIET_NANOS, 2 * tickNanos);
   }
 
   /** Returns whether this moves the next sync. A tick's cuts come together, and count as one. */
@@ -36,13 +46,11 @@ final class Beat {
     syncAt = now;
   }
 
-  /** The first sync that is expected at or after a time, if the log stays busy. */
-  long syncAfter(long time) {
-    return time + Math.floorMod(cutAt - LEAD_NANOS - time, tickNanos);
-  }
-
-  /** Already past if the node has been quiet. */
-  long nextSync() {
-    return cutAt - syncAt > 0 ? cutAt + tickNanos - LEAD_NANOS : syncAt + tickNanos;
+  /** Not after {@code now} if the node has been quiet. */
+long nextSync(long now) {
+long due = cutAt - syncAt > 0 ? cutAt + tickNanos - LEAD_NANOS : syncAt + tickNanos;
+long soonest = due - now > 0 ? due : now;
+long beat = beatAfter.applyAsLong(soonest);
+return beat - soonest < GATHER_NANOS && now - syncAt < QUIET_NANOS ? beat : soonest;
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.replication.wal;
 
+import dev.furrow.core.Cadence;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -91,7 +92,7 @@ public final class WriteAheadLog implements Journal, Closeable {
    */
   public WriteAheadLog(
       Path folder, long retainedBytes, Duration tick, Disk disk, Runnable afterSync) {
-    this.beat = new Beat(tick, System.nanoTime());
+    this.beat = new Beat(tick, Cadence::beatAfter, System.nanoTime());
     this.folder = folder;
     this.retainedBytes = retainedBytes;
     this.disk = disk;
@@ -137,10 +138,7 @@ public final class WriteAheadLog implements Journal, Closeable {
     return lastSequence;
   }
 
-  /** The first sync that is expected at or after a {@code nanoTime}, if the log stays busy. */
-  public long syncAfter(long nanos) {
-    return beat.syncAfter(nanos);
-  }
+  
 
   private static long backlogOf(Payload payload) {
     return payload.size() + 256L;
@@ -235,7 +233,7 @@ public final class WriteAheadLog implements Journal, Closeable {
     for (long left;
         !closed
             && backlogBytes.get() <= HURRY_BYTES
-            && (left = beat.nextSync() - System.nanoTime()) > 0; ) {
+            && (left = beat.nextSync(System.nanoTime()) - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(left);
     }
     beat.onSync(System.nanoTime());

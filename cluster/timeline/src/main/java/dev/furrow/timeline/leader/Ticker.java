@@ -1,5 +1,6 @@
 package dev.furrow.timeline.leader;
 
+import dev.furrow.core.Cadence;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes ticks, one at a time: at once if something waits, but never closer than a set gap. */
 final class Ticker {
-  /** Busy shards report just before each tick. One that is a little late is worth waiting for. */
-  private static final long GRACE_NANOS = Duration.ofMillis(6).toNanos();
+  
 
   private final RegistryState state;
   private final Roster roster;
@@ -29,8 +29,7 @@ final class Ticker {
   private final long gapNanos;
   private final BitSet shardsWithNews = new BitSet();
 
-  /** The shards that had a cut in the last tick, and have not asked for the next. */
-  private final BitSet shardsExpected = new BitSet();
+  private final Stragglers stragglers = new Stragglers(Cadence::beatAfter);
 
   private final Map<Integer, Long> timesReported = new HashMap<>();
   private @Nullable CompletableFuture<Outcome> inFlight;
@@ -65,11 +64,11 @@ final class Ticker {
         shardsWithNews.set(shard);
       }
       if (awaitsCut) {
-        shardsExpected.clear(shard);
+        stragglers.onRequest(shard, System.nanoTime());
         tickSoon();
       }
     }
-    if (overdue && shardsExpected.isEmpty()) {
+    if (overdue && waitLeft() <= 0) {
       tick();
     }
   }
@@ -82,9 +81,13 @@ final class Ticker {
     }
   }
 
-  private void onDue() {
-    long graceLeft = startedAt + gapNanos + GRACE_NANOS - System.nanoTime();
-    if (shardsExpected.isEmpty() || graceLeft <= 0) {
+  private long waitLeft() {
+return stragglers.waitLeft(startedAt + gapNanos, System.nanoTime());
+}
+
+private void onDue() {
+long graceLeft = waitLeft();
+if (graceLeft <= 0) {
       tick();
       return;
     }
@@ -143,18 +146,19 @@ final class Ticker {
 
   private List<ShardProgress> takeNews() {
     List<ShardProgress> news = new ArrayList<>();
-    shardsExpected.clear();
+    BitSet cuts = new BitSet();
     int shards = state.catalog().placements().size();
     for (int shard : shardsWithNews.stream().filter(shard -> shard < shards).toArray()) {
       ShardProgress progress = Progress.of(state.catalog().placement(shard), roster);
       if (progress.durablePosition() > state.position(shard)
           || progress.timesSyncedThrough() > timesReported.getOrDefault(shard, 0L)) {
         news.add(progress);
-        shardsExpected.set(shard, progress.durablePosition() > state.position(shard));
+        cuts.set(shard, progress.durablePosition() > state.position(shard));
         timesReported.put(shard, progress.timesSyncedThrough());
       }
     }
-    shardsWithNews.clear();
+    stragglers.onTick(cuts);
+shardsWithNews.clear();
     return news;
   }
 }

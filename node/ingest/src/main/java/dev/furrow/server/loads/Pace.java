@@ -1,5 +1,6 @@
 package dev.furrow.server.loads;
 
+import dev.furrow.core.Cadence;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -39,7 +40,7 @@ final class Pace {
   private final Machine machine;
   private final Lock turn = new ReentrantLock(/* fair= */ true);
   private double cellsPerSecond;
-  private boolean serving;
+  private volatile boolean serving;
   private long admitted;
   private long reviewedAt;
   private long nextAt;
@@ -66,7 +67,20 @@ final class Pace {
     }
   }
 
-  private void takeTurn(long cells, long deadline) throws InterruptedException {
+  /** If the node serves, waits until it is time to write for the streams' beat, or until a time. */
+void awaitBeat(long deadline) {
+long now = machine.nanos();
+long until = Math.min(deadline, Cadence.beforeBeat(now, 2 * Cadence.DELIVERY_NANOS));
+try {
+if (serving && until > now) {
+machine.sleep(until - now);
+}
+} catch (InterruptedException _) {
+Thread.currentThread().interrupt();
+}
+}
+
+private void takeTurn(long cells, long deadline) throws InterruptedException {
     review();
     long now = machine.nanos();
     long start = serving ? Math.min(nextAt, deadline) : now;

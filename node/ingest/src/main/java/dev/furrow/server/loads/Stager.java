@@ -1,5 +1,7 @@
 package dev.furrow.server.loads;
 
+import java.util.function.Function;
+import java.util.ArrayList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
@@ -47,7 +49,9 @@ final class Stager {
   /** For a caller that sets no deadline. It outlasts the pace and this node's own retries. */
   private static final Duration USUAL_DEADLINE = Duration.ofSeconds(60);
 
-  private record Chunk(RowBodies.Rows rows, List<RowBatch> byShard) {}
+  private static final long SMALL_CHUNK_CELLS = 1 << 17;
+
+private record Chunk(RowBodies.Rows rows, List<RowBatch> byShard) {}
 
   private final Timeline timeline;
   private final Shards shards;
@@ -105,23 +109,31 @@ final class Stager {
     return new WriteReply(receipt.acceptedAt(), count, chunk.rows().undeclared(), 0, null);
   }
 
-  /** One shard after another, so that a paced chunk does not reach all the copies at once. */
-  private Collection<CompletableFuture<Receipt>> send(
-      List<RowBatch> byShard, Load load, Deadline deadline) {
-    long halfOfWhatIsLeft = (deadline.time() - timeline.now()) / 2;
-    long heldUntil =
-        System.nanoTime() + 1_000 * Math.min(Times.of(MOST_HELD_BACK), halfOfWhatIsLeft);
-    return ShardWrites.start(
-            shards,
-            byShard,
-            deadline,
-            rows -> {
-              pace.admit(
-                  (long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS), heldUntil);
-              return ShardWrite.staged(load.tableId(), load.id(), rows);
-            })
-        .values();
-  }
+  /**
+ * A large chunk goes to one shard after another, so that it does not reach all the copies at once.
+ * On a node that serves, a small one shares the streams' sync and cut, which cost more than it does.
+ */
+private Collection<CompletableFuture<Receipt>> send(List<RowBatch> byShard, Load load, Deadline deadline) {
+long halfOfWhatIsLeft = (deadline.time() - timeline.now()) / 2;
+long heldUntil = System.nanoTime() + 1_000 * Math.min(Times.of(MOST_HELD_BACK), halfOfWhatIsLeft);
+Function<RowBatch, ShardWrite> staged = rows -> ShardWrite.staged(load.tableId(), load.id(), rows);
+long cells = byShard.stream().mapToLong(Stager::cellsOf).sum();
+if (cells > SMALL_CHUNK_CELLS) {
+return ShardWrites.start(shards, byShard, deadline, rows -> {
+pace.admit(cellsOf(rows), heldUntil);
+return staged.apply(rows);
+}).values();
+}
+pace.admit(cells, heldUntil);
+pace.awaitBeat(heldUntil);
+List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+shards.together(() -> receipts.addAll(ShardWrites.start(shards, byShard, deadline, staged).values()));
+return receipts;
+}
+
+private static long cellsOf(RowBatch rows) {
+return (long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS);
+}
 
   private Chunk read(Request request, Load begun, TableSchema schema) {
     LoadState load = begun.state();

@@ -103,7 +103,12 @@ final class Brokers implements AutoCloseable {
                         && !leader.equals(followed.get(known.getKey())));
   }
 
-  /** Whether a leader of this epoch has been replaced. */
+  /** As of {@link #follow}. */
+@Nullable InetSocketAddress leaderOf(int partition) {
+return followed.get(partition);
+}
+
+/** Whether a leader of this epoch has been replaced. */
   boolean isDeposed(int partition, Position end) {
     return end.hasEpoch()
         && newest.get(partition) instanceof Partition known

@@ -1,5 +1,12 @@
 package dev.furrow.server.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
+import dev.furrow.core.Cadence;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.replication.Shards;
@@ -23,16 +30,19 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
  * delays no other. When it returns, it gets a cursor of its own until that has nearly caught up.
  */
 final class Session implements AutoCloseable {
-  /** Rounds start about this far apart, so that fetches and log entries carry many events each. */
-  private static final long ROUND_NANOS = Duration.ofMillis(15).toNanos();
+  /** Between rounds while shards are opening, catching up or holding the reader back. */
+private static final long SHORT_REST_NANOS = Duration.ofMillis(15).toNanos();
 
-  /** A round writes to every shard, so with many shards it takes longer to fill those writes. */
-  private static final long ROUND_NANOS_PER_SHARD = 500_000;
+/** How long a round waits for records that have probably come since the last, or only possibly. */
+private static final long LIKELY_WAIT_NANOS = Duration.ofMillis(30).toNanos();
 
-  /** A round should end this long before the copies sync, for its rows to reach them in time. */
-  private static final long DELIVERY_NANOS = Duration.ofMillis(4).toNanos();
+private static final long UNLIKELY_WAIT_NANOS = Duration.ofMillis(6).toNanos();
 
-  private static final Duration IDLE_WAIT = Duration.ofMillis(100);
+private static final long STALE_FETCH_NANOS = Duration.ofMillis(4).toNanos();
+
+/** After a round with so many records, the next is likely to have some. */
+private static final int STEADY_RECORDS = 16;
+
   private static final Duration FETCH_WAIT = Duration.ofMillis(2);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
@@ -45,21 +55,24 @@ final class Session implements AutoCloseable {
   private final Shards shards;
   private final Cursor.Context context;
   private final Clients clients;
-  private final long roundNanos;
+  private final Rounds rounds = new Rounds();
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
 
-  /** How long the last few rounds took. */
-  private long usualNanos;
+  private long dueAt = System.nanoTime();
+
+/** How many records the current round has taken, and the one before. */
+private long taken;
+
+private long takenBefore;
 
   Session(Timeline timeline, Shards shards, Cursor.Context context, Clients clients) {
     this.timeline = timeline;
     this.shards = shards;
     this.context = context;
     this.clients = clients;
-    roundNanos =
-        Math.clamp(timeline.shardCount() * ROUND_NANOS_PER_SHARD, ROUND_NANOS, IDLE_WAIT.toNanos());
+    
     for (int shard = 0;
         shard < timeline.shardCount() && !context.topic().own().isEmpty();
         shard++) {
@@ -70,56 +83,83 @@ final class Session implements AutoCloseable {
   /** Returns false, having stored nothing further, once the table's definition has changed. */
   boolean round() {
     regroup();
-    long start = System.nanoTime();
-    boolean alone = cursors.size() == 1 && !cursors.getFirst().awaitsQuarantine();
-    for (Cursor cursor : cursors) {
-      if (cursor.hasRoom()) {
-        ConsumerRecords<ByteBuffer, ByteBuffer> records =
-            cursor.poll(alone ? IDLE_WAIT : FETCH_WAIT);
-        start = alone ? System.nanoTime() : start;
-        if (!takeUpToNow(cursor, records)) {
-          return false;
-        }
-        cursor.endRound();
-      }
-      cursor.pump(this::open);
-    }
-    context.status().undeclared(context.decoder().undeclared());
-    rest(start);
-    return true;
-  }
+for (Cursor cursor : cursors) {
+if (cursor.hasRoom()) {
+boolean isSilent = taken + takenBefore == 0 && isSteady();
+if (!isSilent && !takeUpToNow(cursor)) {
+return false;
+}
+cursor.endRound();
+}
+}
+shards.together(() -> cursors.forEach(cursor -> cursor.pump(this::open)));
+context.status().undeclared(context.decoder().undeclared());
+long now = System.nanoTime();
+if (taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0)) {
+dueAt = now;
+} else if (!isSteady() && !context.topic().own().isEmpty()) {
+dueAt = now + SHORT_REST_NANOS;
+} else {
+dueAt = rounds.next(dueAt, now);
+}
+return true;
+}
 
-  private void rest(long start) {
-    long pause = context.topic().own().isEmpty() ? IDLE_WAIT.toNanos() : roundNanos;
-    long took = System.nanoTime() - start;
-    if (took < pause) {
-      usualNanos += (took - usualNanos) / 8;
-      long headStart = usualNanos + DELIVERY_NANOS;
-      long next = shards.syncAfter(start + headStart + pause * 2 / 3) - headStart;
-      LockSupport.parkNanos(next - System.nanoTime());
-    }
-  }
 
-  /**
-   * Takes two fetches: the one that the client made when the last round ended, and one for what has
-   * come since. A reader that is far behind stops when the round's time is up.
-   */
-  private boolean takeUpToNow(Cursor cursor, ConsumerRecords<ByteBuffer, ByteBuffer> first) {
-    long deadline = System.nanoTime() + roundNanos;
-    // If the second is missed, its records wait a whole round.
-    Duration wait = Duration.ofNanos(roundNanos / 3);
-    int fetches = 0;
-    for (var records = first; take(cursor, records); records = cursor.poll(wait)) {
-      boolean fetchEnded = records.count() < Clients.POLL_RECORDS;
-      fetches += fetchEnded ? 1 : 0;
-      if (records.isEmpty() || fetches == 2 || System.nanoTime() - deadline > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
 
-  /** Whether writes get to at least half of the shards in time. */
+private boolean isSteady() {
+return cursors.size() == 1 && cursors.getFirst().hasRoom() && !cursors.getFirst().awaitsQuarantine();
+}
+
+/** Waits until a round is due, and returns as that does. A silent topic's reader rests in its poll, to wake only once. */
+boolean rest() {
+takenBefore = taken;
+taken = 0;
+if (takenBefore == 0 && isSteady()) {
+Cursor cursor = cursors.getFirst();
+if (!take(cursor, cursor.poll(timeUntil(dueAt)))) {
+return false;
+}
+}
+for (long left; (left = dueAt - System.nanoTime()) > 0; ) {
+LockSupport.parkNanos(left);
+}
+return true;
+}
+
+/** Rounded up, since Kafka's client counts in whole milliseconds. */
+private static Duration timeUntil(long nanos) {
+return Duration.ofNanos(Math.max(0, nanos - System.nanoTime())).plusMillis(2);
+}
+
+/**
+ * Takes two fetches from each broker that has records: the one that the client made when the last round ended, and one for what has
+ * come since. If the second is missed, its records wait a whole round. One that took long to read is followed by another. A reader that is far behind stops when the round's time is up.
+ */
+private boolean takeUpToNow(Cursor cursor) {
+long start = System.nanoTime();
+long fetchedAt = start;
+long waitEnds = start + (takenBefore < STEADY_RECORDS ? UNLIKELY_WAIT_NANOS : LIKELY_WAIT_NANOS);
+Set<@Nullable InetSocketAddress> answering = new HashSet<>();
+Map<@Nullable InetSocketAddress, Integer> fetches = new HashMap<>();
+for (var records = cursor.poll(FETCH_WAIT); take(cursor, records); records = cursor.poll(timeUntil(waitEnds))) {
+long now = System.nanoTime();
+fetchedAt = answering.isEmpty() ? now : fetchedAt;
+records.partitions().forEach(at -> answering.add(context.watch().leaderOf(at.partition())));
+if (records.count() < Clients.POLL_RECORDS) {
+answering.forEach(broker -> fetches.merge(broker, 1, Integer::sum));
+answering.clear();
+}
+boolean isComplete = answering.isEmpty() && !fetches.containsValue(1) && now - fetchedAt < STALE_FETCH_NANOS;
+boolean isOverdue = now - (answering.isEmpty() ? waitEnds : start + Cadence.PERIOD_NANOS) > 0;
+if (records.isEmpty() || isComplete || isOverdue) {
+return true;
+}
+}
+return false;
+}
+
+/** Whether writes get to at least half of the shards in time. */
   boolean reachesShards() {
     long nanos = System.nanoTime();
     long prompt =
@@ -141,7 +181,8 @@ final class Session implements AutoCloseable {
     if (!catalog.table(tableId()).equals(context.assignment().table())) {
       return false;
     }
-    context.destination().count(cursor.take(records, Present.undisputed(timeline)));
+    taken += records.count();
+context.destination().count(cursor.take(records, Present.undisputed(timeline)));
     return true;
   }
 

@@ -143,8 +143,7 @@ final class TopicReader {
             assignment, watch, decoder, sampler, new Holes(watch, sampler), destination, status);
     LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
     try (Session session = new Session(timeline, shards, context, clients)) {
-      while (!stopped
-          && assignment.equals(Assignment.of(localNode, timeline, tableId))
+      while (session.rest() && !stopped && assignment.equals(Assignment.of(localNode, timeline, tableId))
           && watch.advance()
           && session.round()) {
         reach.note(watch.reachesLeaders(), session.reachesShards());

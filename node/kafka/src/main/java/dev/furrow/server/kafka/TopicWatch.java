@@ -125,7 +125,11 @@ final class TopicWatch implements AutoCloseable {
     return brokers.areInReach();
   }
 
-  Confirmations confirmations() {
+  @Nullable InetSocketAddress leaderOf(int partition) {
+return brokers.leaderOf(partition);
+}
+
+Confirmations confirmations() {
     return confirmations;
   }
 
