@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     is not stored once a further one counts as whole, since its values may have been dropped.
  * @param replay null unless a replay of rejects wrote it
  * @param rejectMarks rows that put or retract {@link RejectMark}s
+ * @param riders for other tables, each at most once
  */
 public record ShardWrite(
     int tableId,
@@ -25,7 +26,10 @@ public record ShardWrite(
     long deadline,
     int fieldsKnown,
     @Nullable Replay replay,
-    RowBatch rejectMarks) {
+    RowBatch rejectMarks, List<Rider> riders) {
+/** The progress of a stream that has no rows for the shard. */
+public record Rider(int tableId, List<Mark> marks) {}
+
   /**
    * A replay chooses its rows by what it has read, so the write is not stored if one of its rows or
    * notes has got a streamed version since.
@@ -35,7 +39,10 @@ public record ShardWrite(
    */
   public record Replay(long readAt, RowBatch notes) {}
 
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
+
+/** Has no {@link #riders}. */
+private static final int SIXTH_VERSION = 6;
 
   /** Has no {@link #rejectMarks}, and always a {@link #replay}. */
   private static final int FIFTH_VERSION = 5;
@@ -56,7 +63,7 @@ public record ShardWrite(
   }
 
   public ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks) {
-    this(tableId, loadId, rows, marks, Times.NEVER, 0, null, RowBatch.EMPTY);
+    this(tableId, loadId, rows, marks, Times.NEVER, 0, null, RowBatch.EMPTY, List.of());
   }
 
   public static ShardWrite streamed(int tableId, RowBatch rows, List<Mark> marks) {
@@ -68,31 +75,35 @@ public record ShardWrite(
   }
 
   public ShardWrite withDeadline(long time) {
-    return new ShardWrite(tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks);
+    return new ShardWrite(tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks, riders);
   }
 
   /** For rows that were read by this definition. */
   public ShardWrite readBy(TableSchema schema) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, schema.fields().size(), replay, rejectMarks);
+        tableId, loadId, rows, marks, deadline, schema.fields().size(), replay, rejectMarks, riders);
   }
 
   public ShardWrite by(Replay writer) {
-    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks);
+    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks, riders);
   }
 
   public ShardWrite marking(RowBatch changes) {
-    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes);
+    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes, riders);
   }
 
-  /** What takes the place of a write that came too late. */
+  public ShardWrite carrying(List<Rider> others) {
+return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others);
+}
+
+/** What takes the place of a write that came too late. */
   public ShardWrite emptied() {
     return new ShardWrite(tableId, loadId, RowBatch.EMPTY, List.of());
   }
 
   public byte[] encode() {
-    Bytes.Writer out = new Bytes.Writer(36 * marks.size() + RowCodec.likelySize(rows));
-    if (replay != null || rejectMarks.size() > 0) {
+    Bytes.Writer out = new Bytes.Writer(36 * (marks.size() + riders.size()) + RowCodec.likelySize(rows));
+    if (replay != null || rejectMarks.size() > 0 || !riders.isEmpty()) {
       out.int8(VERSION)
           .varint(fieldsKnown)
           .sized(rejectMarks.encode())
@@ -100,19 +111,25 @@ public record ShardWrite(
       if (replay != null) {
         out.int64(replay.readAt()).sized(replay.notes().encode());
       }
-    } else if (fieldsKnown > 0) {
+    out.varint(riders.size());
+riders.forEach(rider -> writeMarks(rider.marks(), out.varint(rider.tableId())));
+} else if (fieldsKnown > 0) {
       out.int8(FOURTH_VERSION).varint(fieldsKnown);
     } else {
       out.int8(marks.stream().anyMatch(Mark::startsAnywhere) ? SECOND_VERSION : THIRD_VERSION);
     }
-    out.int64(deadline).varint(tableId).varint(loadId).varint(marks.size());
+    writeMarks(marks, out.int64(deadline).varint(tableId).varint(loadId));
+RowCodec.write(rows, out);
+return out.toArray();
+}
+
+private static void writeMarks(List<Mark> marks, Bytes.Writer out) {
+out.varint(marks.size());
     for (Mark mark : marks) {
       out.varint(mark.lane()).varint(mark.laneCount());
       out.int64(mark.fromOffset()).int64(mark.toOffset()).int64(mark.watermark());
       out.varint(mark.lineage());
     }
-    RowCodec.write(rows, out);
-    return out.toArray();
   }
 
   public static ShardWrite decode(byte[] bytes) {
@@ -120,13 +137,22 @@ public record ShardWrite(
         bytes.length > 0 && bytes[0] >= FIRST_VERSION ? Math.min(bytes[0], VERSION) : VERSION;
     Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(version, "a shard write");
     int fieldsKnown = version >= FOURTH_VERSION ? in.count() : 0;
-    RowBatch rejectMarks = version == VERSION ? RowBatch.decode(in.sized()) : RowBatch.EMPTY;
-    boolean isReplay = version == VERSION ? in.int8() != 0 : version == FIFTH_VERSION;
+    RowBatch rejectMarks = version >= SIXTH_VERSION ? RowBatch.decode(in.sized()) : RowBatch.EMPTY;
+    boolean isReplay = version >= SIXTH_VERSION ? in.int8() != 0 : version == FIFTH_VERSION;
     Replay replay = isReplay ? new Replay(in.int64(), RowBatch.decode(in.sized())) : null;
-    long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
+    List<Rider> riders = new ArrayList<>();
+for (int left = version == VERSION ? in.count() : 0; left > 0; left--) {
+riders.add(new Rider(in.count(), readMarks(version, in)));
+}
+long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
     int tableId = in.count();
     long loadId = in.varint();
-    List<Mark> marks = new ArrayList<>();
+    List<Mark> marks = readMarks(version, in);
+return new ShardWrite(tableId, loadId, RowCodec.readWhole(in), marks, deadline, fieldsKnown, replay, rejectMarks, riders);
+}
+
+private static List<Mark> readMarks(int version, Bytes.Reader in) {
+List<Mark> marks = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       marks.add(
           new Mark(
@@ -138,7 +164,6 @@ public record ShardWrite(
               version == FIRST_VERSION ? Mark.NO_LINEAGE : in.varint(),
               version <= SECOND_VERSION));
     }
-    return new ShardWrite(
-        tableId, loadId, RowCodec.readWhole(in), marks, deadline, fieldsKnown, replay, rejectMarks);
+return marks;
   }
 }

@@ -129,14 +129,9 @@ public final class LogApplier {
             || hasNews(TableSchema.REPLAYED_ID, replay.notes(), replay.readAt(), acceptedAt))) {
       return false;
     }
-    if (!write.marks().isEmpty()) {
-      Lanes lanes =
-          streams.computeIfAbsent(table.id(), id -> new Lanes(StreamState.empty(id), tables));
-      if (!lanes.accepts(write.marks())) {
-        return false;
-      }
-      lanes.apply(write.marks(), acceptedAt, appender);
-    }
+    if (!moveLanes(write, acceptedAt)) {
+return false;
+}
     if (write.rows().size() > 0 && (load == null || !load.abandoned())) {
       append(table, write, acceptedAt);
     }
@@ -154,7 +149,26 @@ public final class LogApplier {
     return true;
   }
 
-  private void append(Table table, ShardWrite write, long acceptedAt) {
+  /** Applies all of a write's marks, its riders' too, or none. */
+private boolean moveLanes(ShardWrite write, long acceptedAt) {
+List<ShardWrite.Rider> all = new ArrayList<>(write.riders());
+if (!write.marks().isEmpty()) {
+all.add(new ShardWrite.Rider(write.tableId(), write.marks()));
+}
+for (ShardWrite.Rider stream : all) {
+if (!lanesOrNew(stream.tableId()).accepts(stream.marks())) {
+return false;
+}
+}
+all.forEach(stream -> lanesOrNew(stream.tableId()).apply(stream.marks(), acceptedAt, appender));
+return true;
+}
+
+private Lanes lanesOrNew(int tableId) {
+return streams.computeIfAbsent(tableId, id -> new Lanes(StreamState.empty(id), tables));
+}
+
+private void append(Table table, ShardWrite write, long acceptedAt) {
     RowBatch rows = write.rows();
     boolean isStreamed = write.loadId() == LoadState.STREAMED;
     if (isStreamed && rows.hasProvenances()) {

@@ -29,11 +29,13 @@ final class FeedOpener {
 
   private final Timeline timeline;
   private final Shards shards;
+private final MarkPool pool;
   private final ShardCall<Lanes, Stored> storedLanes;
 
   FeedOpener(Timeline timeline, Shards shards, ShardCalls calls) {
     this.timeline = timeline;
     this.shards = shards;
+pool = MarkPool.of(shards);
     storedLanes =
         calls.json(
             "kafka-lanes",
@@ -70,7 +72,7 @@ final class FeedOpener {
       lanes.set(partition, offset, position, stored.watermarks()[partition]);
     }
     return new ShardFeed(
-        write -> shards.write(shard, write), shard, schema, topic, lanes, timeline.shardCount());
+        write -> pool.write(shard, write), shard, schema, topic, lanes, timeline.shardCount());
   }
 
   /** An empty write proves that the shard is up, and lands after this node's earlier writes. */

@@ -208,12 +208,12 @@ final class ShardFeed {
     rewound.clear();
     if (!marks.isEmpty()) {
       ShardWrite write =
-          ShardWrite.streamed(schema.id(), rows.build(), marks)
+          ShardWrite.streamed(schema.id(), rows.size() == 0 ? RowBatch.EMPTY : rows.build(), marks)
               .readBy(schema)
               .marking(rejectMarks.takeChanges());
       waiting.add(new Waiting(write, rows.bytes(), nanos, rejectsStored));
       unconfirmedBytes += rows.bytes();
-      rows = RowBatch.Builder.like(write.rows());
+      rows = rows.size() == 0 ? rows : RowBatch.Builder.like(write.rows());
       writtenAt = nanos;
     }
   }

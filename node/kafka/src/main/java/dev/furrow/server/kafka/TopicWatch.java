@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.Cadence;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -34,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicWatch implements AutoCloseable {
   private static final long DESCRIBE_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long PROBE_NANOS = Duration.ofMillis(400).toNanos();
+  
+/** All topics probe on the same beats, so that their marks can share writes. */
+private static final int BEATS_PER_PROBE = 5;
+
+
   private static final long IDENTITY_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** An end that has grown within this time shows a leader that had followers a moment ago. */
@@ -61,7 +66,7 @@ final class TopicWatch implements AutoCloseable {
   private final Admin admin;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
   private long describedAt = System.nanoTime();
-  private long probedAt = describedAt - PROBE_NANOS;
+  private long probedInTurn = -1;
 
   /** When the last description that named this same topic was asked for. */
   private long identifiedAt = describedAt;
@@ -337,7 +342,8 @@ Confirmations confirmations() {
 
   /** Each partition goes at its own pace, so one without a leader holds back no other. */
   private void probe(long now) {
-    if (now - probedAt < PROBE_NANOS) {
+    long turn = Cadence.nearestBeat() / BEATS_PER_PROBE;
+if (turn == probedInTurn) {
       return;
     }
     long[] promised =
@@ -355,7 +361,7 @@ Confirmations confirmations() {
               probes.put(
                   at,
                   new Probe(now, promised, ends.partitionResult(assignment.topicPartition(at)))));
-      probedAt = now;
+      probedInTurn = turn;
     }
   }
 
