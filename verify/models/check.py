@@ -20,6 +20,7 @@ from loads import Loads
 from losses import Survivor, Witness
 from moves import Moves
 from reform import Reform
+from riders import Riders
 from rulings import Rulings
 from stamps import Stamps
 from waits import Waits
@@ -35,6 +36,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Stamps,
         Clocks,
         Attempts,
+        Riders,
         Loads,
         Gate,
         Addition,

@@ -7,16 +7,21 @@ import java.time.Duration;
  * cut. Beats go by the wall clock. They decide only who shares, so a wrong clock costs some CPU and
  * nothing else. All times are {@code nanoTime}s.
  */
-public final class Cadence {
+public final class StreamBeat {
   public static final Duration PERIOD = Duration.ofMillis(80);
   public static final long PERIOD_NANOS = PERIOD.toNanos();
 
   /** A write should be made this long before a beat, to reach its copies in time. */
   public static final long DELIVERY_NANOS = Duration.ofMillis(5).toNanos();
 
-  private Cadence() {}
+  private StreamBeat() {}
 
-  /** The first beat at or after a time. */
+  /** The number of the beat that is nearest to now. */
+public static long nearestBeat() {
+return (Times.wallClock() + Times.of(PERIOD) / 2) / Times.of(PERIOD);
+}
+
+/** The first beat at or after a time. */
   public static long beatAfter(long nanos) {
     long beat = System.nanoTime() - Times.wallClock() % Times.of(PERIOD) * 1_000;
     return nanos + Math.floorMod(beat - nanos, PERIOD_NANOS);

@@ -1,14 +1,14 @@
 package dev.furrow.replication.wal;
 
 import java.util.function.LongUnaryOperator;
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 
 /**
  * Times a busy log's syncs: one for each cut, just soon enough to be in it. An earlier sync would
- * get no write accepted sooner, and each brings a round of messages. For that reason, a sync that would just precede the streams' {@link Cadence beat} waits for it. All times are {@code
+ * get no write accepted sooner, and each brings a round of messages. For that reason, a sync that would just precede the streams' {@link StreamBeat beat} waits for it. All times are {@code
  * nanoTime}.
  */
 final class Beat {
@@ -26,7 +26,7 @@ private final long tickNanos;
   private volatile long cutAt;
   private volatile long syncAt;
 
-  /** Takes the shortest time between two cuts, and {@link Cadence#beatAfter}. */
+  /** Takes the shortest time between two cuts, and {@link StreamBeat#beatAfter}. */
 Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
 this.beatAfter = beatAfter;
     tickNanos = tick.toNanos();

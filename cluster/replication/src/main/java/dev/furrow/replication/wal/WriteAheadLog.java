@@ -1,6 +1,6 @@
 package dev.furrow.replication.wal;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -92,7 +92,7 @@ public final class WriteAheadLog implements Journal, Closeable {
    */
   public WriteAheadLog(
       Path folder, long retainedBytes, Duration tick, Disk disk, Runnable afterSync) {
-    this.beat = new Beat(tick, Cadence::beatAfter, System.nanoTime());
+    this.beat = new Beat(tick, StreamBeat::beatAfter, System.nanoTime());
     this.folder = folder;
     this.retainedBytes = retainedBytes;
     this.disk = disk;

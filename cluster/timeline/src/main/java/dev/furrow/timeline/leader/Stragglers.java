@@ -1,13 +1,13 @@
 package dev.furrow.timeline.leader;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.function.LongUnaryOperator;
 
 /**
  * The shards that are likely to ask for a cut in a moment, and so are worth a tick's waiting: those
- * of a tick that has just been, and after the streams' {@link Cadence beat}, those of the beat
+ * of a tick that has just been, and after the streams' {@link StreamBeat beat}, those of the beat
  * before. All times are {@code nanoTime}s.
  */
 final class Stragglers {
@@ -22,7 +22,7 @@ final class Stragglers {
   private BitSet ofThisBeat = new BitSet();
   private long beatAt;
 
-  /** Takes {@link Cadence#beatAfter}. */
+  /** Takes {@link StreamBeat#beatAfter}. */
   Stragglers(LongUnaryOperator beatAfter) {
     this.beatAfter = beatAfter;
   }
@@ -48,8 +48,8 @@ final class Stragglers {
   }
 
   private void followBeat(long now) {
-    long newest = beatAfter.applyAsLong(now) - Cadence.PERIOD_NANOS;
-    long beats = Math.round((double) (newest - beatAt) / Cadence.PERIOD_NANOS);
+    long newest = beatAfter.applyAsLong(now) - StreamBeat.PERIOD_NANOS;
+    long beats = Math.round((double) (newest - beatAt) / StreamBeat.PERIOD_NANOS);
     if (beats != 0) {
       ofLastBeat = beats == 1 ? ofThisBeat : new BitSet();
       ofThisBeat = new BitSet();

@@ -1,6 +1,6 @@
 package dev.furrow.timeline.leader;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
@@ -29,7 +29,7 @@ final class Ticker {
   private final long gapNanos;
   private final BitSet shardsWithNews = new BitSet();
 
-  private final Stragglers stragglers = new Stragglers(Cadence::beatAfter);
+  private final Stragglers stragglers = new Stragglers(StreamBeat::beatAfter);
 
   private final Map<Integer, Long> timesReported = new HashMap<>();
   private @Nullable CompletableFuture<Outcome> inFlight;

@@ -1,6 +1,6 @@
 package dev.furrow.server.loads;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -70,7 +70,7 @@ final class Pace {
   /** If the node serves, waits until it is time to write for the streams' beat, or until a time. */
 void awaitBeat(long deadline) {
 long now = machine.nanos();
-long until = Math.min(deadline, Cadence.beforeBeat(now, 2 * Cadence.DELIVERY_NANOS));
+long until = Math.min(deadline, StreamBeat.beforeBeat(now, 2 * StreamBeat.DELIVERY_NANOS));
 try {
 if (serving && until > now) {
 machine.sleep(until - now);

@@ -1,10 +1,17 @@
 package dev.furrow.server.kafka;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.lang.reflect.Field;
 
 /** Private fields of Kafka's clients, for what their interface does not offer. */
 final class Innards {
-  private Innards() {}
+  /** Some are used for every batch, and finding one takes microseconds. */
+private static final Map<Name, Field> FIELDS = new ConcurrentHashMap<>();
+
+private record Name(Class<?> type, String name) {}
+
+private Innards() {}
 
   /** Follows fields from one object to the next. */
   static Object get(Object owner, String... path) {
@@ -28,6 +35,10 @@ final class Innards {
   }
 
   private static Field field(Class<?> type, String name) {
+return FIELDS.computeIfAbsent(new Name(type, name), _ -> find(type, name));
+}
+
+private static Field find(Class<?> type, String name) {
     for (Class<?> at = type; at != null; at = at.getSuperclass()) {
       for (Field field : at.getDeclaredFields()) {
         if (field.getName().equals(name)) {

@@ -1,6 +1,6 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /**
- * Takes the writes of all a node's feeds. Those that have only marks wait for the {@link Cadence
+ * Takes the writes of all a node's feeds. Those that have only marks wait for the {@link StreamBeat
  * beat}, and share one entry of each shard's log. The model is {@code riders}.
  *
  * <p>Such a write is <em>waiting</em>, then <em>pooled</em>, and <em>alone</em> if the pooled write is
@@ -31,7 +31,7 @@ import java.util.function.BiFunction;
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends in a part's receipt.
 final class MarkPool {
   /** Readers that are late for a beat by less than this do not wait for the next. */
-  private static final long LATE_NANOS = Cadence.PERIOD_NANOS / 2;
+  private static final long LATE_NANOS = StreamBeat.PERIOD_NANOS / 2;
 
   private static final long LEAST_WAIT_NANOS = Duration.ofMillis(3).toNanos();
 
@@ -58,7 +58,7 @@ final class MarkPool {
 
   private static void runOnTheBeat(Runnable task) {
     long now = System.nanoTime();
-    long wait = Cadence.beforeBeat(now - LATE_NANOS, Cadence.DELIVERY_NANOS) - now;
+    long wait = StreamBeat.beforeBeat(now - LATE_NANOS, StreamBeat.DELIVERY_NANOS) - now;
     CompletableFuture.delayedExecutor(Math.max(wait, LEAST_WAIT_NANOS), TimeUnit.NANOSECONDS, Thread::startVirtualThread).execute(task);
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import org.apache.kafka.clients.consumer.CloseOptions;
 import dev.furrow.core.FurrowException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.Uuid;
  */
 final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
+private final Unpacker unpacker = new Unpacker();
   private volatile boolean isRecreated;
 
   PinnedConsumer(Map<String, Object> settings, Topic topic) {
@@ -27,7 +29,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private PinnedConsumer(Map<String, Object> settings, Topic topic, PollRoom room) {
     super(settings, room, room);
     this.room = room;
-    BoundedBatches.install(this);
+    BoundedBatches.install(this, unpacker);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
     Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
     metadata.addClusterUpdateListener(
@@ -55,7 +57,13 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
     }
   }
 
-  private void requireSameTopic() {
+  @Override
+public void close(CloseOptions options) {
+unpacker.close();
+super.close(options);
+}
+
+private void requireSameTopic() {
     if (isRecreated) {
       throw recreated();
     }

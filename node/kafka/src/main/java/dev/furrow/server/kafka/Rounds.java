@@ -1,9 +1,9 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 
 /**
- * Times a reader's rounds to end just before each {@link Cadence beat}, so that an event waits for
+ * Times a reader's rounds to end just before each {@link StreamBeat beat}, so that an event waits for
  * one beat at most. All times are {@code nanoTime}s.
  */
 final class Rounds {
@@ -12,10 +12,10 @@ final class Rounds {
 
   /** Takes in a round, and returns when the next should start. */
   long next(long startedAt, long endedAt) {
-    long error = Math.min(endedAt - startedAt, Cadence.PERIOD_NANOS / 2) - usualNanos;
+    long error = Math.min(endedAt - startedAt, StreamBeat.PERIOD_NANOS / 2) - usualNanos;
     usualNanos += error / 8;
     spreadNanos += (Math.abs(error) - spreadNanos) / 8;
-    long lead = usualNanos + 2 * spreadNanos + Cadence.DELIVERY_NANOS;
-    return Cadence.beforeBeat(startedAt + Cadence.PERIOD_NANOS / 4, lead);
+    long lead = usualNanos + 2 * spreadNanos + StreamBeat.DELIVERY_NANOS;
+    return StreamBeat.beforeBeat(startedAt + StreamBeat.PERIOD_NANOS / 4, lead);
   }
 }

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.HashSet;
 import java.util.Set;
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.replication.Shards;
@@ -151,7 +151,7 @@ answering.forEach(broker -> fetches.merge(broker, 1, Integer::sum));
 answering.clear();
 }
 boolean isComplete = answering.isEmpty() && !fetches.containsValue(1) && now - fetchedAt < STALE_FETCH_NANOS;
-boolean isOverdue = now - (answering.isEmpty() ? waitEnds : start + Cadence.PERIOD_NANOS) > 0;
+boolean isOverdue = now - (answering.isEmpty() ? waitEnds : start + StreamBeat.PERIOD_NANOS) > 0;
 if (records.isEmpty() || isComplete || isOverdue) {
 return true;
 }

@@ -1,6 +1,6 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -342,7 +342,7 @@ Confirmations confirmations() {
 
   /** Each partition goes at its own pace, so one without a leader holds back no other. */
   private void probe(long now) {
-    long turn = Cadence.nearestBeat() / BEATS_PER_PROBE;
+    long turn = StreamBeat.nearestBeat() / BEATS_PER_PROBE;
 if (turn == probedInTurn) {
       return;
     }

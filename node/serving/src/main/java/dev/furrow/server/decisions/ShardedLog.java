@@ -1,6 +1,6 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.core.Cadence;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** Gathers entries by shard, and writes them in batches, like any rows, until they are stored. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write is retried.
 public final class ShardedLog<T extends Logged> {
-  public static final Duration INTERVAL = Cadence.PERIOD;
+  public static final Duration INTERVAL = StreamBeat.PERIOD;
 
 /** For sorting and encoding a beat's entries, and their way to the copies. */
-private static final long LEAD_NANOS = 2 * Cadence.DELIVERY_NANOS;
+private static final long LEAD_NANOS = 2 * StreamBeat.DELIVERY_NANOS;
 
   private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(3);
   private static final int BATCH_BYTES = 1 << 20;
@@ -149,7 +149,7 @@ private static final long LEAD_NANOS = 2 * Cadence.DELIVERY_NANOS;
   /** All nodes write at the same moments, so that their batches share a sync and a cut. */
   private void flushOnTheBeat() {
     long now = System.nanoTime();
-long pause = Cadence.beforeBeat(now + LEAD_NANOS, LEAD_NANOS) - now;
+long pause = StreamBeat.beforeBeat(now + LEAD_NANOS, LEAD_NANOS) - now;
     writer.schedule(
         () -> {
           flushOnTheBeat();
