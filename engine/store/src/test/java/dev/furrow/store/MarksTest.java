@@ -57,6 +57,7 @@ for (long from : new long[] {40, Mark.NO_OFFSET}) {
 assertThat(harness.store.position(TABLE, 0)).isEqualTo(LanePosition.NONE);
 var rider = new ShardWrite.Rider(TABLE + 1, List.of(new Mark(0, 1, from, 50, 100, 9)));
 assertThat(harness.apply(ShardWrite.decode(write.carrying(List.of(rider)).encode()))).isEqualTo(from == Mark.NO_OFFSET);
+harness.tick(1);
 }
 harness.flush();
 harness.restart();

@@ -78,7 +78,10 @@ public final class Compactor {
     }
     boolean awaitsFlush = false;
     for (Table table : tables.all()) {
-      Planned now = new Planned(table.changes(), table.loads(loads), segments.closedAt());
+      if (table.parts().length == 0) {
+continue;
+}
+Planned now = new Planned(table.changes(), table.loads(loads), segments.closedAt());
       if (!now.equals(planned.put(table, now))) {
         start(table, false);
         awaitsFlush |= awaitsFlush(table, now.loads());

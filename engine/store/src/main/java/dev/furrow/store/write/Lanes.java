@@ -69,14 +69,14 @@ public final class Lanes {
       if (mark.hasOffsets()) {
         lane.position = new LanePosition(mark.toOffset(), mark.lineage());
       }
-      if (mark.watermark() > lane.watermark.current().value()) {
+      if (mark.watermark() > lane.watermark.value()) {
         lane.watermark.set(mark.watermark(), acceptedAt, appender);
       }
     }
     Lane[] all = lanes;
-    long min = all[0].watermark.current().value();
+    long min = all[0].watermark.value();
     for (int number = 1; number < laneCount; number++) {
-      min = Math.min(min, all[number].watermark.current().value());
+      min = Math.min(min, all[number].watermark.value());
     }
     least.set(min, acceptedAt, appender);
   }

@@ -1,5 +1,6 @@
 package dev.furrow.store.write;
 
+import java.util.concurrent.locks.StampedLock;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
@@ -27,58 +28,79 @@ final class Watermark {
 
   private final Table history;
   private final EntityKey key;
-  private final Deque<Step> recent = new ArrayDeque<>();
-  private volatile Step current;
+  
+/**
+ * A ring of each step's start and value. Numbers, since thousands of watermarks move at once, and the
+ * collector would have to trace a new object from each.
+ */
+private final long[] steps = new long[2 * (RECENT_STEPS + 1)];
 
-  Watermark(Table history, EntityKey key, Step current) {
-    this.history = history;
-    this.key = key;
-    this.current = current;
-  }
+private final StampedLock lock = new StampedLock();
+private int newest;
+private int count = 1;
 
-  Step current() {
-    return current;
-  }
+Watermark(Table history, EntityKey key, Step current) {
+this.history = history;
+this.key = key;
+steps[0] = current.since();
+steps[1] = current.value();
+}
 
-  void set(long value, long acceptedAt, Appender appender) {
-    Step ended = current;
-    if (value == ended.value()) {
-      return;
-    }
-    if (ended.since() < acceptedAt) {
-      if (isKept(ended, acceptedAt)) {
-        appender.append(history, key, ended.since(), acceptedAt, ended.value(), acceptedAt);
-      }
-      synchronized (recent) {
-        recent.addFirst(ended);
-        if (recent.size() > RECENT_STEPS) {
-          recent.removeLast();
-        }
-      }
-    }
-    current = new Step(acceptedAt, value);
-  }
+/** Only for the thread that sets it, like {@link #value}. */
+Step current() {
+return new Step(steps[newest], value());
+}
 
-  private static boolean isKept(Step step, long until) {
-    return step.value() < until - ShardStore.LEAST_KEPT_LAG;
-  }
+long value() {
+return steps[newest + 1];
+}
 
-  /** With {@code onlyKept}, a step that will be forgotten reads as it will then. */
-  long at(long time, boolean onlyKept) {
-    Step newest = current;
-    if (newest.since() <= time) {
-      return newest.value();
-    }
-    synchronized (recent) {
-      long until = newest.since();
-      for (Step step : recent) {
-        if (step.since() <= time) {
-          return onlyKept && !isKept(step, until) ? time - ShardStore.LEAST_KEPT_LAG : step.value();
-        }
-        until = step.since();
-      }
-    }
-    Slice lagging = FINDER.get().find(history, key, time, EVERYTHING, () -> {});
+void set(long value, long acceptedAt, Appender appender) {
+if (value == value()) {
+return;
+}
+boolean endsAStep = steps[newest] < acceptedAt;
+if (endsAStep && isKept(value(), acceptedAt)) {
+appender.append(history, key, steps[newest], acceptedAt, value(), acceptedAt);
+}
+long stamp = lock.writeLock();
+if (endsAStep) {
+newest = (newest + 2) % steps.length;
+count = Math.min(count, RECENT_STEPS) + 1;
+}
+steps[newest] = acceptedAt;
+steps[newest + 1] = value;
+lock.unlockWrite(stamp);
+}
+
+private static boolean isKept(long value, long until) {
+return value < until - ShardStore.LEAST_KEPT_LAG;
+}
+
+/** With {@code onlyKept}, a step that will be forgotten reads as it will then. */
+long at(long time, boolean onlyKept) {
+long stamp = lock.tryOptimisticRead();
+int step = newest;
+long since = steps[step];
+long value = steps[step + 1];
+if (lock.validate(stamp) && since <= time) {
+return value;
+}
+stamp = lock.readLock();
+try {
+long until = Times.NEVER;
+for (int age = 0; age < count; age++) {
+step = Math.floorMod(newest - 2 * age, steps.length);
+if (steps[step] <= time) {
+boolean isForgotten = onlyKept && age > 0 && !isKept(steps[step + 1], until);
+return isForgotten ? time - ShardStore.LEAST_KEPT_LAG : steps[step + 1];
+}
+until = steps[step];
+}
+} finally {
+lock.unlockRead(stamp);
+}
+Slice lagging = FINDER.get().find(history, key, time, EVERYTHING, () -> {});
     if (lagging == null) {
       return ShardStore.NO_WATERMARK;
     }

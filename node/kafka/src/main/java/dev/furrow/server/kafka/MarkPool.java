@@ -30,10 +30,7 @@ import java.util.function.BiFunction;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends in a part's receipt.
 final class MarkPool {
-  /** Readers that are late for a beat by less than this do not wait for the next. */
-  private static final long LATE_NANOS = StreamBeat.PERIOD_NANOS / 2;
-
-  private static final long LEAST_WAIT_NANOS = Duration.ofMillis(3).toNanos();
+  
 
   private record Part(ShardWrite write, CompletableFuture<Receipt> receipt) {}
 
@@ -58,8 +55,8 @@ final class MarkPool {
 
   private static void runOnTheBeat(Runnable task) {
     long now = System.nanoTime();
-    long wait = StreamBeat.beforeBeat(now - LATE_NANOS, StreamBeat.DELIVERY_NANOS) - now;
-    CompletableFuture.delayedExecutor(Math.max(wait, LEAST_WAIT_NANOS), TimeUnit.NANOSECONDS, Thread::startVirtualThread).execute(task);
+    long wait = StreamBeat.beforeBeat(now, StreamBeat.DELIVERY_NANOS) - now;
+    CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, Thread::startVirtualThread).execute(task);
   }
 
   CompletableFuture<Receipt> write(int shard, ShardWrite write) {

@@ -15,7 +15,10 @@ final class Rounds {
     long error = Math.min(endedAt - startedAt, StreamBeat.PERIOD_NANOS / 2) - usualNanos;
     usualNanos += error / 8;
     spreadNanos += (Math.abs(error) - spreadNanos) / 8;
-    long lead = usualNanos + 2 * spreadNanos + StreamBeat.DELIVERY_NANOS;
-    return StreamBeat.beforeBeat(startedAt + StreamBeat.PERIOD_NANOS / 4, lead);
+    return startAfter(startedAt + StreamBeat.PERIOD_NANOS / 4);
+}
+
+long startAfter(long time) {
+return StreamBeat.beforeBeat(time, usualNanos + 2 * spreadNanos + StreamBeat.DELIVERY_NANOS);
   }
 }

@@ -40,6 +40,11 @@ private static final long UNLIKELY_WAIT_NANOS = Duration.ofMillis(6).toNanos();
 
 private static final long STALE_FETCH_NANOS = Duration.ofMillis(4).toNanos();
 
+private static final long SLEEP_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+
+/** How often a sleeping reader looks for a change of the catalog. */
+private static final long NAP_NANOS = Duration.ofMillis(200).toNanos();
+
 /** After a round with so many records, the next is likely to have some. */
 private static final int STEADY_RECORDS = 16;
 
@@ -66,6 +71,10 @@ private static final int STEADY_RECORDS = 16;
 private long taken;
 
 private long takenBefore;
+
+/** When it last took a record, or had trouble with a shard. */
+private long stirredAt = dueAt;
+
 
   Session(Timeline timeline, Shards shards, Cursor.Context context, Clients clients) {
     this.timeline = timeline;
@@ -95,10 +104,13 @@ cursor.endRound();
 shards.together(() -> cursors.forEach(cursor -> cursor.pump(this::open)));
 context.status().undeclared(context.decoder().undeclared());
 long now = System.nanoTime();
+stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
 if (taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0)) {
 dueAt = now;
 } else if (!isSteady() && !context.topic().own().isEmpty()) {
 dueAt = now + SHORT_REST_NANOS;
+} else if (isAsleep() && context.watch().isSettled()) {
+dueAt = context.watch().probeTimeAfter(now);
 } else {
 dueAt = rounds.next(dueAt, now);
 }
@@ -107,18 +119,33 @@ return true;
 
 
 
+/** Whether the topic has been silent for so long that it has a round only for each watermark. */
+boolean isAsleep() {
+return taken == 0 && System.nanoTime() - stirredAt > SLEEP_AFTER_NANOS;
+}
+
 private boolean isSteady() {
 return cursors.size() == 1 && cursors.getFirst().hasRoom() && !cursors.getFirst().awaitsQuarantine();
 }
 
 /** Waits until a round is due, and returns as that does. A silent topic's reader rests in its poll, to wake only once. */
+@SuppressWarnings("ReferenceEquality") // An unchanged catalog stays the same object.
 boolean rest() {
 takenBefore = taken;
 taken = 0;
 if (takenBefore == 0 && isSteady()) {
 Cursor cursor = cursors.getFirst();
-if (!take(cursor, cursor.poll(timeUntil(dueAt)))) {
+Catalog catalog = timeline.catalog();
+do {
+if (!take(cursor, cursor.poll(timeUntil(Math.min(dueAt, System.nanoTime() + NAP_NANOS))))) {
 return false;
+}
+if (taken > 0 || timeline.catalog() != catalog) {
+dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime()));
+}
+} while (taken == 0 && dueAt - System.nanoTime() > 0);
+if (taken > 0) {
+cursor.endRound();
 }
 }
 for (long left; (left = dueAt - System.nanoTime()) > 0; ) {

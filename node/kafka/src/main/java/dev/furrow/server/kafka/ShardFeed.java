@@ -172,7 +172,12 @@ final class ShardFeed {
     rejectMarks.put(mark, key);
   }
 
-  boolean holdsLargeWrite() {
+  /** Whether it has rows that its offsets do not cover yet. */
+boolean isWithinRound() {
+return rows.size() > 0;
+}
+
+boolean holdsLargeWrite() {
     return rows.bytes() > LARGE_WRITE;
   }
 

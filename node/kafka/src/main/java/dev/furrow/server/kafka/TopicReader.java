@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
@@ -144,13 +145,9 @@ final class TopicReader {
     LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
     try (Session session = new Session(timeline, shards, context, clients)) {
       while (session.rest() && !stopped && assignment.equals(Assignment.of(localNode, timeline, tableId))
-          && watch.advance()
-          && session.round()) {
+          && advance(assignment, watch, session) && session.round()) {
         reach.note(watch.reachesLeaders(), session.reachesShards());
-        for (int slot = 0; slot < assignment.rule().slots(); slot++) {
-          String producer = Heartbeat.producer(assignment.rule(), slot);
-          watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
-        }
+        
         if (destination instanceof Storing) {
           reportLoad(meter, session.isBehind());
           reportMisKeying(assignment.table());
@@ -166,7 +163,15 @@ final class TopicReader {
     }
   }
 
-  private void reportLoad(LoadMeter meter, boolean behind) {
+  private boolean advance(Assignment assignment, TopicWatch watch, Session session) {
+for (int slot = 0; slot < assignment.rule().slots(); slot++) {
+String producer = Heartbeat.producer(assignment.rule(), slot);
+watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
+}
+return session.isAsleep() ? watch.advanceUntil(System.nanoTime() + StreamBeat.PERIOD_NANOS / 2) : watch.advance();
+}
+
+private void reportLoad(LoadMeter meter, boolean behind) {
     Partitions topic = timeline.catalog().findPartitions(tableId);
     if (topic == null || !topic.owners().containsValue(self)) {
       return;

@@ -1,5 +1,8 @@
 package dev.furrow.server.kafka;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.core.FurrowException;
@@ -66,7 +69,7 @@ private static final int BEATS_PER_PROBE = 5;
   private final Admin admin;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
   private long describedAt = System.nanoTime();
-  private long probedInTurn = -1;
+  private long probeAt = describedAt;
 
   /** When the last description that named this same topic was asked for. */
   private long identifiedAt = describedAt;
@@ -230,7 +233,39 @@ Confirmations confirmations() {
     return true;
   }
 
-  private void reportSilentLeader() {
+  /** The same, but it waits until a {@code nanoTime} for what it has asked, and for what follows. */
+boolean advanceUntil(long deadline) {
+boolean goesOn = advance();
+while (goesOn && unanswered() instanceof Future<?> answer && isDoneBy(answer, deadline)) {
+goesOn = advance();
+}
+return goesOn;
+}
+
+/** Whether it has nothing to do before the next probes. */
+boolean isSettled() {
+return unanswered() == null && unproven.isEmpty();
+}
+
+private @Nullable Future<?> unanswered() {
+if (!probes.isEmpty()) {
+return probes.values().iterator().next().answer();
+}
+return descriptions.isEmpty() ? null : descriptions.getLast().topic();
+}
+
+private static boolean isDoneBy(Future<?> answer, long deadline) {
+try {
+var _ = answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+} catch (ExecutionException | TimeoutException _) {
+// Whoever takes the answer sees how it ended.
+} catch (InterruptedException _) {
+Thread.currentThread().interrupt();
+}
+return answer.isDone();
+}
+
+private void reportSilentLeader() {
     if (brokers.silentLeader() instanceof InetSocketAddress leader) {
       status.problem(
           LEADER,
@@ -340,10 +375,18 @@ Confirmations confirmations() {
     return OffsetSpec.forTimestamp(Math.max(0, micros / Times.MILLISECOND));
   }
 
-  /** Each partition goes at its own pace, so one without a leader holds back no other. */
+  /** The next moment for probes. Their marks are then in time for a beat. */
+long probeTimeAfter(long now) {
+if (probeAt - now > 0) {
+return probeAt;
+}
+long lead = StreamBeat.PERIOD_NANOS * 3 / 4;
+return StreamBeat.beatAfter(now + 2 * lead, BEATS_PER_PROBE) - lead;
+}
+
+/** Each partition goes at its own pace, so one without a leader holds back no other. */
   private void probe(long now) {
-    long turn = StreamBeat.nearestBeat() / BEATS_PER_PROBE;
-if (turn == probedInTurn) {
+    if (now - probeAt < 0) {
       return;
     }
     long[] promised =
@@ -361,7 +404,7 @@ if (turn == probedInTurn) {
               probes.put(
                   at,
                   new Probe(now, promised, ends.partitionResult(assignment.topicPartition(at)))));
-      probedInTurn = turn;
+      probeAt = probeTimeAfter(now);
     }
   }
 
