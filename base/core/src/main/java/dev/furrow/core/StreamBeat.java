@@ -17,15 +17,15 @@ public final class StreamBeat {
   private StreamBeat() {}
 
   /** The first beat at or after a time. */
-public static long beatAfter(long nanos) {
-return beatAfter(nanos, 1);
-}
+  public static long beatAfter(long nanos) {
+    return beatAfter(nanos, 1);
+  }
 
-/** The same among every so many beats. */
-public static long beatAfter(long nanos, int every) {
-long beat = System.nanoTime() - Times.wallClock() % (every * Times.of(PERIOD)) * 1_000;
-return nanos + Math.floorMod(beat - nanos, every * PERIOD_NANOS);
-}
+  /** The same among every so many beats. */
+  public static long beatAfter(long nanos, int every) {
+    long beat = System.nanoTime() - Times.wallClock() % (every * Times.of(PERIOD)) * 1_000;
+    return nanos + Math.floorMod(beat - nanos, every * PERIOD_NANOS);
+  }
 
   /** The first moment, at or after a time, that is {@code lead} before a beat. */
   public static long beforeBeat(long nanos, long lead) {

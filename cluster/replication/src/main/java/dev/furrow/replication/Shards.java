@@ -27,7 +27,7 @@ public interface Shards {
   CompletableFuture<Receipt> write(int shard, ShardWrite write);
 
   /** Holds back the {@link #write}s that a task makes until it ends, so that they share packets. */
-void together(Runnable writes);
+  void together(Runnable writes);
 
   /**
    * This node's copy, or null if it has none to read. A copy that is catching up is right as of its

@@ -52,22 +52,24 @@ class MarksTest {
 
   @Test
   void ridersAreStoredWithTheirWriteOrNotAtAll() {
-ShardWrite write = ShardWrite.streamed(TABLE, RowBatch.EMPTY, List.of(new Mark(0, 1, Mark.NO_OFFSET, 5, 90)));
-for (long from : new long[] {40, Mark.NO_OFFSET}) {
-assertThat(harness.store.position(TABLE, 0)).isEqualTo(LanePosition.NONE);
-var rider = new ShardWrite.Rider(TABLE + 1, List.of(new Mark(0, 1, from, 50, 100, 9)));
-assertThat(harness.apply(ShardWrite.decode(write.carrying(List.of(rider)).encode()))).isEqualTo(from == Mark.NO_OFFSET);
-harness.tick(1);
-}
-harness.flush();
-harness.restart();
-assertThat(harness.store.position(TABLE, 0).nextOffset()).isEqualTo(5);
-assertThat(harness.store.position(TABLE + 1, 0)).isEqualTo(new LanePosition(50, 9));
-assertThat(harness.store.watermark(TABLE + 1, harness.store.readableAt())).isEqualTo(100);
-}
+    ShardWrite write =
+        ShardWrite.streamed(TABLE, RowBatch.EMPTY, List.of(new Mark(0, 1, Mark.NO_OFFSET, 5, 90)));
+    for (long from : new long[] {40, Mark.NO_OFFSET}) {
+      assertThat(harness.store.position(TABLE, 0)).isEqualTo(LanePosition.NONE);
+      var rider = new ShardWrite.Rider(TABLE + 1, List.of(new Mark(0, 1, from, 50, 100, 9)));
+      assertThat(harness.apply(ShardWrite.decode(write.carrying(List.of(rider)).encode())))
+          .isEqualTo(from == Mark.NO_OFFSET);
+      harness.tick(1);
+    }
+    harness.flush();
+    harness.restart();
+    assertThat(harness.store.position(TABLE, 0).nextOffset()).isEqualTo(5);
+    assertThat(harness.store.position(TABLE + 1, 0)).isEqualTo(new LanePosition(50, 9));
+    assertThat(harness.store.watermark(TABLE + 1, harness.store.readableAt())).isEqualTo(100);
+  }
 
-@Test
-void aLaneWhoseFirstWriteWasLostTurnsDownTheSecond() {
+  @Test
+  void aLaneWhoseFirstWriteWasLostTurnsDownTheSecond() {
     assertThat(write(2, new Mark(0, 1, 40, 50, 100))).isFalse();
     assertThat(harness.store.position(TABLE, 0)).isEqualTo(LanePosition.NONE);
     assertThat(write(1, new Mark(0, 1, Mark.NO_OFFSET, 40, 90))).isTrue();

@@ -26,9 +26,10 @@ public record ShardWrite(
     long deadline,
     int fieldsKnown,
     @Nullable Replay replay,
-    RowBatch rejectMarks, List<Rider> riders) {
-/** The progress of a stream that has no rows for the shard. */
-public record Rider(int tableId, List<Mark> marks) {}
+    RowBatch rejectMarks,
+    List<Rider> riders) {
+  /** The progress of a stream that has no rows for the shard. */
+  public record Rider(int tableId, List<Mark> marks) {}
 
   /**
    * A replay chooses its rows by what it has read, so the write is not stored if one of its rows or
@@ -41,8 +42,8 @@ public record Rider(int tableId, List<Mark> marks) {}
 
   private static final int VERSION = 7;
 
-/** Has no {@link #riders}. */
-private static final int SIXTH_VERSION = 6;
+  /** Has no {@link #riders}. */
+  private static final int SIXTH_VERSION = 6;
 
   /** Has no {@link #rejectMarks}, and always a {@link #replay}. */
   private static final int FIFTH_VERSION = 5;
@@ -75,34 +76,47 @@ private static final int SIXTH_VERSION = 6;
   }
 
   public ShardWrite withDeadline(long time) {
-    return new ShardWrite(tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks, riders);
+    return new ShardWrite(
+        tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks, riders);
   }
 
   /** For rows that were read by this definition. */
   public ShardWrite readBy(TableSchema schema) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, schema.fields().size(), replay, rejectMarks, riders);
+        tableId,
+        loadId,
+        rows,
+        marks,
+        deadline,
+        schema.fields().size(),
+        replay,
+        rejectMarks,
+        riders);
   }
 
   public ShardWrite by(Replay writer) {
-    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks, riders);
+    return new ShardWrite(
+        tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks, riders);
   }
 
   public ShardWrite marking(RowBatch changes) {
-    return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes, riders);
+    return new ShardWrite(
+        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes, riders);
   }
 
   public ShardWrite carrying(List<Rider> others) {
-return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others);
-}
+    return new ShardWrite(
+        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others);
+  }
 
-/** What takes the place of a write that came too late. */
+  /** What takes the place of a write that came too late. */
   public ShardWrite emptied() {
     return new ShardWrite(tableId, loadId, RowBatch.EMPTY, List.of());
   }
 
   public byte[] encode() {
-    Bytes.Writer out = new Bytes.Writer(36 * (marks.size() + riders.size()) + RowCodec.likelySize(rows));
+    Bytes.Writer out =
+        new Bytes.Writer(36 * (marks.size() + riders.size()) + RowCodec.likelySize(rows));
     if (replay != null || rejectMarks.size() > 0 || !riders.isEmpty()) {
       out.int8(VERSION)
           .varint(fieldsKnown)
@@ -111,20 +125,20 @@ return new ShardWrite(tableId, loadId, rows, marks, deadline, fieldsKnown, repla
       if (replay != null) {
         out.int64(replay.readAt()).sized(replay.notes().encode());
       }
-    out.varint(riders.size());
-riders.forEach(rider -> writeMarks(rider.marks(), out.varint(rider.tableId())));
-} else if (fieldsKnown > 0) {
+      out.varint(riders.size());
+      riders.forEach(rider -> writeMarks(rider.marks(), out.varint(rider.tableId())));
+    } else if (fieldsKnown > 0) {
       out.int8(FOURTH_VERSION).varint(fieldsKnown);
     } else {
       out.int8(marks.stream().anyMatch(Mark::startsAnywhere) ? SECOND_VERSION : THIRD_VERSION);
     }
     writeMarks(marks, out.int64(deadline).varint(tableId).varint(loadId));
-RowCodec.write(rows, out);
-return out.toArray();
-}
+    RowCodec.write(rows, out);
+    return out.toArray();
+  }
 
-private static void writeMarks(List<Mark> marks, Bytes.Writer out) {
-out.varint(marks.size());
+  private static void writeMarks(List<Mark> marks, Bytes.Writer out) {
+    out.varint(marks.size());
     for (Mark mark : marks) {
       out.varint(mark.lane()).varint(mark.laneCount());
       out.int64(mark.fromOffset()).int64(mark.toOffset()).int64(mark.watermark());
@@ -141,18 +155,27 @@ out.varint(marks.size());
     boolean isReplay = version >= SIXTH_VERSION ? in.int8() != 0 : version == FIFTH_VERSION;
     Replay replay = isReplay ? new Replay(in.int64(), RowBatch.decode(in.sized())) : null;
     List<Rider> riders = new ArrayList<>();
-for (int left = version == VERSION ? in.count() : 0; left > 0; left--) {
-riders.add(new Rider(in.count(), readMarks(version, in)));
-}
-long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
+    for (int left = version == VERSION ? in.count() : 0; left > 0; left--) {
+      riders.add(new Rider(in.count(), readMarks(version, in)));
+    }
+    long deadline = version == FIRST_VERSION ? Times.NEVER : in.int64();
     int tableId = in.count();
     long loadId = in.varint();
     List<Mark> marks = readMarks(version, in);
-return new ShardWrite(tableId, loadId, RowCodec.readWhole(in), marks, deadline, fieldsKnown, replay, rejectMarks, riders);
-}
+    return new ShardWrite(
+        tableId,
+        loadId,
+        RowCodec.readWhole(in),
+        marks,
+        deadline,
+        fieldsKnown,
+        replay,
+        rejectMarks,
+        riders);
+  }
 
-private static List<Mark> readMarks(int version, Bytes.Reader in) {
-List<Mark> marks = new ArrayList<>();
+  private static List<Mark> readMarks(int version, Bytes.Reader in) {
+    List<Mark> marks = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       marks.add(
           new Mark(
@@ -164,6 +187,6 @@ List<Mark> marks = new ArrayList<>();
               version == FIRST_VERSION ? Mark.NO_LINEAGE : in.varint(),
               version <= SECOND_VERSION));
     }
-return marks;
+    return marks;
   }
 }

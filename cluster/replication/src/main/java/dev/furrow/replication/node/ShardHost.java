@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import java.util.ArrayList;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -31,14 +30,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -52,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHost implements Shards, AutoCloseable {
   private static final int MAX_WRITE_BYTES = 64 << 20;
-private static final ScopedValue<List<Runnable>> HELD_WRITES = ScopedValue.newInstance();
+  private static final ScopedValue<List<Runnable>> HELD_WRITES = ScopedValue.newInstance();
 
   /**
    * Under what a shard and the journal each admit, so that loads leave room for streams. Stores
@@ -194,15 +192,15 @@ private static final ScopedValue<List<Runnable>> HELD_WRITES = ScopedValue.newIn
 
   @Override
   public void together(Runnable writes) {
-List<Runnable> held = new ArrayList<>();
-try {
-ScopedValue.where(HELD_WRITES, held).run(writes);
-} finally {
-if (!held.isEmpty()) {
-turns.execute(() -> held.forEach(Runnable::run));
-}
-}
-}
+    List<Runnable> held = new ArrayList<>();
+    try {
+      ScopedValue.where(HELD_WRITES, held).run(writes);
+    } finally {
+      if (!held.isEmpty()) {
+        turns.execute(() -> held.forEach(Runnable::run));
+      }
+    }
+  }
 
   @Override
   public @Nullable ShardStore local(int shard) {
@@ -239,7 +237,7 @@ turns.execute(() -> held.forEach(Runnable::run));
       return refuseForWaiting(shard);
     }
     Executor way = HELD_WRITES.isBound() ? HELD_WRITES.get()::add : turns::handOver;
-return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, caller))
+    return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, caller))
         .whenComplete((_, _) -> queued.add(shard, -weight));
   }
 
@@ -294,7 +292,7 @@ return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, calle
   }
 
   private <T> CompletableFuture<T> ask(Executor way, Consumer<CompletableFuture<T>> question) {
-return inTurn(way, caller -> question.accept(answers.passingOnTo(caller)));
+    return inTurn(way, caller -> question.accept(answers.passingOnTo(caller)));
   }
 
   private <T> CompletableFuture<T> inTurn(Executor way, Consumer<CompletableFuture<T>> question) {
@@ -334,7 +332,7 @@ return inTurn(way, caller -> question.accept(answers.passingOnTo(caller)));
   private void endTurn() {
     jobs.flush();
     outbox.flush();
-answers.flush();
+    answers.flush();
     if (reportIsDue) {
       reportIsDue = false;
       reports = ownReports();
@@ -355,7 +353,7 @@ answers.flush();
           () -> {
             router.failAll();
             readers.failAll();
-answers.flush();
+            answers.flush();
           });
       auditor.close();
       jobs.stop();

@@ -1,14 +1,15 @@
 package dev.furrow.replication.wal;
 
-import java.util.function.LongUnaryOperator;
-import dev.furrow.core.StreamBeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.furrow.core.StreamBeat;
 import java.time.Duration;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Times a busy log's syncs: one for each cut, just soon enough to be in it. An earlier sync would
- * get no write accepted sooner, and each brings a round of messages. For that reason, a sync that would just precede the streams' {@link StreamBeat beat} waits for it. All times are {@code
+ * get no write accepted sooner, and each brings a round of messages. For that reason, a sync that
+ * would just precede the streams' {@link StreamBeat beat} waits for it. All times are {@code
  * nanoTime}.
  */
 final class Beat {
@@ -16,19 +17,19 @@ final class Beat {
   private static final long LEAD_NANOS = MILLISECONDS.toNanos(8);
 
   /** The streams' writes come within this time before their beat. */
-private static final long GATHER_NANOS = MILLISECONDS.toNanos(16);
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(16);
 
-/** Even a silent stream writes more often than this. */
-private static final long QUIET_NANOS = MILLISECONDS.toNanos(1_000);
+  /** Even a silent stream writes more often than this. */
+  private static final long QUIET_NANOS = MILLISECONDS.toNanos(1_000);
 
-private final LongUnaryOperator beatAfter;
-private final long tickNanos;
+  private final LongUnaryOperator beatAfter;
+  private final long tickNanos;
   private volatile long cutAt;
   private volatile long syncAt;
 
   /** Takes the shortest time between two cuts, and {@link StreamBeat#beatAfter}. */
-Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
-this.beatAfter = beatAfter;
+  Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
+    this.beatAfter = beatAfter;
     tickNanos = tick.toNanos();
     cutAt = syncAt = now - Math.max(QUIET_NANOS, 2 * tickNanos);
   }
@@ -47,10 +48,10 @@ this.beatAfter = beatAfter;
   }
 
   /** Not after {@code now} if the node has been quiet. */
-long nextSync(long now) {
-long due = cutAt - syncAt > 0 ? cutAt + tickNanos - LEAD_NANOS : syncAt + tickNanos;
-long soonest = due - now > 0 ? due : now;
-long beat = beatAfter.applyAsLong(soonest);
-return beat - soonest < GATHER_NANOS && now - syncAt < QUIET_NANOS ? beat : soonest;
+  long nextSync(long now) {
+    long due = cutAt - syncAt > 0 ? cutAt + tickNanos - LEAD_NANOS : syncAt + tickNanos;
+    long soonest = due - now > 0 ? due : now;
+    long beat = beatAfter.applyAsLong(soonest);
+    return beat - soonest < GATHER_NANOS && now - syncAt < QUIET_NANOS ? beat : soonest;
   }
 }

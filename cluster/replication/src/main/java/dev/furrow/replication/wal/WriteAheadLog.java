@@ -1,10 +1,10 @@
 package dev.furrow.replication.wal;
 
-import dev.furrow.core.StreamBeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.furrow.catalog.shards.Cut;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.replication.protocol.Entry;
 import dev.furrow.replication.protocol.Journal;
 import dev.furrow.replication.wal.LogRecord.Payload;
@@ -137,8 +137,6 @@ public final class WriteAheadLog implements Journal, Closeable {
     }
     return lastSequence;
   }
-
-  
 
   private static long backlogOf(Payload payload) {
     return payload.size() + 256L;

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class BeatTest {
   private static final long MS = 1_000_000;
 
-  private final Beat beat = new Beat(Duration.ofMillis(20), time -> Math.ceilDiv(time, 80 * MS) * 80 * MS, 0);
+  private final Beat beat =
+      new Beat(Duration.ofMillis(20), time -> Math.ceilDiv(time, 80 * MS) * 80 * MS, 0);
 
   @Test
   void aQuietLogSyncsAtOnceAndThenOnceATick() {
@@ -22,15 +23,15 @@ class BeatTest {
     beat.onSync(100 * MS);
     beat.onCut(101 * MS);
     assertThat(beat.nextSync(101 * MS)).isEqualTo(113 * MS);
-    }
+  }
 
-@Test
-void onlyABusyLogWaitsForTheStreamsBeatAndOnlyIfThatIsNear() {
-assertThat(beat.nextSync(70 * MS)).isEqualTo(70 * MS);
-beat.onSync(80 * MS);
-assertThat(beat.nextSync(130 * MS)).isEqualTo(130 * MS);
-assertThat(beat.nextSync(150 * MS)).isEqualTo(160 * MS);
-assertThat(beat.nextSync(161 * MS)).isEqualTo(161 * MS);
+  @Test
+  void onlyABusyLogWaitsForTheStreamsBeatAndOnlyIfThatIsNear() {
+    assertThat(beat.nextSync(70 * MS)).isEqualTo(70 * MS);
+    beat.onSync(80 * MS);
+    assertThat(beat.nextSync(130 * MS)).isEqualTo(130 * MS);
+    assertThat(beat.nextSync(150 * MS)).isEqualTo(160 * MS);
+    assertThat(beat.nextSync(161 * MS)).isEqualTo(161 * MS);
   }
 
   @Test
@@ -39,6 +40,6 @@ assertThat(beat.nextSync(161 * MS)).isEqualTo(161 * MS);
     for (long now = MS; now <= 13 * MS; now += MS) {
       beat.onCut(now);
     }
-    assertThat(beat.nextSync(13 * MS)).isEqualTo(13  * MS);
+    assertThat(beat.nextSync(13 * MS)).isEqualTo(13 * MS);
   }
 }

@@ -1,7 +1,7 @@
 package dev.furrow.timeline.leader;
 
-import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.shards.ShardReport;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.ShardProgress;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes ticks, one at a time: at once if something waits, but never closer than a set gap. */
 final class Ticker {
-  
 
   private final RegistryState state;
   private final Roster roster;
@@ -82,12 +81,12 @@ final class Ticker {
   }
 
   private long waitLeft() {
-return stragglers.waitLeft(startedAt + gapNanos, System.nanoTime());
-}
+    return stragglers.waitLeft(startedAt + gapNanos, System.nanoTime());
+  }
 
-private void onDue() {
-long graceLeft = waitLeft();
-if (graceLeft <= 0) {
+  private void onDue() {
+    long graceLeft = waitLeft();
+    if (graceLeft <= 0) {
       tick();
       return;
     }
@@ -158,7 +157,7 @@ if (graceLeft <= 0) {
       }
     }
     stragglers.onTick(cuts);
-shardsWithNews.clear();
+    shardsWithNews.clear();
     return news;
   }
 }

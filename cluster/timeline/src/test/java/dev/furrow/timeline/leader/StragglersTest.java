@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class StragglersTest {
   private static final long MS = 1_000_000;
 
-  private final Stragglers stragglers = new Stragglers(time -> Math.ceilDiv(time, 80 * MS) * 80 * MS);
+  private final Stragglers stragglers =
+      new Stragglers(time -> Math.ceilDiv(time, 80 * MS) * 80 * MS);
 
   private void cutTwoShardsAt(long now) {
     stragglers.onRequest(0, now);

@@ -79,9 +79,9 @@ public final class Compactor {
     boolean awaitsFlush = false;
     for (Table table : tables.all()) {
       if (table.parts().length == 0) {
-continue;
-}
-Planned now = new Planned(table.changes(), table.loads(loads), segments.closedAt());
+        continue;
+      }
+      Planned now = new Planned(table.changes(), table.loads(loads), segments.closedAt());
       if (!now.equals(planned.put(table, now))) {
         start(table, false);
         awaitsFlush |= awaitsFlush(table, now.loads());

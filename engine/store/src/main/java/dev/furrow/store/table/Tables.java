@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Tables {
   private final IntFunction<LoadCache> loadCaches;
   private volatile @Nullable Table[] slots = {};
-private volatile List<Table> all = List.of();
+  private volatile List<Table> all = List.of();
 
   public Tables(IntFunction<LoadCache> loadCaches) {
     this.loadCaches = loadCaches;
@@ -36,14 +36,14 @@ private volatile List<Table> all = List.of();
     if (table == Table.EMPTY && Companion.of(id) instanceof Companion kind) {
       table = new Table(id, loadCaches.apply(id));
       getOrCreate(Companion.ownerOf(id)).add(kind, table);
-all = list();
+      all = list();
     } else if (table == Table.EMPTY) {
       int slot = Math.toIntExact(Buffer.zigzag(id));
       @Nullable Table[] grown = Arrays.copyOf(slots, Math.max(slots.length, slot + 1));
       table = new Table(id, loadCaches.apply(id));
       grown[slot] = table;
       slots = grown;
-all = list();
+      all = list();
     }
     return table;
   }
@@ -53,10 +53,10 @@ all = list();
   }
 
   public List<Table> all() {
-return all;
-}
+    return all;
+  }
 
-private List<Table> list() {
+  private List<Table> list() {
     return Arrays.stream(slots)
         .filter(Objects::nonNull)
         .flatMap(table -> Stream.concat(Stream.of(table), table.companions().stream()))

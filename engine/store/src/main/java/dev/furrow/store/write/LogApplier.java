@@ -130,8 +130,8 @@ public final class LogApplier {
       return false;
     }
     if (!moveLanes(write, acceptedAt)) {
-return false;
-}
+      return false;
+    }
     if (write.rows().size() > 0 && (load == null || !load.abandoned())) {
       append(table, write, acceptedAt);
     }
@@ -150,25 +150,25 @@ return false;
   }
 
   /** Applies all of a write's marks, its riders' too, or none. */
-private boolean moveLanes(ShardWrite write, long acceptedAt) {
-List<ShardWrite.Rider> all = new ArrayList<>(write.riders());
-if (!write.marks().isEmpty()) {
-all.add(new ShardWrite.Rider(write.tableId(), write.marks()));
-}
-for (ShardWrite.Rider stream : all) {
-if (!lanesOrNew(stream.tableId()).accepts(stream.marks())) {
-return false;
-}
-}
-all.forEach(stream -> lanesOrNew(stream.tableId()).apply(stream.marks(), acceptedAt, appender));
-return true;
-}
+  private boolean moveLanes(ShardWrite write, long acceptedAt) {
+    List<ShardWrite.Rider> all = new ArrayList<>(write.riders());
+    if (!write.marks().isEmpty()) {
+      all.add(new ShardWrite.Rider(write.tableId(), write.marks()));
+    }
+    for (ShardWrite.Rider stream : all) {
+      if (!lanesOrNew(stream.tableId()).accepts(stream.marks())) {
+        return false;
+      }
+    }
+    all.forEach(stream -> lanesOrNew(stream.tableId()).apply(stream.marks(), acceptedAt, appender));
+    return true;
+  }
 
-private Lanes lanesOrNew(int tableId) {
-return streams.computeIfAbsent(tableId, id -> new Lanes(StreamState.empty(id), tables));
-}
+  private Lanes lanesOrNew(int tableId) {
+    return streams.computeIfAbsent(tableId, id -> new Lanes(StreamState.empty(id), tables));
+  }
 
-private void append(Table table, ShardWrite write, long acceptedAt) {
+  private void append(Table table, ShardWrite write, long acceptedAt) {
     RowBatch rows = write.rows();
     boolean isStreamed = write.loadId() == LoadState.STREAMED;
     if (isStreamed && rows.hasProvenances()) {

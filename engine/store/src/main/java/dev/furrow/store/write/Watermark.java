@@ -1,6 +1,5 @@
 package dev.furrow.store.write;
 
-import java.util.concurrent.locks.StampedLock;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
@@ -10,8 +9,7 @@ import dev.furrow.store.Slice;
 import dev.furrow.store.manifest.StreamState.Step;
 import dev.furrow.store.read.LatestFinder;
 import dev.furrow.store.table.Table;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.concurrent.locks.StampedLock;
 
 /**
  * A watermark as a step function of acceptance time. The last few steps are in memory. Each step
@@ -28,79 +26,79 @@ final class Watermark {
 
   private final Table history;
   private final EntityKey key;
-  
-/**
- * A ring of each step's start and value. Numbers, since thousands of watermarks move at once, and the
- * collector would have to trace a new object from each.
- */
-private final long[] steps = new long[2 * (RECENT_STEPS + 1)];
 
-private final StampedLock lock = new StampedLock();
-private int newest;
-private int count = 1;
+  /**
+   * A ring of each step's start and value. Numbers, since thousands of watermarks move at once, and
+   * the collector would have to trace a new object from each.
+   */
+  private final long[] steps = new long[2 * (RECENT_STEPS + 1)];
 
-Watermark(Table history, EntityKey key, Step current) {
-this.history = history;
-this.key = key;
-steps[0] = current.since();
-steps[1] = current.value();
-}
+  private final StampedLock lock = new StampedLock();
+  private int newest;
+  private int count = 1;
 
-/** Only for the thread that sets it, like {@link #value}. */
-Step current() {
-return new Step(steps[newest], value());
-}
+  Watermark(Table history, EntityKey key, Step current) {
+    this.history = history;
+    this.key = key;
+    steps[0] = current.since();
+    steps[1] = current.value();
+  }
 
-long value() {
-return steps[newest + 1];
-}
+  /** Only for the thread that sets it, like {@link #value}. */
+  Step current() {
+    return new Step(steps[newest], value());
+  }
 
-void set(long value, long acceptedAt, Appender appender) {
-if (value == value()) {
-return;
-}
-boolean endsAStep = steps[newest] < acceptedAt;
-if (endsAStep && isKept(value(), acceptedAt)) {
-appender.append(history, key, steps[newest], acceptedAt, value(), acceptedAt);
-}
-long stamp = lock.writeLock();
-if (endsAStep) {
-newest = (newest + 2) % steps.length;
-count = Math.min(count, RECENT_STEPS) + 1;
-}
-steps[newest] = acceptedAt;
-steps[newest + 1] = value;
-lock.unlockWrite(stamp);
-}
+  long value() {
+    return steps[newest + 1];
+  }
 
-private static boolean isKept(long value, long until) {
-return value < until - ShardStore.LEAST_KEPT_LAG;
-}
+  void set(long value, long acceptedAt, Appender appender) {
+    if (value == value()) {
+      return;
+    }
+    boolean endsAStep = steps[newest] < acceptedAt;
+    if (endsAStep && isKept(value(), acceptedAt)) {
+      appender.append(history, key, steps[newest], acceptedAt, value(), acceptedAt);
+    }
+    long stamp = lock.writeLock();
+    if (endsAStep) {
+      newest = (newest + 2) % steps.length;
+      count = Math.min(count, RECENT_STEPS) + 1;
+    }
+    steps[newest] = acceptedAt;
+    steps[newest + 1] = value;
+    lock.unlockWrite(stamp);
+  }
 
-/** With {@code onlyKept}, a step that will be forgotten reads as it will then. */
-long at(long time, boolean onlyKept) {
-long stamp = lock.tryOptimisticRead();
-int step = newest;
-long since = steps[step];
-long value = steps[step + 1];
-if (lock.validate(stamp) && since <= time) {
-return value;
-}
-stamp = lock.readLock();
-try {
-long until = Times.NEVER;
-for (int age = 0; age < count; age++) {
-step = Math.floorMod(newest - 2 * age, steps.length);
-if (steps[step] <= time) {
-boolean isForgotten = onlyKept && age > 0 && !isKept(steps[step + 1], until);
-return isForgotten ? time - ShardStore.LEAST_KEPT_LAG : steps[step + 1];
-}
-until = steps[step];
-}
-} finally {
-lock.unlockRead(stamp);
-}
-Slice lagging = FINDER.get().find(history, key, time, EVERYTHING, () -> {});
+  private static boolean isKept(long value, long until) {
+    return value < until - ShardStore.LEAST_KEPT_LAG;
+  }
+
+  /** With {@code onlyKept}, a step that will be forgotten reads as it will then. */
+  long at(long time, boolean onlyKept) {
+    long stamp = lock.tryOptimisticRead();
+    int step = newest;
+    long since = steps[step];
+    long value = steps[step + 1];
+    if (lock.validate(stamp) && since <= time) {
+      return value;
+    }
+    stamp = lock.readLock();
+    try {
+      long until = Times.NEVER;
+      for (int age = 0; age < count; age++) {
+        step = Math.floorMod(newest - 2 * age, steps.length);
+        if (steps[step] <= time) {
+          boolean isForgotten = onlyKept && age > 0 && !isKept(steps[step + 1], until);
+          return isForgotten ? time - ShardStore.LEAST_KEPT_LAG : steps[step + 1];
+        }
+        until = steps[step];
+      }
+    } finally {
+      lock.unlockRead(stamp);
+    }
+    Slice lagging = FINDER.get().find(history, key, time, EVERYTHING, () -> {});
     if (lagging == null) {
       return ShardStore.NO_WATERMARK;
     }

@@ -68,19 +68,19 @@ final class Pace {
   }
 
   /** If the node serves, waits until it is time to write for the streams' beat, or until a time. */
-void awaitBeat(long deadline) {
-long now = machine.nanos();
-long until = Math.min(deadline, StreamBeat.beforeBeat(now, 2 * StreamBeat.DELIVERY_NANOS));
-try {
-if (serving && until > now) {
-machine.sleep(until - now);
-}
-} catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-}
-}
+  void awaitBeat(long deadline) {
+    long now = machine.nanos();
+    long until = Math.min(deadline, StreamBeat.beforeBeat(now, 2 * StreamBeat.DELIVERY_NANOS));
+    try {
+      if (serving && until > now) {
+        machine.sleep(until - now);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
 
-private void takeTurn(long cells, long deadline) throws InterruptedException {
+  private void takeTurn(long cells, long deadline) throws InterruptedException {
     review();
     long now = machine.nanos();
     long start = serving ? Math.min(nextAt, deadline) : now;

@@ -1,7 +1,5 @@
 package dev.furrow.server.loads;
 
-import java.util.function.Function;
-import java.util.ArrayList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
@@ -32,10 +30,12 @@ import dev.furrow.server.node.Workers;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Checks a chunk of a load's rows, and writes it to the shards, where it stays invisible. */
@@ -51,7 +51,7 @@ final class Stager {
 
   private static final long SMALL_CHUNK_CELLS = 1 << 17;
 
-private record Chunk(RowBodies.Rows rows, List<RowBatch> byShard) {}
+  private record Chunk(RowBodies.Rows rows, List<RowBatch> byShard) {}
 
   private final Timeline timeline;
   private final Shards shards;
@@ -110,30 +110,40 @@ private record Chunk(RowBodies.Rows rows, List<RowBatch> byShard) {}
   }
 
   /**
- * A large chunk goes to one shard after another, so that it does not reach all the copies at once.
- * On a node that serves, a small one shares the streams' sync and cut, which cost more than it does.
- */
-private Collection<CompletableFuture<Receipt>> send(List<RowBatch> byShard, Load load, Deadline deadline) {
-long halfOfWhatIsLeft = (deadline.time() - timeline.now()) / 2;
-long heldUntil = System.nanoTime() + 1_000 * Math.min(Times.of(MOST_HELD_BACK), halfOfWhatIsLeft);
-Function<RowBatch, ShardWrite> staged = rows -> ShardWrite.staged(load.tableId(), load.id(), rows);
-long cells = byShard.stream().mapToLong(Stager::cellsOf).sum();
-if (cells > SMALL_CHUNK_CELLS) {
-return ShardWrites.start(shards, byShard, deadline, rows -> {
-pace.admit(cellsOf(rows), heldUntil);
-return staged.apply(rows);
-}).values();
-}
-pace.admit(cells, heldUntil);
-pace.awaitBeat(heldUntil);
-List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
-shards.together(() -> receipts.addAll(ShardWrites.start(shards, byShard, deadline, staged).values()));
-return receipts;
-}
+   * A large chunk goes to one shard after another, so that it does not reach all the copies at
+   * once. On a node that serves, a small one shares the streams' sync and cut, which cost more than
+   * it does.
+   */
+  private Collection<CompletableFuture<Receipt>> send(
+      List<RowBatch> byShard, Load load, Deadline deadline) {
+    long halfOfWhatIsLeft = (deadline.time() - timeline.now()) / 2;
+    long heldUntil =
+        System.nanoTime() + 1_000 * Math.min(Times.of(MOST_HELD_BACK), halfOfWhatIsLeft);
+    Function<RowBatch, ShardWrite> staged =
+        rows -> ShardWrite.staged(load.tableId(), load.id(), rows);
+    long cells = byShard.stream().mapToLong(Stager::cellsOf).sum();
+    if (cells > SMALL_CHUNK_CELLS) {
+      return ShardWrites.start(
+              shards,
+              byShard,
+              deadline,
+              rows -> {
+                pace.admit(cellsOf(rows), heldUntil);
+                return staged.apply(rows);
+              })
+          .values();
+    }
+    pace.admit(cells, heldUntil);
+    pace.awaitBeat(heldUntil);
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    shards.together(
+        () -> receipts.addAll(ShardWrites.start(shards, byShard, deadline, staged).values()));
+    return receipts;
+  }
 
-private static long cellsOf(RowBatch rows) {
-return (long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS);
-}
+  private static long cellsOf(RowBatch rows) {
+    return (long) rows.size() * (rows.fieldCount() + RowBatch.KEY_COLUMNS);
+  }
 
   private Chunk read(Request request, Load begun, TableSchema schema) {
     LoadState load = begun.state();

@@ -104,11 +104,11 @@ final class Brokers implements AutoCloseable {
   }
 
   /** As of {@link #follow}. */
-@Nullable InetSocketAddress leaderOf(int partition) {
-return followed.get(partition);
-}
+  @Nullable InetSocketAddress leaderOf(int partition) {
+    return followed.get(partition);
+  }
 
-/** Whether a leader of this epoch has been replaced. */
+  /** Whether a leader of this epoch has been replaced. */
   boolean isDeposed(int partition, Position end) {
     return end.hasEpoch()
         && newest.get(partition) instanceof Partition known

@@ -103,9 +103,9 @@ final class Cursor implements AutoCloseable {
    * Steps back to where the feed is, if need be. The feeds that are further on skip the repeats.
    */
   void add(ShardFeed feed, long now) {
-if (feed.isWithinRound() || feeds.stream().anyMatch(ShardFeed::isWithinRound)) {
-throw new IllegalStateException("a feed whose round has not ended would take its rows twice");
-}
+    if (feed.isWithinRound() || feeds.stream().anyMatch(ShardFeed::isWithinRound)) {
+      throw new IllegalStateException("a feed whose round has not ended would take its rows twice");
+    }
     for (int partition : topic.own()) {
       place.stepBackTo(
           partition, new Position(feed.nextOffsets()[partition], feed.epoch(partition)));

@@ -29,13 +29,13 @@ final class FeedOpener {
 
   private final Timeline timeline;
   private final Shards shards;
-private final MarkPool pool;
+  private final MarkPool pool;
   private final ShardCall<Lanes, Stored> storedLanes;
 
   FeedOpener(Timeline timeline, Shards shards, ShardCalls calls) {
     this.timeline = timeline;
     this.shards = shards;
-pool = MarkPool.of(shards);
+    pool = MarkPool.of(shards);
     storedLanes =
         calls.json(
             "kafka-lanes",

@@ -1,17 +1,17 @@
 package dev.furrow.server.kafka;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Private fields of Kafka's clients, for what their interface does not offer. */
 final class Innards {
   /** Some are used for every batch, and finding one takes microseconds. */
-private static final Map<Name, Field> FIELDS = new ConcurrentHashMap<>();
+  private static final Map<Name, Field> FIELDS = new ConcurrentHashMap<>();
 
-private record Name(Class<?> type, String name) {}
+  private record Name(Class<?> type, String name) {}
 
-private Innards() {}
+  private Innards() {}
 
   /** Follows fields from one object to the next. */
   static Object get(Object owner, String... path) {
@@ -35,10 +35,10 @@ private Innards() {}
   }
 
   private static Field field(Class<?> type, String name) {
-return FIELDS.computeIfAbsent(new Name(type, name), _ -> find(type, name));
-}
+    return FIELDS.computeIfAbsent(new Name(type, name), _ -> find(type, name));
+  }
 
-private static Field find(Class<?> type, String name) {
+  private static Field find(Class<?> type, String name) {
     for (Class<?> at = type; at != null; at = at.getSuperclass()) {
       for (Field field : at.getDeclaredFields()) {
         if (field.getName().equals(name)) {

@@ -5,7 +5,6 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,19 +17,18 @@ import java.util.function.BiFunction;
  * Takes the writes of all a node's feeds. Those that have only marks wait for the {@link StreamBeat
  * beat}, and share one entry of each shard's log. The model is {@code riders}.
  *
- * <p>Such a write is <em>waiting</em>, then <em>pooled</em>, and <em>alone</em> if the pooled write is
- * turned down.
+ * <p>Such a write is <em>waiting</em>, then <em>pooled</em>, and <em>alone</em> if the pooled write
+ * is turned down.
  *
  * <ul>
  *   <li>A pooled write is stored whole or not at all, and only if every mark follows its lane. So
  *       each receipt is one that the write could have had by itself.
- *   <li>A table's next write to the shard sends the one that waits. It may overtake one that is sent
- *       again alone. The shard then turns it down, which only breaks its feed.
+ *   <li>A table's next write to the shard sends the one that waits. It may overtake one that is
+ *       sent again alone. The shard then turns it down, which only breaks its feed.
  * </ul>
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends in a part's receipt.
 final class MarkPool {
-  
 
   private record Part(ShardWrite write, CompletableFuture<Receipt> receipt) {}
 
@@ -43,7 +41,10 @@ final class MarkPool {
   /** See {@link Shards#together}. */
   private final Executor together;
 
-  MarkPool(BiFunction<Integer, ShardWrite, CompletableFuture<Receipt>> shards, Executor onTheBeat, Executor together) {
+  MarkPool(
+      BiFunction<Integer, ShardWrite, CompletableFuture<Receipt>> shards,
+      Executor onTheBeat,
+      Executor together) {
     this.shards = shards;
     this.onTheBeat = onTheBeat;
     this.together = together;
@@ -56,7 +57,8 @@ final class MarkPool {
   private static void runOnTheBeat(Runnable task) {
     long now = System.nanoTime();
     long wait = StreamBeat.beforeBeat(now, StreamBeat.DELIVERY_NANOS) - now;
-    CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, Thread::startVirtualThread).execute(task);
+    CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+        .execute(task);
   }
 
   CompletableFuture<Receipt> write(int shard, ShardWrite write) {
@@ -66,7 +68,8 @@ final class MarkPool {
   }
 
   private synchronized void sendWaiting(int shard, int tableId) {
-    if (waiting.get(shard) instanceof Map<Integer, Part> parts && parts.remove(tableId) instanceof Part earlier) {
+    if (waiting.get(shard) instanceof Map<Integer, Part> parts
+        && parts.remove(tableId) instanceof Part earlier) {
       send(shard, List.of(earlier));
     }
   }
@@ -83,16 +86,22 @@ final class MarkPool {
 
   private synchronized void sendAll() {
     waiting.values().removeIf(Map::isEmpty);
-    together.execute(() -> waiting.forEach((shard, parts) -> send(shard, List.copyOf(parts.values()))));
+    together.execute(
+        () -> waiting.forEach((shard, parts) -> send(shard, List.copyOf(parts.values()))));
     waiting.clear();
   }
 
   private void send(int shard, List<Part> parts) {
     ShardWrite first = parts.getFirst().write();
     List<ShardWrite.Rider> riders =
-        parts.stream().skip(1).map(part -> new ShardWrite.Rider(part.write().tableId(), part.write().marks())).toList();
+        parts.stream()
+            .skip(1)
+            .map(part -> new ShardWrite.Rider(part.write().tableId(), part.write().marks()))
+            .toList();
     shards
-        .apply(shard, ShardWrite.streamed(first.tableId(), RowBatch.EMPTY, first.marks()).carrying(riders))
+        .apply(
+            shard,
+            ShardWrite.streamed(first.tableId(), RowBatch.EMPTY, first.marks()).carrying(riders))
         .whenComplete(
             (receipt, failure) -> {
               for (Part part : parts) {

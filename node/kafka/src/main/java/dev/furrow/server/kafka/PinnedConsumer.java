@@ -1,11 +1,11 @@
 package dev.furrow.server.kafka;
 
-import org.apache.kafka.clients.consumer.CloseOptions;
 import dev.furrow.core.FurrowException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Uuid;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
  */
 final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
-private final Unpacker unpacker = new Unpacker();
+  private final Unpacker unpacker = new Unpacker();
   private volatile boolean isRecreated;
 
   PinnedConsumer(Map<String, Object> settings, Topic topic) {
@@ -58,12 +58,12 @@ private final Unpacker unpacker = new Unpacker();
   }
 
   @Override
-public void close(CloseOptions options) {
-unpacker.close();
-super.close(options);
-}
+  public void close(CloseOptions options) {
+    unpacker.close();
+    super.close(options);
+  }
 
-private void requireSameTopic() {
+  private void requireSameTopic() {
     if (isRecreated) {
       throw recreated();
     }

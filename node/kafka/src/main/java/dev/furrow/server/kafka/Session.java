@@ -1,27 +1,27 @@
 package dev.furrow.server.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
-import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.DefinitionLease;
 import dev.furrow.server.ingest.Present;
 import dev.furrow.timeline.Timeline;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one assignment, round after round, on one thread.
@@ -31,22 +31,24 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
  */
 final class Session implements AutoCloseable {
   /** Between rounds while shards are opening, catching up or holding the reader back. */
-private static final long SHORT_REST_NANOS = Duration.ofMillis(15).toNanos();
+  private static final long SHORT_REST_NANOS = Duration.ofMillis(15).toNanos();
 
-/** How long a round waits for records that have probably come since the last, or only possibly. */
-private static final long LIKELY_WAIT_NANOS = Duration.ofMillis(30).toNanos();
+  /**
+   * How long a round waits for records that have probably come since the last, or only possibly.
+   */
+  private static final long LIKELY_WAIT_NANOS = Duration.ofMillis(30).toNanos();
 
-private static final long UNLIKELY_WAIT_NANOS = Duration.ofMillis(6).toNanos();
+  private static final long UNLIKELY_WAIT_NANOS = Duration.ofMillis(6).toNanos();
 
-private static final long STALE_FETCH_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long STALE_FETCH_NANOS = Duration.ofMillis(4).toNanos();
 
-private static final long SLEEP_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SLEEP_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
-/** How often a sleeping reader looks for a change of the catalog. */
-private static final long NAP_NANOS = Duration.ofMillis(200).toNanos();
+  /** How often a sleeping reader looks for a change of the catalog. */
+  private static final long NAP_NANOS = Duration.ofMillis(200).toNanos();
 
-/** After a round with so many records, the next is likely to have some. */
-private static final int STEADY_RECORDS = 16;
+  /** After a round with so many records, the next is likely to have some. */
+  private static final int STEADY_RECORDS = 16;
 
   private static final Duration FETCH_WAIT = Duration.ofMillis(2);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -67,21 +69,20 @@ private static final int STEADY_RECORDS = 16;
 
   private long dueAt = System.nanoTime();
 
-/** How many records the current round has taken, and the one before. */
-private long taken;
+  /** How many records the current round has taken, and the one before. */
+  private long taken;
 
-private long takenBefore;
+  private long takenBefore;
 
-/** When it last took a record, or had trouble with a shard. */
-private long stirredAt = dueAt;
-
+  /** When it last took a record, or had trouble with a shard. */
+  private long stirredAt = dueAt;
 
   Session(Timeline timeline, Shards shards, Cursor.Context context, Clients clients) {
     this.timeline = timeline;
     this.shards = shards;
     this.context = context;
     this.clients = clients;
-    
+
     for (int shard = 0;
         shard < timeline.shardCount() && !context.topic().own().isEmpty();
         shard++) {
@@ -92,101 +93,112 @@ private long stirredAt = dueAt;
   /** Returns false, having stored nothing further, once the table's definition has changed. */
   boolean round() {
     regroup();
-for (Cursor cursor : cursors) {
-if (cursor.hasRoom()) {
-boolean isSilent = taken + takenBefore == 0 && isSteady();
-if (!isSilent && !takeUpToNow(cursor)) {
-return false;
-}
-cursor.endRound();
-}
-}
-shards.together(() -> cursors.forEach(cursor -> cursor.pump(this::open)));
-context.status().undeclared(context.decoder().undeclared());
-long now = System.nanoTime();
-stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
-if (taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0)) {
-dueAt = now;
-} else if (!isSteady() && !context.topic().own().isEmpty()) {
-dueAt = now + SHORT_REST_NANOS;
-} else if (isAsleep() && context.watch().isSettled()) {
-dueAt = context.watch().probeTimeAfter(now);
-} else {
-dueAt = rounds.next(dueAt, now);
-}
-return true;
-}
+    for (Cursor cursor : cursors) {
+      if (cursor.hasRoom()) {
+        boolean isSilent = taken + takenBefore == 0 && isSteady();
+        if (!isSilent && !takeUpToNow(cursor)) {
+          return false;
+        }
+        cursor.endRound();
+      }
+    }
+    shards.together(() -> cursors.forEach(cursor -> cursor.pump(this::open)));
+    context.status().undeclared(context.decoder().undeclared());
+    long now = System.nanoTime();
+    stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
+    if (taken > 0
+        && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0)) {
+      dueAt = now;
+    } else if (!isSteady() && !context.topic().own().isEmpty()) {
+      dueAt = now + SHORT_REST_NANOS;
+    } else if (isAsleep() && context.watch().isSettled()) {
+      dueAt = context.watch().probeTimeAfter(now);
+    } else {
+      dueAt = rounds.next(dueAt, now);
+    }
+    return true;
+  }
 
+  /** Whether the topic has been silent for so long that it has a round only for each watermark. */
+  boolean isAsleep() {
+    return taken == 0 && System.nanoTime() - stirredAt > SLEEP_AFTER_NANOS;
+  }
 
+  private boolean isSteady() {
+    return cursors.size() == 1
+        && cursors.getFirst().hasRoom()
+        && !cursors.getFirst().awaitsQuarantine();
+  }
 
-/** Whether the topic has been silent for so long that it has a round only for each watermark. */
-boolean isAsleep() {
-return taken == 0 && System.nanoTime() - stirredAt > SLEEP_AFTER_NANOS;
-}
+  /**
+   * Waits until a round is due, and returns as that does. A silent topic's reader rests in its
+   * poll, to wake only once.
+   */
+  @SuppressWarnings("ReferenceEquality") // An unchanged catalog stays the same object.
+  boolean rest() {
+    takenBefore = taken;
+    taken = 0;
+    if (takenBefore == 0 && isSteady()) {
+      Cursor cursor = cursors.getFirst();
+      Catalog catalog = timeline.catalog();
+      do {
+        if (!take(cursor, cursor.poll(timeUntil(Math.min(dueAt, System.nanoTime() + NAP_NANOS))))) {
+          return false;
+        }
+        if (taken > 0 || timeline.catalog() != catalog) {
+          dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime()));
+        }
+      } while (taken == 0 && dueAt - System.nanoTime() > 0);
+      if (taken > 0) {
+        cursor.endRound();
+      }
+    }
+    for (long left; (left = dueAt - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(left);
+    }
+    return true;
+  }
 
-private boolean isSteady() {
-return cursors.size() == 1 && cursors.getFirst().hasRoom() && !cursors.getFirst().awaitsQuarantine();
-}
+  /** Rounded up, since Kafka's client counts in whole milliseconds. */
+  private static Duration timeUntil(long nanos) {
+    return Duration.ofNanos(Math.max(0, nanos - System.nanoTime())).plusMillis(2);
+  }
 
-/** Waits until a round is due, and returns as that does. A silent topic's reader rests in its poll, to wake only once. */
-@SuppressWarnings("ReferenceEquality") // An unchanged catalog stays the same object.
-boolean rest() {
-takenBefore = taken;
-taken = 0;
-if (takenBefore == 0 && isSteady()) {
-Cursor cursor = cursors.getFirst();
-Catalog catalog = timeline.catalog();
-do {
-if (!take(cursor, cursor.poll(timeUntil(Math.min(dueAt, System.nanoTime() + NAP_NANOS))))) {
-return false;
-}
-if (taken > 0 || timeline.catalog() != catalog) {
-dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime()));
-}
-} while (taken == 0 && dueAt - System.nanoTime() > 0);
-if (taken > 0) {
-cursor.endRound();
-}
-}
-for (long left; (left = dueAt - System.nanoTime()) > 0; ) {
-LockSupport.parkNanos(left);
-}
-return true;
-}
+  /**
+   * Takes two fetches from each broker that has records: the one that the client made when the last
+   * round ended, and one for what has come since. If the second is missed, its records wait a whole
+   * round. One that took long to read is followed by another. A reader that is far behind stops
+   * when the round's time is up.
+   */
+  private boolean takeUpToNow(Cursor cursor) {
+    long start = System.nanoTime();
+    long fetchedAt = start;
+    long waitEnds =
+        start + (takenBefore < STEADY_RECORDS ? UNLIKELY_WAIT_NANOS : LIKELY_WAIT_NANOS);
+    Set<@Nullable InetSocketAddress> answering = new HashSet<>();
+    Map<@Nullable InetSocketAddress, Integer> fetches = new HashMap<>();
+    for (var records = cursor.poll(FETCH_WAIT);
+        take(cursor, records);
+        records = cursor.poll(timeUntil(waitEnds))) {
+      long now = System.nanoTime();
+      fetchedAt = answering.isEmpty() ? now : fetchedAt;
+      records.partitions().forEach(at -> answering.add(context.watch().leaderOf(at.partition())));
+      if (records.count() < Clients.POLL_RECORDS) {
+        answering.forEach(broker -> fetches.merge(broker, 1, Integer::sum));
+        answering.clear();
+      }
+      boolean isComplete =
+          answering.isEmpty() && !fetches.containsValue(1) && now - fetchedAt < STALE_FETCH_NANOS;
+      boolean isOverdue =
+          now - (answering.isEmpty() ? waitEnds : start + StreamBeat.PERIOD_NANOS) > 0;
+      if (records.isEmpty() || isComplete || isOverdue) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Rounded up, since Kafka's client counts in whole milliseconds. */
-private static Duration timeUntil(long nanos) {
-return Duration.ofNanos(Math.max(0, nanos - System.nanoTime())).plusMillis(2);
-}
-
-/**
- * Takes two fetches from each broker that has records: the one that the client made when the last round ended, and one for what has
- * come since. If the second is missed, its records wait a whole round. One that took long to read is followed by another. A reader that is far behind stops when the round's time is up.
- */
-private boolean takeUpToNow(Cursor cursor) {
-long start = System.nanoTime();
-long fetchedAt = start;
-long waitEnds = start + (takenBefore < STEADY_RECORDS ? UNLIKELY_WAIT_NANOS : LIKELY_WAIT_NANOS);
-Set<@Nullable InetSocketAddress> answering = new HashSet<>();
-Map<@Nullable InetSocketAddress, Integer> fetches = new HashMap<>();
-for (var records = cursor.poll(FETCH_WAIT); take(cursor, records); records = cursor.poll(timeUntil(waitEnds))) {
-long now = System.nanoTime();
-fetchedAt = answering.isEmpty() ? now : fetchedAt;
-records.partitions().forEach(at -> answering.add(context.watch().leaderOf(at.partition())));
-if (records.count() < Clients.POLL_RECORDS) {
-answering.forEach(broker -> fetches.merge(broker, 1, Integer::sum));
-answering.clear();
-}
-boolean isComplete = answering.isEmpty() && !fetches.containsValue(1) && now - fetchedAt < STALE_FETCH_NANOS;
-boolean isOverdue = now - (answering.isEmpty() ? waitEnds : start + StreamBeat.PERIOD_NANOS) > 0;
-if (records.isEmpty() || isComplete || isOverdue) {
-return true;
-}
-}
-return false;
-}
-
-/** Whether writes get to at least half of the shards in time. */
+  /** Whether writes get to at least half of the shards in time. */
   boolean reachesShards() {
     long nanos = System.nanoTime();
     long prompt =
@@ -209,7 +221,7 @@ return false;
       return false;
     }
     taken += records.count();
-context.destination().count(cursor.take(records, Present.undisputed(timeline)));
+    context.destination().count(cursor.take(records, Present.undisputed(timeline)));
     return true;
   }
 

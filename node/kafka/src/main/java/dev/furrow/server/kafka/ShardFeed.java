@@ -173,11 +173,11 @@ final class ShardFeed {
   }
 
   /** Whether it has rows that its offsets do not cover yet. */
-boolean isWithinRound() {
-return rows.size() > 0;
-}
+  boolean isWithinRound() {
+    return rows.size() > 0;
+  }
 
-boolean holdsLargeWrite() {
+  boolean holdsLargeWrite() {
     return rows.bytes() > LARGE_WRITE;
   }
 

@@ -1,10 +1,10 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
 import dev.furrow.net.LocalNode;
 import dev.furrow.registry.Command;
@@ -144,10 +144,13 @@ final class TopicReader {
             assignment, watch, decoder, sampler, new Holes(watch, sampler), destination, status);
     LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
     try (Session session = new Session(timeline, shards, context, clients)) {
-      while (session.rest() && !stopped && assignment.equals(Assignment.of(localNode, timeline, tableId))
-          && advance(assignment, watch, session) && session.round()) {
+      while (session.rest()
+          && !stopped
+          && assignment.equals(Assignment.of(localNode, timeline, tableId))
+          && advance(assignment, watch, session)
+          && session.round()) {
         reach.note(watch.reachesLeaders(), session.reachesShards());
-        
+
         if (destination instanceof Storing) {
           reportLoad(meter, session.isBehind());
           reportMisKeying(assignment.table());
@@ -164,14 +167,16 @@ final class TopicReader {
   }
 
   private boolean advance(Assignment assignment, TopicWatch watch, Session session) {
-for (int slot = 0; slot < assignment.rule().slots(); slot++) {
-String producer = Heartbeat.producer(assignment.rule(), slot);
-watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
-}
-return session.isAsleep() ? watch.advanceUntil(System.nanoTime() + StreamBeat.PERIOD_NANOS / 2) : watch.advance();
-}
+    for (int slot = 0; slot < assignment.rule().slots(); slot++) {
+      String producer = Heartbeat.producer(assignment.rule(), slot);
+      watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
+    }
+    return session.isAsleep()
+        ? watch.advanceUntil(System.nanoTime() + StreamBeat.PERIOD_NANOS / 2)
+        : watch.advance();
+  }
 
-private void reportLoad(LoadMeter meter, boolean behind) {
+  private void reportLoad(LoadMeter meter, boolean behind) {
     Partitions topic = timeline.catalog().findPartitions(tableId);
     if (topic == null || !topic.owners().containsValue(self)) {
       return;

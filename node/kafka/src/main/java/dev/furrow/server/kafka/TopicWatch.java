@@ -1,12 +1,9 @@
 package dev.furrow.server.kafka;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.timeline.Timeline;
@@ -19,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -38,10 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicWatch implements AutoCloseable {
   private static final long DESCRIBE_NANOS = Duration.ofSeconds(1).toNanos();
-  
-/** All topics probe on the same beats, so that their marks can share writes. */
-private static final int BEATS_PER_PROBE = 5;
 
+  /** All topics probe on the same beats, so that their marks can share writes. */
+  private static final int BEATS_PER_PROBE = 5;
 
   private static final long IDENTITY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -134,10 +133,10 @@ private static final int BEATS_PER_PROBE = 5;
   }
 
   @Nullable InetSocketAddress leaderOf(int partition) {
-return brokers.leaderOf(partition);
-}
+    return brokers.leaderOf(partition);
+  }
 
-Confirmations confirmations() {
+  Confirmations confirmations() {
     return confirmations;
   }
 
@@ -233,39 +232,41 @@ Confirmations confirmations() {
     return true;
   }
 
-  /** The same, but it waits until a {@code nanoTime} for what it has asked, and for what follows. */
-boolean advanceUntil(long deadline) {
-boolean goesOn = advance();
-while (goesOn && unanswered() instanceof Future<?> answer && isDoneBy(answer, deadline)) {
-goesOn = advance();
-}
-return goesOn;
-}
+  /**
+   * The same, but it waits until a {@code nanoTime} for what it has asked, and for what follows.
+   */
+  boolean advanceUntil(long deadline) {
+    boolean goesOn = advance();
+    while (goesOn && unanswered() instanceof Future<?> answer && isDoneBy(answer, deadline)) {
+      goesOn = advance();
+    }
+    return goesOn;
+  }
 
-/** Whether it has nothing to do before the next probes. */
-boolean isSettled() {
-return unanswered() == null && unproven.isEmpty();
-}
+  /** Whether it has nothing to do before the next probes. */
+  boolean isSettled() {
+    return unanswered() == null && unproven.isEmpty();
+  }
 
-private @Nullable Future<?> unanswered() {
-if (!probes.isEmpty()) {
-return probes.values().iterator().next().answer();
-}
-return descriptions.isEmpty() ? null : descriptions.getLast().topic();
-}
+  private @Nullable Future<?> unanswered() {
+    if (!probes.isEmpty()) {
+      return probes.values().iterator().next().answer();
+    }
+    return descriptions.isEmpty() ? null : descriptions.getLast().topic();
+  }
 
-private static boolean isDoneBy(Future<?> answer, long deadline) {
-try {
-var _ = answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-} catch (ExecutionException | TimeoutException _) {
-// Whoever takes the answer sees how it ended.
-} catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-}
-return answer.isDone();
-}
+  private static boolean isDoneBy(Future<?> answer, long deadline) {
+    try {
+      var _ = answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // Whoever takes the answer sees how it ended.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return answer.isDone();
+  }
 
-private void reportSilentLeader() {
+  private void reportSilentLeader() {
     if (brokers.silentLeader() instanceof InetSocketAddress leader) {
       status.problem(
           LEADER,
@@ -376,15 +377,15 @@ private void reportSilentLeader() {
   }
 
   /** The next moment for probes. Their marks are then in time for a beat. */
-long probeTimeAfter(long now) {
-if (probeAt - now > 0) {
-return probeAt;
-}
-long lead = StreamBeat.PERIOD_NANOS * 3 / 4;
-return StreamBeat.beatAfter(now + 2 * lead, BEATS_PER_PROBE) - lead;
-}
+  long probeTimeAfter(long now) {
+    if (probeAt - now > 0) {
+      return probeAt;
+    }
+    long lead = StreamBeat.PERIOD_NANOS * 3 / 4;
+    return StreamBeat.beatAfter(now + 2 * lead, BEATS_PER_PROBE) - lead;
+  }
 
-/** Each partition goes at its own pace, so one without a leader holds back no other. */
+  /** Each partition goes at its own pace, so one without a leader holds back no other. */
   private void probe(long now) {
     if (now - probeAt < 0) {
       return;

@@ -1,14 +1,13 @@
 package dev.furrow.server.kafka;
 
-import java.io.DataInputStream;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.CRC_OFFSET;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORDS_COUNT_OFFSET;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a compressed batch into plain ones of bounded size, whose records the consumer reads where
  * they lie. Each piece has the batch's own header, and so its offsets, times and transaction. A
- * record that is far over the limit is skipped, and comes out with a blank value that is just over it.
+ * record that is far over the limit is skipped, and comes out with a blank value that is just over
+ * it.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Its own buffers, which start at 0.
 final class Unpacker implements AutoCloseable {
@@ -88,7 +88,7 @@ final class Unpacker implements AutoCloseable {
       return piece(window.slice(0, window.position()), count);
     }
     int size = ByteUtils.readVarint(window);
-InputStream start = new ByteArrayInputStream(window.array(), 0, window.limit());
+    InputStream start = new ByteArrayInputStream(window.array(), 0, window.limit());
     window.limit(0);
     return piece(readLongRecord(new SequenceInputStream(start, in), size), 1);
   }
@@ -113,8 +113,8 @@ InputStream start = new ByteArrayInputStream(window.array(), 0, window.limit());
       return blank(DefaultRecord.readPartiallyFrom(in, 0, 0, 0, null, size));
     }
     byte[] record = new byte[ByteUtils.sizeOfVarint(size) + size];
-new DataInputStream(in).readFully(record);
-return ByteBuffer.wrap(record);
+    new DataInputStream(in).readFully(record);
+    return ByteBuffer.wrap(record);
   }
 
   /** Takes a record whose offset and time count from its batch's. */
@@ -135,7 +135,8 @@ return ByteBuffer.wrap(record);
     ByteBuffer piece = ByteBuffer.allocate(header.length + records.remaining());
     piece.put(header).put(records).flip();
     piece.putInt(Records.SIZE_OFFSET, piece.limit() - Records.LOG_OVERHEAD);
-    piece.putShort(ATTRIBUTES_OFFSET, (short) (piece.getShort(ATTRIBUTES_OFFSET) & ~COMPRESSION_BITS));
+    piece.putShort(
+        ATTRIBUTES_OFFSET, (short) (piece.getShort(ATTRIBUTES_OFFSET) & ~COMPRESSION_BITS));
     piece.putInt(RECORDS_COUNT_OFFSET, count);
     CRC32C checksum = new CRC32C();
     checksum.update(piece.array(), ATTRIBUTES_OFFSET, piece.limit() - ATTRIBUTES_OFFSET);

@@ -50,7 +50,8 @@ class MarkPoolTest {
   private void deliver(Sent sent) {
     List<Rider> all = new ArrayList<>(sent.write().riders());
     all.add(new Rider(sent.write().tableId(), sent.write().marks()));
-    boolean follows = all.stream().allMatch(one -> one.marks().getFirst().follows(offsets[one.tableId()]));
+    boolean follows =
+        all.stream().allMatch(one -> one.marks().getFirst().follows(offsets[one.tableId()]));
     for (Rider one : follows ? all : List.<Rider>of()) {
       assertThat(stored.add(one.marks().getFirst())).as("stored once").isTrue();
       offsets[one.tableId()] = one.marks().getFirst().toOffset();
@@ -109,6 +110,7 @@ class MarkPoolTest {
     assertThat(stored).hasSizeBetween(receipts.size() / 2, receipts.size() - 100);
     receipts.forEach(
         (mark, receipt) ->
-            assertThat(receipt.handle((told, _) -> told != null && told.applied())).isCompletedWithValue(stored.contains(mark)));
+            assertThat(receipt.handle((told, _) -> told != null && told.applied()))
+                .isCompletedWithValue(stored.contains(mark)));
   }
 }

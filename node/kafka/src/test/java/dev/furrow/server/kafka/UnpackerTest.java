@@ -42,15 +42,20 @@ class UnpackerTest {
   private SimpleRecord anyRecord() {
     byte[] value = new byte[random.nextInt(1 << random.nextInt(18))];
     random.nextBytes(value);
-    return new SimpleRecord(random.nextLong(1L << 41), random.nextBoolean() ? null : new byte[3], value.length == 1 ? null : value);
+    return new SimpleRecord(
+        random.nextLong(1L << 41),
+        random.nextBoolean() ? null : new byte[3],
+        value.length == 1 ? null : value);
   }
 
   @Test
   void givesTheRecordsThatKafkaWould() {
     for (String codec : List.of("gzip", "lz4", "snappy", "zstd")) {
       for (int count = 1; count < 200; count += 19) {
-        SimpleRecord[] written = Stream.generate(this::anyRecord).limit(count).toArray(SimpleRecord[]::new);
-        MemoryRecords records = MemoryRecords.withRecords(1L << 35, Compression.of(codec).build(), written);
+        SimpleRecord[] written =
+            Stream.generate(this::anyRecord).limit(count).toArray(SimpleRecord[]::new);
+        MemoryRecords records =
+            MemoryRecords.withRecords(1L << 35, Compression.of(codec).build(), written);
         assertThat(unpack(records)).containsExactlyElementsOf(records.records());
       }
     }
@@ -60,7 +65,8 @@ class UnpackerTest {
   void aHugeRecordComesOutBlankInItsPlace() {
     SimpleRecord huge = new SimpleRecord(77, new byte[3 * RecordDecoder.LARGEST_RECORD]);
     SimpleRecord after = anyRecord();
-    List<Record> found = unpack(MemoryRecords.withRecords(40L, Compression.lz4().build(), anyRecord(), huge, after));
+    List<Record> found =
+        unpack(MemoryRecords.withRecords(40L, Compression.lz4().build(), anyRecord(), huge, after));
     assertThat(found).extracting(Record::offset).containsExactly(40L, 41L, 42L);
     assertThat(found.get(1).timestamp()).isEqualTo(77);
     assertThat(found.get(1).valueSize()).isEqualTo(RecordDecoder.LARGEST_RECORD + 1);
@@ -69,7 +75,8 @@ class UnpackerTest {
 
   @Test
   void aDamagedBatchGetsNoNewChecksum() {
-    MemoryRecords records = MemoryRecords.withRecords(Compression.lz4().build(), anyRecord(), anyRecord());
+    MemoryRecords records =
+        MemoryRecords.withRecords(Compression.lz4().build(), anyRecord(), anyRecord());
     ByteBuffer bytes = records.buffer();
     bytes.putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, 1);
     assertThatThrownBy(() -> unpack(records)).isInstanceOf(KafkaException.class);

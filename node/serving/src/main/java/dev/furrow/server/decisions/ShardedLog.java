@@ -1,10 +1,9 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.core.StreamBeat;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Times;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
@@ -33,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardedLog<T extends Logged> {
   public static final Duration INTERVAL = StreamBeat.PERIOD;
 
-/** For sorting and encoding a beat's entries, and their way to the copies. */
-private static final long LEAD_NANOS = 2 * StreamBeat.DELIVERY_NANOS;
+  /** For sorting and encoding a beat's entries, and their way to the copies. */
+  private static final long LEAD_NANOS = 2 * StreamBeat.DELIVERY_NANOS;
 
   private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(3);
   private static final int BATCH_BYTES = 1 << 20;
@@ -149,13 +148,14 @@ private static final long LEAD_NANOS = 2 * StreamBeat.DELIVERY_NANOS;
   /** All nodes write at the same moments, so that their batches share a sync and a cut. */
   private void flushOnTheBeat() {
     long now = System.nanoTime();
-long pause = StreamBeat.beforeBeat(now + LEAD_NANOS, LEAD_NANOS) - now;
+    long pause = StreamBeat.beforeBeat(now + LEAD_NANOS, LEAD_NANOS) - now;
     writer.schedule(
         () -> {
           flushOnTheBeat();
           flush();
         },
-        pause, TimeUnit.NANOSECONDS);
+        pause,
+        TimeUnit.NANOSECONDS);
   }
 
   private void flush() {

@@ -150,7 +150,16 @@ class BrokenLinkTest {
     double read = rowsRead(reader);
     long rests = rests(reader);
     byte[] expired =
-        new ShardWrite(0, 0, RowBatch.EMPTY, List.of(), Times.BEGINNING, 1, null, RowBatch.EMPTY, List.of())
+        new ShardWrite(
+                0,
+                0,
+                RowBatch.EMPTY,
+                List.of(),
+                Times.BEGINNING,
+                1,
+                null,
+                RowBatch.EMPTY,
+                List.of())
             .encode();
     String header = new String(expired, 0, 2 + Long.BYTES, ISO_8859_1);
     for (Cable cable : cluster.peerCables()) {
