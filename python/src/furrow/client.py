@@ -14,7 +14,7 @@ import pandas as pd
 import pyarrow as pa
 from tqdm.auto import tqdm
 
-from furrow._encoding import Table, pieces, records, require_columns, to_arrow, without_nan
+from furrow._encoding import Table, dumps, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
 from furrow._http import Connection, path
 from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
@@ -244,6 +244,7 @@ class Client:
         subject: str | None = None,
         tolerate_lag: str | None = None,
         unknown_entity: Literal["score", "refuse"] | None = None,
+        reasons: Json | None = None,
         tags: Mapping[str, str] | None = None,
     ) -> int:
         """Registers the next version of a model, and returns its number.
@@ -252,6 +253,7 @@ class Client:
         which is unpickled here and so must be one you trust. The cluster scores every row
         of `sample`, and copies of some with nulls, and refuses the model unless its scores match the
         library's own. A null that the library does not score is refused in serving too.
+        `reasons` has a `baseline`, `codes` and `adverse`, as in a model file.
         """
         manifest = _by_name(features)
         exported = export(model, list(manifest))
@@ -264,11 +266,12 @@ class Client:
             "model": {"kind": "onnx", "file": "model.onnx", **exported.selection},
             "tolerate_lag": tolerate_lag,
             "unknown_entity": unknown_entity,
+            "reasons": reasons and {**reasons, "baseline": without_nan(dict(reasons.get("baseline", {})))},
             "tags": tags and dict(tags),
             "mlflow_run": exported.mlflow_run,
         }
         body = {
-            "text": json.dumps({key: value for key, value in spec.items() if value is not None}),
+            "text": dumps({key: value for key, value in spec.items() if value is not None}).decode(),
             "artifact": base64.b64encode(onnx).decode(),
         }
         nulls = records(to_arrow(with_nulls.reset_index(drop=True)))
@@ -368,6 +371,7 @@ class Client:
         alias: str | None = None,
         reference: str | None = None,
         include_features: bool = False,
+        reasons: int | None = None,
         durable: bool = False,
         batch: bool = False,
         as_of: Time | None = None,
@@ -375,6 +379,7 @@ class Client:
         """Asks a model about an entity. With `as_of`, replays that instant.
 
         `entities` has the key of each other entity type that the model reads, or None.
+        `reasons` asks for up to that many adverse reasons.
         A job passes `batch=True`, so that no gate takes its requests for live traffic.
         """
         body = {
@@ -385,6 +390,7 @@ class Client:
             "alias": alias,
             "reference": reference,
             "include_features": include_features,
+            "reasons": reasons,
             "durable": durable,
             "batch": batch,
             "as_of": as_of,

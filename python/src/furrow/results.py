@@ -29,6 +29,8 @@ class Score:
     features: Json | None = None
     unknown_entity: bool = False
     """No table had a row of the entity, so the key may be a mistake."""
+    reasons: list[Json] | None = None
+    """A `code` and a `weight` for each adverse reason, largest first, if they were asked for."""
 
 
 @dataclass(frozen=True)

@@ -112,6 +112,7 @@ components:
         version: {type: integer}
         digest: {type: string}
         score: {type: number}
+        reasons: {$ref: '#/components/schemas/Reasons'}
         lag_ms: {type: integer}
         live: {type: boolean, description: False for a replay or a row of a batch.}
         caller: {type: string}
@@ -140,6 +141,8 @@ components:
         bias: {type: number}
         reproduced: {type: boolean, description: 'Whether a replay gave the logged score, bit for bit.'}
         not_replayed: {type: string, description: 'Why the score could not be replayed: its model no longer loads.'}
+        reasons: {$ref: '#/components/schemas/Reasons'}
+        corrected_reasons: {$ref: '#/components/schemas/Reasons'}
         corrected_score: {type: number}
         gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
         unconfirmed_restore:

@@ -324,6 +324,13 @@ components:
                 artifact: {type: string, description: The ONNX file's SHA-256.}
                 output: {type: string}
                 index: {type: integer}
+            reasons:
+              type: object
+              required: [baseline, codes, adverse]
+              properties:
+                baseline: {type: object, additionalProperties: {type: [number, 'null']}, description: As the model gets them.}
+                codes: {type: object, additionalProperties: {type: array, items: {type: string}}}
+                adverse: {enum: [higher, lower]}
             tags: {type: object, additionalProperties: {type: string}}
             training_set: {type: string}
             mlflow_run: {type: string}

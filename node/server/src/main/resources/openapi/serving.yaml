@@ -25,6 +25,7 @@ paths:
                 float32: {type: array, items: {type: string}, description: Short for float_types of FP32.}
                 reference: {type: string, description: The caller's name for the decision.}
                 include_features: {type: boolean}
+                reasons: {type: integer, description: "How many adverse reasons to give at most, up to 100."}
                 as_of: {$ref: '#/components/schemas/Time', description: Replays that instant.}
                 batch: {type: boolean, description: "Part of a job, so a gate does not take it for live traffic."}
                 durable: {type: boolean, description: Waits for the decision log.}
@@ -45,6 +46,7 @@ paths:
                   degraded: {type: boolean, description: 'The answer accepted more than 5 s of lag, or a value may lack rows.'}
                   unknown_entity: {type: boolean, description: No table had a row of the entity.}
                   decision_id: {type: string}
+                  reasons: {$ref: '#/components/schemas/Reasons'}
                   features: {$ref: '#/components/schemas/Cells'}
             application/cbor:
               schema:
@@ -212,6 +214,15 @@ paths:
 components:
   schemas:
     Score: {type: [number, 'null'], description: Null for an external model.}
+    Reasons:
+      type: array
+      description: The adverse ones, largest first.
+      items:
+        type: object
+        required: [code, weight]
+        properties:
+          code: {type: string}
+          weight: {type: number, description: The score less the score with the code's features at their baseline.}
     ValueStatus: {enum: [present, missing, expired, not_available]}
     RowVersion:
       type: object

@@ -43,6 +43,15 @@ final class ExplainCommand extends Subcommand implements Runnable {
           section(
               "Features. CORRECTED is the same instant, as it is known today.", features(answer)));
       parts.add(verdict(answer));
+      if (!answer.path("reasons").isEmpty()) {
+        parts.add(section("All its adverse reasons", Layout.table(answer.path("reasons"))));
+      }
+      if (!answer.path("corrected_reasons").isEmpty()
+          && !answer.path("corrected_reasons").equals(answer.path("reasons"))) {
+        parts.add(
+            section(
+                "Those of the corrected values", Layout.table(answer.path("corrected_reasons"))));
+      }
       if (answer.has("unconfirmed_restore")) {
         parts.add(
             section(

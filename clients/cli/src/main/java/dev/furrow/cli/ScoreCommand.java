@@ -45,6 +45,9 @@ final class ScoreCommand extends Subcommand implements Runnable {
       description = "Replay that instant: its alias, model and values.")
   @Nullable Instant asOf;
 
+  @Option(names = "--reasons", paramLabel = "N", description = "Also give up to N adverse reasons.")
+  @Nullable Integer reasons;
+
   @Option(names = "--durable", description = "Answer only once the decision is logged on disk.")
   boolean durable;
 
@@ -67,6 +70,8 @@ final class ScoreCommand extends Subcommand implements Runnable {
             reference,
             "include_features",
             includeFeatures,
+            "reasons",
+            reasons,
             "durable",
             durable,
             "batch",

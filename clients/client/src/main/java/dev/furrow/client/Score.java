@@ -1,6 +1,8 @@
 package dev.furrow.client;
 
 import dev.furrow.core.Micros;
+import dev.furrow.core.ReasonCode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -12,6 +14,7 @@ import tools.jackson.databind.JsonNode;
  * @param degraded whether the answer accepted more lag than the default allows
  * @param unknownEntity whether no table had a row of the entity, so that the key may be a mistake
  * @param features an object of values by name, if they were asked for
+ * @param reasons the adverse ones, largest first, if they were asked for
  */
 public record Score(
     String model,
@@ -22,4 +25,5 @@ public record Score(
     boolean degraded,
     @Nullable String decisionId,
     @Nullable JsonNode features,
-    boolean unknownEntity) {}
+    boolean unknownEntity,
+    @Nullable List<ReasonCode> reasons) {}

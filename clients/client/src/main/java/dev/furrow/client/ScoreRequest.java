@@ -21,10 +21,11 @@ public record ScoreRequest(
     @Nullable String reference,
     @Nullable Boolean includeFeatures,
     @Micros @Nullable Long asOf,
-    @Nullable Boolean batch) {
+    @Nullable Boolean batch,
+    @Nullable Integer reasons) {
 
   public static ScoreRequest of(String model, EntityKey entity) {
-    return new ScoreRequest(model, entity, null, null, null, null, null, null, null);
+    return new ScoreRequest(model, entity, null, null, null, null, null, null, null, null);
   }
 
   /** Adds the key of another entity type than the model's subject. Null says that there is none. */
@@ -43,40 +44,57 @@ public record ScoreRequest(
         reference,
         includeFeatures,
         asOf,
-        batch);
+        batch,
+        reasons);
   }
 
   public ScoreRequest withAlias(String name) {
     return new ScoreRequest(
-        model, entity, entities, name, inputs, reference, includeFeatures, asOf, batch);
+        model, entity, entities, name, inputs, reference, includeFeatures, asOf, batch, reasons);
   }
 
   /** The values that derived features take from the request. */
   public ScoreRequest withInputs(Map<String, ?> values) {
     return new ScoreRequest(
-        model, entity, entities, alias, values, reference, includeFeatures, asOf, batch);
+        model, entity, entities, alias, values, reference, includeFeatures, asOf, batch, reasons);
   }
 
   /** The caller's own name for this decision, kept in the decision log. */
   public ScoreRequest withReference(String text) {
     return new ScoreRequest(
-        model, entity, entities, alias, inputs, text, includeFeatures, asOf, batch);
+        model, entity, entities, alias, inputs, text, includeFeatures, asOf, batch, reasons);
   }
 
   public ScoreRequest withFeatures() {
-    return new ScoreRequest(model, entity, entities, alias, inputs, reference, true, asOf, batch);
+    return new ScoreRequest(
+        model, entity, entities, alias, inputs, reference, true, asOf, batch, reasons);
+  }
+
+  /** Asks for up to this many adverse reasons. */
+  public ScoreRequest withReasons(int most) {
+    return new ScoreRequest(
+        model, entity, entities, alias, inputs, reference, includeFeatures, asOf, batch, most);
   }
 
   /** Part of a job, so that no gate takes it for live traffic. */
   public ScoreRequest inBatch() {
     return new ScoreRequest(
-        model, entity, entities, alias, inputs, reference, includeFeatures, asOf, true);
+        model, entity, entities, alias, inputs, reference, includeFeatures, asOf, true, reasons);
   }
 
   /** Replays an earlier instant: its alias, its model and its values. */
   public ScoreRequest replaying(long instant) {
     return new ScoreRequest(
-        model, entity, entities, alias, inputs, reference, includeFeatures, instant, batch);
+        model,
+        entity,
+        entities,
+        alias,
+        inputs,
+        reference,
+        includeFeatures,
+        instant,
+        batch,
+        reasons);
   }
 
   @JsonProperty

@@ -51,6 +51,7 @@ final class Scores {
         score.degraded(),
         score.decisionId(),
         features,
-        score.unknownEntity());
+        score.unknownEntity(),
+        score.reasons());
   }
 }

@@ -20,6 +20,7 @@ public final class Evaluator {
   private static final long KEPT_PLAN_BYTES = Runtime.getRuntime().maxMemory() / 512;
 
   private final StoreReader reader;
+  private final Runnable onLongWork;
   private final Runnable onHeavyWork;
   private final Effort effort;
   private final Values values = new Values();
@@ -46,6 +47,7 @@ public final class Evaluator {
     effort = new Effort(onLongWork);
     this.reader = reader;
     reader.onLongWork(onLongWork);
+    this.onLongWork = onLongWork;
     this.onHeavyWork = onHeavyWork;
     stored = new StoredValues(reader, values, modes);
     aggregates = new Aggregates(reader, values, modes, effort, onHeavyWork);
@@ -212,6 +214,11 @@ public final class Evaluator {
         values.markDegraded(group.indexes());
       }
     }
+  }
+
+  /** Says that work on the last values is taking long. It may throw, as a long read does. */
+  public void noteLongWork() {
+    onLongWork.run();
   }
 
   /** Whether the last training row has a value from this table as serving saw it. */

@@ -28,6 +28,7 @@ public record ModelSpec(
     Duration tolerateLag,
     @Nullable UnknownEntity unknownEntity,
     Predictor model,
+    @Nullable Reasons reasons,
     Map<String, String> tags,
     @Nullable String trainingSet,
     @Nullable String mlflowRun) {
@@ -78,7 +79,7 @@ public record ModelSpec(
   /** A hash of everything that decides the model's answers. */
   public String digest() {
     return Sha256.hex(
-        Json.bytes(new Content(features, subject, tolerateLag, unknownEntity, model)));
+        Json.bytes(new Content(features, subject, tolerateLag, unknownEntity, model, reasons)));
   }
 
   private record Content(
@@ -86,5 +87,6 @@ public record ModelSpec(
       @Nullable String subject,
       Duration tolerateLag,
       @Nullable UnknownEntity unknownEntity,
-      Predictor model) {}
+      Predictor model,
+      @Nullable Reasons reasons) {}
 }

@@ -62,10 +62,12 @@ public final class ModelParser {
                 "tolerate_lag",
                 "unknown_entity",
                 "model",
+                "reasons",
                 "tags",
                 "training_set",
                 "mlflow_run");
     List<ModelSpec.Input> manifest = manifest(model.required("features"));
+    Predictor predictor = predictor(model.required("model"), manifest, artifact, catalog);
     return new ModelSpec(
         model.required("name").name(),
         model.required("team").name(),
@@ -80,7 +82,8 @@ public final class ModelParser {
             .map(choice -> choice.oneOf(ModelSpec.UnknownEntity.class))
             .filter(choice -> choice != ModelSpec.UnknownEntity.SCORE)
             .orElse(null),
-        predictor(model.required("model"), manifest, artifact, catalog),
+        predictor,
+        model.orNull("reasons", reasons -> ReasonsParser.parse(reasons, manifest, predictor)),
         model.optional("tags").map(ModelParser::tags).orElse(Map.of()),
         model.orNull("training_set", ModelParser::text),
         model.orNull("mlflow_run", ModelParser::text));

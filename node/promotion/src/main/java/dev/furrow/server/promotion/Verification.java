@@ -4,6 +4,7 @@ import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.scorers.Scorer;
+import dev.furrow.server.models.ReasonFinder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,15 @@ final class Verification {
       double[] scored = scoredRow(spec, scorer, rows);
       requireRepeatable(scorer, spec.features().size());
       requireNullsVouchedFor(spec, scorer, scored, rows);
+      requireScoredBaselines(spec, scorer, scored);
+    }
+  }
+
+  /** Throws REFUSED if a baseline, such as a null, is one that the model can't score. */
+  private static void requireScoredBaselines(ModelSpec spec, Scorer scorer, double[] row) {
+    double score = scorer.scoreOrNaN(row);
+    if (Double.isFinite(score) && ReasonFinder.of(spec, scorer) instanceof ReasonFinder reasons) {
+      reasons.find(row, score, 0);
     }
   }
 

@@ -25,9 +25,11 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Searching the decision log, and explaining one decision. */
@@ -117,7 +119,7 @@ public final class DecisionRoutes implements RouteGroup {
     Set<String> withheld = discloseInputs(request.actor(), page.entries());
     List<Decision> shown =
         page.entries().stream().filter(decision -> !withheld.contains(decision.model())).toList();
-    return new Found(shown, page.next(), entityColumn, withheld);
+    return new Found(discloseReasons(request.actor(), shown), page.next(), entityColumn, withheld);
   }
 
   /**
@@ -142,6 +144,39 @@ public final class DecisionRoutes implements RouteGroup {
               }
             });
     return withheld;
+  }
+
+  /** Weights tell of values, so a decision's reasons are only for who may read its features. */
+  private List<Decision> discloseReasons(Actor actor, List<Decision> decisions) {
+    Catalog catalog = timeline.catalog();
+    Set<String> withheldDigests = new HashSet<>();
+    decisions.stream()
+        .filter(decision -> decision.reasons() != null)
+        .collect(Collectors.groupingBy(decision -> Objects.requireNonNull(decision.digest())))
+        .forEach(
+            (digest, alike) -> {
+              Restrictions restrictions = onFeatures(catalog, alike.getFirst());
+              if (restrictions != null && restrictions.admit(actor)) {
+                disclosures.recordAll(
+                    new Grant(actor, Way.DECISION, restrictions, timeline.time()),
+                    alike.stream().map(Decision::entity));
+              } else {
+                withheldDigests.add(digest);
+              }
+            });
+    return decisions.stream()
+        .map(one -> withheldDigests.contains(one.digest()) ? one.withoutReasons() : one)
+        .toList();
+  }
+
+  /** Null if a recovery has lost the decision's version. */
+  private static @Nullable Restrictions onFeatures(Catalog catalog, Decision decision) {
+    return Stream.ofNullable(catalog.findModel(decision.model()))
+        .flatMap(model -> model.versions().stream())
+        .filter(version -> version.digest().equals(decision.digest()))
+        .findAny()
+        .map(version -> Restrictions.on(catalog, version.spec().refs()))
+        .orElse(null);
   }
 
   private Response explain(Request request) {

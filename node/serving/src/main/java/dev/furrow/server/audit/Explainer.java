@@ -9,10 +9,12 @@ import dev.furrow.catalog.models.Predictor;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
+import dev.furrow.core.ReasonCode;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
 import dev.furrow.features.PlanPart;
@@ -23,6 +25,7 @@ import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.models.ReasonFinder;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -36,6 +39,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -85,9 +89,10 @@ public final class Explainer {
       Value now) {}
 
   /**
-   * @param reproduced whether the replay gave the logged score, bit for bit
+   * @param reproduced whether the replay gave the logged score and reasons, bit for bit
    * @param notReplayed why no score could be computed again
    * @param correctedScore what the same model makes of the corrected values
+   * @param reasons all the adverse ones, if the manifest has any, whatever the request asked for
    * @param gaps those within its features' reach at its instant, whenever they were found
    * @param unconfirmedRestore the one that made all values degraded at its instant
    */
@@ -99,29 +104,54 @@ public final class Explainer {
       boolean reproduced,
       @Nullable String notReplayed,
       @Nullable Double correctedScore,
+      @Nullable List<ReasonCode> reasons,
+      @Nullable List<ReasonCode> correctedReasons,
       List<Line> features,
       List<GapStanding> gaps,
       Restores.@Nullable Restore unconfirmedRestore,
       List<RowsBehind> rows) {}
 
   /** A copy of an evaluator's result, which its next call overwrites. */
-  private record Replay(List<Value> values, @Nullable Double score, List<Double> shares) {}
+  private record Replay(
+      List<Value> values,
+      @Nullable Double score,
+      List<Double> shares,
+      @Nullable List<ReasonCode> reasons) {
+    boolean reproduces(Decision decision) {
+      return Objects.equals(score, decision.score())
+          && (decision.reasons() == null
+              || (reasons != null && Collections.indexOfSubList(reasons, decision.reasons()) == 0));
+    }
+  }
 
   /**
    * What scores the replays. A decision outlives its model, and the features need none.
    *
    * @param absence why the model does not load
    */
-  private record Judge(@Nullable Scorer scorer, @Nullable String absence) {
+  private record Judge(
+      @Nullable Scorer scorer, @Nullable ReasonFinder reasons, @Nullable String absence) {
     static Judge of(LoadedModel model, @Nullable Throwable failure) {
       if (failure == null) {
-        return new Judge(model.scorer(), null);
+        return new Judge(model.scorer(), model.reasons(), null);
       }
       FurrowException cause = FurrowException.of(failure);
       if (cause.code().retryable()) {
         throw cause;
       }
-      return new Judge(null, cause.getMessage());
+      return new Judge(null, null, cause.getMessage());
+    }
+
+    /** Null if there are none to be had, which must not keep the rest from being explained. */
+    @Nullable List<ReasonCode> reasonsFor(double[] row, double score) {
+      try {
+        return reasons == null ? null : reasons.find(row, score, ReasonCode.MOST);
+      } catch (FurrowException failure) {
+        if (failure.code() != ErrorCode.REFUSED) {
+          throw failure;
+        }
+        return null;
+      }
     }
   }
 
@@ -268,7 +298,7 @@ public final class Explainer {
                         eventTime,
                         acceptedBy,
                         inputs.with(others.next().values())),
-                judge.scorer());
+                judge);
     Replay then = replay.apply(decision.asOf(), decision.asOf());
     Replay corrected = replay.apply(decision.asOf(), now);
     Replay today = replay.apply(now, now);
@@ -289,9 +319,11 @@ public final class Explainer {
         question.approvals(),
         now,
         spec.model() instanceof Predictor.Weighted weighted ? weighted.bias() : null,
-        judge.absence() == null && Objects.equals(then.score(), decision.score()),
+        judge.absence() == null && then.reproduces(decision),
         judge.absence(),
         corrected.score(),
+        then.reasons(),
+        corrected.reasons(),
         lines,
         gapsBehind(catalog, spec, decision.asOf(), now),
         catalog.restores().unconfirmedAt(decision.asOf()),
@@ -319,7 +351,8 @@ public final class Explainer {
         .toList();
   }
 
-  private static Replay copy(Values values, @Nullable Scorer scorer) {
+  private static Replay copy(Values values, Judge judge) {
+    Scorer scorer = judge.scorer();
     List<Value> copies =
         IntStream.range(0, values.size())
             .mapToObj(
@@ -332,10 +365,14 @@ public final class Explainer {
                         values.isDegraded(i)))
             .toList();
     if (scorer == null || values.firstNotAvailable() >= 0) {
-      return new Replay(copies, null, List.of());
+      return new Replay(copies, null, List.of(), null);
     }
     double score = scorer.scoreOrNaN(values.numbers());
-    return new Replay(copies, Double.isFinite(score) ? score : null, scorer.shares(values));
+    return new Replay(
+        copies,
+        Double.isFinite(score) ? score : null,
+        scorer.shares(values),
+        judge.reasonsFor(values.numbers(), score));
   }
 
   /** A decision can be logged after a recovery that lost the rows and versions of its instant. */

@@ -8,6 +8,7 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
+import dev.furrow.core.ReasonCode;
 import dev.furrow.core.rows.FloatType;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.TableSchema;
@@ -26,6 +27,7 @@ import tools.jackson.databind.JsonNode;
  * @param entities the keys that the request gave of other types than its subject
  * @param asOf for a refusal, when it was refused
  * @param version null, like the digest, for a refusal
+ * @param reasons as they were given; null unless the request asked for some
  * @param caller the name of the token that asked
  * @param floatTypes of the inputs that the caller held as short floats, which a version may refuse
  * @param refusal the error's code and message
@@ -43,6 +45,7 @@ public record Decision(
     @Nullable Integer version,
     @Nullable String digest,
     @Nullable Double score,
+    @Nullable List<ReasonCode> reasons,
     long lagMs,
     String caller,
     @Nullable String reference,
@@ -83,9 +86,34 @@ public record Decision(
               new Field("batch_or_replay", FieldType.BOOLEAN),
               new Field("unknown_entity", FieldType.BOOLEAN),
               new Field("float_types", FieldType.STRING),
-              new Field("entities", FieldType.STRING)));
+              new Field("entities", FieldType.STRING),
+              new Field("reasons", FieldType.STRING)));
 
   private static final TypeReference<Map<String, FloatType>> FLOAT_TYPES = new TypeReference<>() {};
+  private static final TypeReference<List<ReasonCode>> REASONS = new TypeReference<>() {};
+
+  public Decision withoutReasons() {
+    return new Decision(
+        id,
+        entity,
+        entities,
+        asOf,
+        outcome,
+        model,
+        alias,
+        version,
+        digest,
+        score,
+        null,
+        lagMs,
+        caller,
+        reference,
+        inputs,
+        floatTypes,
+        refusal,
+        live,
+        unknownEntity);
+  }
 
   /** Whether the request itself was at fault. */
   public boolean wasMalformed() {
@@ -98,6 +126,9 @@ public record Decision(
         + (inputs == null ? 0 : inputs.toString().length())
         + (floatTypes == null ? 0 : floatTypes.toString().length())
         + (entities == null ? 0 : entities.toString().length())
+        + (reasons == null
+            ? 0
+            : reasons.stream().mapToInt(reason -> 48 + reason.code().length()).sum())
         + (refusal == null ? 0 : refusal.length());
   }
 
@@ -120,6 +151,9 @@ public record Decision(
     }
     row.setString(13, floatTypes == null ? null : Json.MAPPER.writeValueAsString(floatTypes));
     row.setString(14, entities == null ? null : Json.MAPPER.writeValueAsString(entities));
+    if (reasons != null) {
+      row.setString(15, Json.MAPPER.writeValueAsString(reasons));
+    }
     row.set(6, lagMs).setString(7, caller).setString(8, reference);
     return row.setString(9, inputs == null ? null : inputs.toString()).setString(10, refusal);
   }
@@ -137,6 +171,7 @@ public record Decision(
         row.value(3) instanceof Long version ? version.intValue() : null,
         (String) row.value(4),
         row.value(5) instanceof Long bits ? Double.longBitsToDouble(bits) : null,
+        row.value(15) instanceof String json ? Json.MAPPER.readValue(json, REASONS) : null,
         (Long) Objects.requireNonNull(row.value(6)),
         text(row, 7),
         (String) row.value(8),

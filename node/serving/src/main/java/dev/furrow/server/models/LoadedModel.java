@@ -2,7 +2,9 @@ package dev.furrow.server.models;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.FeatureNames;
+import dev.furrow.core.FurrowException;
 import dev.furrow.features.Plan;
 import dev.furrow.scorers.Scorer;
 import dev.furrow.scorers.loading.Scorers;
@@ -19,12 +21,14 @@ import tools.jackson.core.io.SerializedString;
  * A model version, ready to answer.
  *
  * @param scorer null for an external model
+ * @param reasons null if the manifest has none
  * @param threads those that wait for a model in a process of its own; else null
  * @param labels the same names, encoded once
  */
 public record LoadedModel(
     Plan plan,
     @Nullable Scorer scorer,
+    @Nullable ReasonFinder reasons,
     @Nullable FairPool threads,
     Feeds feeds,
     ManifestRestrictions restrictions,
@@ -41,11 +45,22 @@ public record LoadedModel(
     return new LoadedModel(
         plan,
         scorer,
+        ReasonFinder.of(spec, scorer),
         scorer != null && scorer.waits() ? Workers.apart("model-" + spec.name(), 2) : null,
         Feeds.of(catalog, plan),
         new ManifestRestrictions(spec.refs()),
         FeatureNames.of(names),
         names.stream().<SerializableString>map(SerializedString::new).toList());
+  }
+
+  /** Throws REFUSED if the manifest has no reasons. */
+  public ReasonFinder requireReasons(ModelVersion version) {
+    if (reasons == null) {
+      throw FurrowException.refused(
+          "version %d of %s has no `reasons` in its manifest"
+              .formatted(version.version(), version.spec().name()));
+    }
+    return reasons;
   }
 
   @Override

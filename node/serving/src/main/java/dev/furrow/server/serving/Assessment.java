@@ -10,6 +10,7 @@ import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
@@ -23,6 +24,8 @@ import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +97,10 @@ public record Assessment(
 
   /** Null unless the answer has restricted values. Throws if they are not for its caller. */
   private @Nullable Grant grant() {
-    if (!question.request().includeFeatures() && model.scorer() != null) {
+    // A reason's weight can be turned back into a value.
+    if (!question.request().includeFeatures()
+        && question.request().reasons() == 0
+        && model.scorer() != null) {
       return null;
     }
     Restrictions restrictions = model.restrictions().in(catalog);
@@ -119,6 +125,7 @@ public record Assessment(
     requireAvailable(values);
     boolean known = knows(evaluator);
     Double score = model.scorer() == null ? null : finite(model.scorer().score(values));
+    List<ReasonCode> reasons = request.reasons() == 0 ? null : reasons(evaluator, values, score);
     // Again, so that a pause during the evaluation counts as lag.
     long lag = Math.max(requireWithinLag(), feeds.late());
     boolean degraded = lag > CatalogFreshness.STRICT_LAG || values.isDegraded();
@@ -127,9 +134,19 @@ public record Assessment(
             ? Decision.Outcome.REPLAYED
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
     Decision decision =
-        question.answered(asOf, outcome, version, score, lag / Times.MILLISECOND, !known);
+        question.answered(asOf, outcome, version, score, reasons, lag / Times.MILLISECOND, !known);
     return new Answer(
         decision, ScoreWriter.write(question, decision, degraded, model, values), grant);
+  }
+
+  private List<ReasonCode> reasons(Evaluator evaluator, Values values, @Nullable Double score) {
+    return model
+        .requireReasons(version)
+        .find(
+            values.numbers(),
+            Objects.requireNonNull(score),
+            question.request().reasons(),
+            evaluator::noteLongWork);
   }
 
   /** Throws if the version would refuse this key even with no lag and no gap. */

@@ -8,10 +8,12 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +85,10 @@ public record Question(
       Decision.Outcome outcome,
       ModelVersion version,
       @Nullable Double score,
+      @Nullable List<ReasonCode> reasons,
       long lagMs,
       boolean unknownEntity) {
-    return decision(asOf, outcome, version, score, lagMs, unknownEntity, null);
+    return decision(asOf, outcome, version, score, reasons, lagMs, unknownEntity, null);
   }
 
   Decision refused(long time, FurrowException refusal) {
@@ -93,6 +96,7 @@ public record Question(
     return decision(
         time,
         Decision.Outcome.REFUSED,
+        null,
         null,
         null,
         0,
@@ -105,6 +109,7 @@ public record Question(
       Decision.Outcome outcome,
       @Nullable ModelVersion version,
       @Nullable Double score,
+      @Nullable List<ReasonCode> reasons,
       long lagMs,
       boolean unknownEntity,
       @Nullable String refusal) {
@@ -119,6 +124,7 @@ public record Question(
         version == null ? null : version.version(),
         version == null ? null : version.digest(),
         score,
+        reasons,
         lagMs,
         caller,
         request.reference(),

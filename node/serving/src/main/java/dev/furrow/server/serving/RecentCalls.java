@@ -19,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A recent request for each way in which an alias is called on this node's shards: by each token,
- * with each set of inputs, entity types and float types. Unlike the newest part of the decision
- * log, it has the rare callers too.
+ * with each set of inputs, entity types and float types, with or without reasons. Unlike the newest
+ * part of the decision log, it has the rare callers too.
  */
 public final class RecentCalls {
   /** A caller that has been silent for longer is taken to be gone. */
@@ -47,6 +47,7 @@ public final class RecentCalls {
       if (request.entities() != null) {
         names += 31 * request.entities().keys().keySet().hashCode();
       }
+      names += request.reasons() > 0 ? 1 : 0;
       return new Way(question.model(), request.alias(), question.caller(), names, answered);
     }
   }

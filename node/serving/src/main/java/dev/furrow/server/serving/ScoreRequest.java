@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
@@ -7,6 +8,7 @@ import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
+import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.FloatType;
 import dev.furrow.server.http.Bodies;
@@ -29,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param batch whether it is part of a job, and so no live traffic
  * @param float32 the inputs that the caller held as 32-bit floats, which move to {@code floatTypes}
  * @param floatTypes the types of the inputs that the caller held as short floats
+ * @param reasons how many to give at most
  */
 public record ScoreRequest(
     EntityKey entity,
@@ -41,7 +44,9 @@ public record ScoreRequest(
     boolean durable,
     boolean batch,
     @Nullable List<String> float32,
-    @Nullable Map<String, FloatType> floatTypes) {
+    @Nullable Map<String, FloatType> floatTypes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int reasons) {
+
   private static final int MAX_TEXT_LENGTH = 256;
 
   /**
@@ -56,6 +61,7 @@ public record ScoreRequest(
 
   public ScoreRequest {
     Bodies.required(entity, "entity");
+    ReasonCode.requireCount(reasons);
     alias = alias == null ? Alias.CHAMPION : alias;
     inputs = checked(inputs);
     floatTypes = FloatType.ofInputs(inputs, float32, floatTypes);
@@ -76,7 +82,19 @@ public record ScoreRequest(
       boolean includeFeatures,
       long asOf,
       boolean durable) {
-    this(entity, null, alias, inputs, reference, includeFeatures, asOf, durable, false, null, null);
+    this(
+        entity,
+        null,
+        alias,
+        inputs,
+        reference,
+        includeFeatures,
+        asOf,
+        durable,
+        false,
+        null,
+        null,
+        0);
   }
 
   /** The same as one of a call's rows, which are a batch if there are several. */
@@ -105,7 +123,8 @@ public record ScoreRequest(
         durable,
         batch,
         null,
-        floatTypes);
+        floatTypes,
+        reasons);
   }
 
   /** Reads a body. One that is not plainly right goes to Jackson, which can say what is wrong. */

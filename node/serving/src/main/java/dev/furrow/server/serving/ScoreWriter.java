@@ -2,6 +2,7 @@ package dev.furrow.server.serving;
 
 import dev.furrow.core.FeatureNames;
 import dev.furrow.core.Json;
+import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.features.Values;
 import dev.furrow.server.decisions.Decision;
@@ -96,6 +97,18 @@ final class ScoreWriter {
       out.writeBooleanProperty("unknown_entity", true);
     }
     out.writeName(DECISION_ID).writeString(decision.id().toString());
+    if (decision.reasons() instanceof List<ReasonCode> reasons) {
+      writeReasons(reasons, out);
+    }
+  }
+
+  private static void writeReasons(List<ReasonCode> reasons, JsonGenerator out) {
+    out.writeArrayPropertyStart("reasons");
+    for (ReasonCode reason : reasons) {
+      out.writeStartObject().writeStringProperty("code", reason.code());
+      out.writeNumberProperty("weight", reason.weight()).writeEndObject();
+    }
+    out.writeEndArray();
   }
 
   private static void writeValues(Values values, JsonGenerator out) {

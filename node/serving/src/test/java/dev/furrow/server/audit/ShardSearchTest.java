@@ -140,6 +140,7 @@ class ShardSearchTest {
                     1,
                     "",
                     0.5,
+                    null,
                     0,
                     "caller",
                     null,

@@ -80,11 +80,11 @@ class OracleTest {
             .put(SUM.ref(), sum)
             .put(STORED.ref(), stored);
     double score = Model.BIAS + counted.size() + 2 * sum.doubleValue() + 4 * stored;
-    return new Score("m", 1, score, AS_OF, LAG_MILLIS, false, "id", features, false);
+    return new Score("m", 1, score, AS_OF, LAG_MILLIS, false, "id", features, false, null);
   }
 
   private static Score withScore(Score answer, double score) {
-    return new Score("m", 1, score, AS_OF, LAG_MILLIS, false, "id", answer.features(), false);
+    return new Score("m", 1, score, AS_OF, LAG_MILLIS, false, "id", answer.features(), false, null);
   }
 
   private Optional<String> judge(Score first, Score replay) {
