@@ -145,3 +145,19 @@ def test_rows_that_a_load_hides_are_reported(client: furrow.Client) -> None:
 
     with pytest.warns(UserWarning, match="no read will see 1 of the rows.*patch"):
         client.ingest("limits@v1", row(2, start))
+
+
+def test_a_column_with_a_path_may_be_flat_or_nested(client: furrow.Client) -> None:
+    view = {"name": "shops", "version": 1, "team": "risk", "time": "at"}
+    places = {
+        "entity": {"name": "shop_id", "path": "shop.id"},
+        "features": {"mcc": {"type": "long", "path": "shop.kind.mcc"}},
+    }
+    stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
+    client.apply({"views": [view | places | stream]})
+
+    client.ingest("shops@v1", pd.DataFrame({"shop_id": [1, 2], "mcc": [5411, None], "at": YESTERDAY}))
+    client.ingest("shops@v1", pd.DataFrame({"shop": [{"id": 3, "kind": {"mcc": 7}}], "at": YESTERDAY}))
+
+    values = [client.read(shop, ["shops@v1:mcc"])["shops@v1:mcc"].value for shop in (1, 2, 3)]
+    assert values == [5411, None, 7]

@@ -115,6 +115,27 @@ def _kind_of_time(value: object) -> str:
     return "dates" if isinstance(value, date) else "other values"
 
 
+def nested(table: pa.Table, paths: dict[str, str]) -> pa.Table:
+    """Moves each column that has a path there, unless the table is nested already."""
+    starts = {path.partition(".")[0] for path in paths.values()} & set(table.column_names)
+    if not paths or any(start not in paths or pa.types.is_struct(table[start].type) for start in starts):
+        return table
+    record: dict[str, Any] = {}
+    for name in table.column_names:
+        *outer, last = paths[name].split(".") if name in paths else [name]
+        place = record
+        for step in outer:
+            place = place.setdefault(step, {})
+        place[last] = _by_shortest_digits(table[name]).combine_chunks()
+    return pa.table({name: _as_struct(member) for name, member in record.items()})
+
+
+def _as_struct(member: Any) -> pa.Array:
+    if not isinstance(member, dict):
+        return member
+    return pa.StructArray.from_arrays([_as_struct(inner) for inner in member.values()], list(member))
+
+
 def records(table: pa.Table) -> list[Json]:
     columns = [_by_shortest_digits(column) for column in table.columns]
     return [without_nan(row) for row in pa.table(columns, table.column_names).to_pylist()]

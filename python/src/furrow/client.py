@@ -14,7 +14,7 @@ import pandas as pd
 import pyarrow as pa
 from tqdm.auto import tqdm
 
-from furrow._encoding import Table, dumps, pieces, records, require_columns, to_arrow, without_nan
+from furrow._encoding import Table, dumps, nested, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
 from furrow._http import Connection, path
 from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
@@ -444,13 +444,13 @@ class Client:
 
     def _rows_for(self, target: str, rows: Table) -> pa.Table:
         table = to_arrow(rows)
+        schema = self.get(path("tables", target))["schema"]
         if has_suspects(table):
-            schema = self.get(path("tables", target))["schema"]
             entity = schema.get("key_parts", [schema["entity_column"]])
             keys = dict.fromkeys([*entity, schema.get("id_column")], "string")
             times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
             require_intact(table, times | _types(schema["fields"]) | keys)
-        return table
+        return nested(table, schema.get("paths", {}))
 
     def _send_rows(self, route: str, table: pa.Table, label: str) -> list[Json]:
         receipts = []

@@ -167,6 +167,7 @@ components:
         name: {$ref: '#/components/schemas/Target'}
         entity_column: {type: string}
         key_parts: {type: array, items: {type: string}, description: The columns of a composite key.}
+        paths: {type: object, additionalProperties: {type: string}, description: 'By column, where a record has it.'}
         id_column: {type: string}
         time_column: {type: string}
         fields: {type: array, items: {$ref: '#/components/schemas/Field'}}
@@ -184,7 +185,7 @@ components:
             brokers: {type: string}
             topic: {type: string}
             properties: {type: object, additionalProperties: {type: string}}
-            format: {enum: [json, avro]}
+            format: {enum: [json, avro, protobuf]}
             schema_registry: {type: string}
             start_from: {type: string}
             keyed_by_entity: {type: boolean}

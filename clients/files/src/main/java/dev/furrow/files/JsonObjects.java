@@ -9,6 +9,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonParserDelegate;
@@ -56,7 +57,9 @@ final class JsonObjects implements AutoCloseable {
 
     /** A fraction that no number field takes, as in a label file, is a double. */
     private Nulls.Target targetOf(JsonToken token) {
-      Nulls.Target target = targets.apply(currentName());
+      TokenStreamContext outer = streamReadContext().getParent();
+      boolean isNested = outer != null && outer.inObject();
+      Nulls.Target target = isNested ? Nulls.Target.TEXT : targets.apply(currentName());
       return target == Nulls.Target.TEXT && token == JsonToken.VALUE_NUMBER_FLOAT
           ? Nulls.Target.DOUBLE
           : target;

@@ -39,6 +39,7 @@ final class RowConverter {
   RowConverter(TableSchema table, boolean isImport, StructType frame) {
     reader = isImport ? RowReader.forImport(table) : new RowReader(table);
     List<String> names = List.of(frame.fieldNames());
+    table.requireFlat(names);
     ignored = new ArrayList<>(names);
     for (Cell cell : reader.cells()) {
       int index = indexOf(cell.name(), names);

@@ -28,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,7 @@ final class TableChanges {
       requireNamedFields(table);
       if (decision.since(Level.V0_4)) {
         requireZoneOfFormat(before, table);
+        requireOwnPlaces(table.schema());
         FieldRules.noteNewFields(decision, before, table);
       }
       if (before != null) {
@@ -137,6 +140,28 @@ final class TableChanges {
       plan.invalid(
           table.name(),
           "time_format needs the zone that such times are in; add `time_zone: UTC`, or one such as Europe/Prague");
+    }
+  }
+
+  private void requireOwnPlaces(TableSchema schema) {
+    if (schema.paths() == null) {
+      return;
+    }
+    Map<List<String>, List<String>> byPlace =
+        schema.columns().collect(Collectors.groupingBy(schema::stepsTo));
+    for (String column : schema.columns().toList()) {
+      List<String> steps = schema.stepsTo(column);
+      IntStream.rangeClosed(1, steps.size())
+          .mapToObj(length -> byPlace.getOrDefault(steps.subList(0, length), List.of()))
+          .flatMap(List::stream)
+          .filter(other -> !other.equals(column))
+          .findFirst()
+          .ifPresent(
+              other ->
+                  plan.invalid(
+                      schema.name(),
+                      "%s is read from the place of %s; give each a `path` of its own"
+                          .formatted(column, other)));
     }
   }
 
@@ -327,7 +352,18 @@ final class TableChanges {
             fields,
             rules,
             Objects.requireNonNull(setting("max_future", before.maxFuture(), maxFuture, edits)))
-        .withOptional(setting("optional", before.optional(), declared.optional(), edits));
+        .withOptional(setting("optional", before.optional(), declared.optional(), edits))
+        .withPaths(editPaths(before, declared, edits));
+  }
+
+  private static Map<String, String> editPaths(
+      TableSchema before, TableSchema declared, List<String> edits) {
+    Map<String, String> paths = new HashMap<>(Objects.requireNonNullElse(before.paths(), Map.of()));
+    Objects.requireNonNullElse(declared.paths(), Map.<String, String>of())
+        .forEach(
+            (column, path) ->
+                setting("the path of " + column, paths.put(column, path), path, edits));
+    return paths;
   }
 
   private @Nullable StreamSettings editStream(
@@ -406,6 +442,7 @@ final class TableChanges {
         rules,
         maxFuture,
         schema.optional(),
-        schema.keyParts());
+        schema.keyParts(),
+        schema.paths());
   }
 }

@@ -40,7 +40,8 @@ public record KafkaSettings(
   /** How records are encoded. */
   public enum Format {
     JSON,
-    AVRO
+    AVRO,
+    PROTOBUF
   }
 
   public KafkaSettings {

@@ -103,7 +103,11 @@ public final class DefinitionParser {
         .entriesOf("fields")
         .forEach((field, type) -> locations.putIfAbsent(name + "." + field, type.location()));
     TableSchema schema =
-        schema(source, name, TableParser.column(source.required("id")), source.entriesOf("fields"));
+        schema(
+            source,
+            name,
+            TableParser.placedColumn(source.required("id")),
+            source.entriesOf("fields"));
     return new SourceDefinition(
         source.required("team").name(),
         schema,

@@ -13,6 +13,7 @@ import dev.furrow.core.rows.TimeRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class TableParser {
   private static final Set<String> RESERVED_COLUMNS = Set.of("_deleted", "available_at");
   private static final int MAX_COLUMN_NAME = 128;
 
+  private static final Pattern PATH = Pattern.compile("(?!\\$\\.)[^.\\[]+(\\.[^.\\[]+){0,7}");
   private static final Pattern CREDENTIALS_IN_URL = Pattern.compile("//[^/]*@");
 
   private TableParser() {}
@@ -44,11 +46,49 @@ final class TableParser {
     return name.text(MAX_COLUMN_NAME);
   }
 
+  /** The entity, id or time, written as its name or as {@code {name, path}}. */
+  static String placedColumn(Element column) {
+    return column(besidePath(column, "name"));
+  }
+
+  private static Element besidePath(Element column, String key) {
+    return hasKeys(column) ? column.allowing(key, "path").required(key) : column;
+  }
+
+  private static boolean hasKeys(Element column) {
+    return !column.isText() && !column.isList() && !column.isNull();
+  }
+
+  private static Map<String, String> paths(Element table, Map<String, Element> fields) {
+    Map<String, Element> columns = new LinkedHashMap<>(fields);
+    Stream.of("entity", "id", "time")
+        .flatMap(key -> table.optional(key).stream())
+        .flatMap(given -> given.isList() ? given.items().stream() : Stream.of(given))
+        .forEach(column -> columns.put(placedColumn(column), column));
+    Map<String, String> paths = new HashMap<>();
+    columns.forEach(
+        (name, column) -> {
+          if (hasKeys(column)) {
+            column.optional("path").ifPresent(path -> paths.put(name, path(path)));
+          }
+        });
+    return paths;
+  }
+
+  private static String path(Element path) {
+    String text = path.text(DefinitionParser.MAX_TEXT);
+    if (!PATH.matcher(text).matches()) {
+      throw path.error(
+          "a path is 1 to 8 names with dots between them, as in merchant.mcc, and leads into no list");
+    }
+    return text;
+  }
+
   /** The schema's id is 0, since only the registry gives one. */
   static TableSchema schema(
       Element table, String name, @Nullable String idColumn, Map<String, Element> declaredFields) {
     List<String> key = key(table.required("entity"));
-    String time = column(table.required("time"));
+    String time = placedColumn(table.required("time"));
     if (key.contains(time)
         || key.stream().anyMatch(part -> part.equals(idColumn))
         || time.equals(idColumn)) {
@@ -69,7 +109,7 @@ final class TableParser {
               || RESERVED_COLUMNS.contains(field)) {
             throw type.error("this column has another use, so it can't be a field");
           }
-          fields.add(new Field(field, type.as(FieldType::parse)));
+          fields.add(new Field(field, besidePath(type, "type").as(FieldType::parse)));
         });
     // Each rule is tried alone, so that an error names its line.
     String zone =
@@ -82,22 +122,24 @@ final class TableParser {
     Duration maxFuture =
         table.optional("max_future").map(Element::duration).orElse(TableSchema.DEFAULT_MAX_FUTURE);
     return new TableSchema(
-        0,
-        name,
-        CompositeKey.typeOf(key),
-        idColumn,
-        time,
-        fields,
-        new TimeRules(zone, unit, format),
-        maxFuture,
-        table.orNull("optional", TableParser::optional),
-        key.size() > 1 ? key : null);
+            0,
+            name,
+            CompositeKey.typeOf(key),
+            idColumn,
+            time,
+            fields,
+            new TimeRules(zone, unit, format),
+            maxFuture,
+            table.orNull("optional", TableParser::optional),
+            key.size() > 1 ? key : null,
+            null)
+        .withPaths(paths(table, declaredFields));
   }
 
   private static List<String> key(Element entity) {
     List<String> columns =
         (entity.isList() ? entity.items() : List.of(entity))
-            .stream().map(TableParser::column).toList();
+            .stream().map(TableParser::placedColumn).toList();
     if (columns.isEmpty()
         || columns.size() > CompositeKey.MAX_PARTS
         || Set.copyOf(columns).size() < columns.size()) {
@@ -186,7 +228,7 @@ final class TableParser {
             .optional("format")
             .map(choice -> choice.oneOf(KafkaSettings.Format.class))
             .orElse(KafkaSettings.Format.JSON);
-    if (format == KafkaSettings.Format.AVRO) {
+    if (format != KafkaSettings.Format.JSON) {
       kafka.required("schema_registry");
     }
     Map<String, String> renamed = new HashMap<>();

@@ -4,7 +4,10 @@ import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 public final class JsonRows {
   private static final int MAX_UNDECLARED = 32;
   private static final int MAX_SHOWN_NAME = 100;
+  private static final String GIVEN_TWICE = "is given twice";
 
   /** Each Kafka record has a parser of its own, and a shared pool of buffers slows that down. */
   private static final TokenStreamFactory FACTORY =
@@ -35,6 +39,10 @@ public final class JsonRows {
 
   private final RowReader reader;
   private final Cell[] cells;
+
+  /** The members that paths lead into. Their names are numbered after those of the cells. */
+  private final Member[] objects;
+
   private final PropertyNameMatcher matcher;
   private final FlatJson flat;
   private final Set<String> undeclared = new LinkedHashSet<>();
@@ -54,12 +62,19 @@ public final class JsonRows {
 
   public JsonRows(RowReader reader) {
     this.reader = reader;
-    cells = reader.cells().toArray(Cell[]::new);
-    givenIn = new long[cells.length];
+    Collection<Member> members = reader.members().members();
+    List<String> names =
+        members.stream()
+            .sorted(Comparator.comparing(member -> member.cell() == null))
+            .map(Member::path)
+            .toList();
+    cells =
+        members.stream().flatMap(member -> Stream.ofNullable(member.cell())).toArray(Cell[]::new);
+    objects = members.stream().filter(member -> member.cell() == null).toArray(Member[]::new);
+    givenIn = new long[names.size()];
     fieldOfCell = Stream.of(cells).mapToInt(reader::fieldOf).toArray();
-    List<Named> names = reader.cells().stream().map(cell -> Named.fromString(cell.name())).toList();
-    matcher = FACTORY.constructNameMatcher(names, false);
-    flat = new FlatJson(reader.cells().stream().map(Cell::name).toList());
+    matcher = FACTORY.constructNameMatcher(names.stream().map(Named::fromString).toList(), false);
+    flat = new FlatJson(names);
   }
 
   /** Reads JSON Lines or an array of objects. An error names the row, counting from 1. */
@@ -127,7 +142,9 @@ public final class JsonRows {
 
   /** Reads exactly one object, such as a Kafka record or a line of a file. */
   public Row readOne(byte[] json, int offset, int length) {
-    return flat.split(json, offset, length) ? readFlat() : readAny(json, offset, length);
+    return objects.length == 0 && flat.split(json, offset, length)
+        ? readFlat()
+        : readAny(json, offset, length);
   }
 
   private Row readFlat() {
@@ -201,11 +218,15 @@ public final class JsonRows {
       int index = nextName(parser);
       if (index >= 0) {
         if (givenIn[index] == rowsBegun) {
-          throw cells[index].refusal("is given twice");
+          throw RowChecks.inField(parser.currentName(), GIVEN_TWICE);
         }
         givenIn[index] = rowsBegun;
-        noteNamed(index);
-        fill(cells[index], parser);
+        if (index < cells.length) {
+          noteNamed(index);
+          fill(cells[index], parser);
+        } else {
+          readNested(objects[index - cells.length], parser);
+        }
       } else if (index == PropertyNameMatcher.MATCH_UNKNOWN_NAME) {
         noteUndeclared(parser.currentName());
 
@@ -219,6 +240,33 @@ public final class JsonRows {
         return row;
       } else {
         throw FurrowException.badInput("the JSON ends early");
+      }
+    }
+  }
+
+  private void readNested(Member object, JsonParser parser) {
+    JsonToken token = parser.nextToken();
+    if (token == JsonToken.VALUE_NULL) {
+      namedByRow.or(object.fields());
+      return;
+    }
+    if (token != JsonToken.START_OBJECT) {
+      throw object.notAnObject();
+    }
+    Set<Member> given = new HashSet<>();
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      Member member = object.get(name);
+      if (member == null) {
+        noteUndeclared(object.pathTo(name));
+        parser.nextToken();
+        parser.skipChildren();
+      } else if (!given.add(member)) {
+        throw member.refusal(GIVEN_TWICE);
+      } else if (member.cell() != null) {
+        namedByRow.or(member.fields());
+        fill(member.cell(), parser);
+      } else {
+        readNested(member, parser);
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Holds rows to the rule that each names every field that is not {@link Omissible}. A field that is
@@ -110,7 +111,9 @@ public final class RollCall {
         "%s does not name '%s'%s. Send every field, if only as null, or add `optional: [%s%s]` to the definition of %s%s"
             .formatted(
                 row,
-                String.join("' or '", names),
+                names.stream()
+                    .map(name -> String.join(".", schema.stepsTo(name)))
+                    .collect(Collectors.joining("' or '")),
                 more == 0 ? "" : ", or " + more + " more",
                 schema.optional() == null || schema.optional().isEmpty() ? "" : "..., ",
                 String.join(", ", names),

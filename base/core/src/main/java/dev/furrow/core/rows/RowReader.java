@@ -8,9 +8,11 @@ import dev.furrow.core.Times;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -58,6 +60,9 @@ public final class RowReader {
 
   /** By name or alias, the position of each field that is read. */
   private final Map<String, Integer> fieldsByName = new HashMap<>();
+
+  /** The aliases of columns that have a path, which are paths too. */
+  private final Set<String> pathAliases = new HashSet<>();
 
   private final boolean mayHaveTooMuchText;
   private boolean deletedUpstream;
@@ -199,11 +204,26 @@ public final class RowReader {
     Cell cell = cells.get(column);
     if (cell != null && cells.putIfAbsent(name, cell.named(name)) == null) {
       fieldsByName.put(name, fieldOf(cell));
+      if (schema.paths() != null && schema.paths().containsKey(column)) {
+        pathAliases.add(name);
+      }
     }
   }
 
+  /** Where a record has each cell. */
+  public Member members() {
+    Member record = new Member("");
+    cells.forEach(
+        (name, cell) ->
+            record.add(
+                pathAliases.contains(name) ? TableSchema.stepsOf(name) : schema.stepsTo(name),
+                cell,
+                fieldOf(cell)));
+    return record;
+  }
+
   /** The position of the field that a cell fills, or -1 for any other column. */
-  public int fieldOf(Cell cell) {
+  int fieldOf(Cell cell) {
     return fieldsByName.getOrDefault(cell.name(), -1);
   }
 

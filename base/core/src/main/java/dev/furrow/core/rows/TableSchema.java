@@ -3,7 +3,13 @@ package dev.furrow.core.rows;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxFuture how far ahead of the cluster's time an event may be
  * @param optional the fields that rows may leave out, or {@link #EVERY_FIELD}; null if undeclared
  * @param keyParts the columns of a composite key; else null
+ * @param paths by column, the dotted path at which a record has it; null if none is declared
  */
 public record TableSchema(
     int id,
@@ -27,7 +34,8 @@ public record TableSchema(
     TimeRules timeRules,
     Duration maxFuture,
     @Nullable List<String> optional,
-    @Nullable List<String> keyParts) {
+    @Nullable List<String> keyParts,
+    @Nullable Map<String, String> paths) {
   public static final String EVERY_FIELD = "*";
   public static final Duration DEFAULT_MAX_FUTURE = Duration.ofHours(1);
 
@@ -56,7 +64,18 @@ public record TableSchema(
       List<Field> fields,
       TimeRules timeRules,
       Duration maxFuture) {
-    this(id, name, entityColumn, idColumn, timeColumn, fields, timeRules, maxFuture, null, null);
+    this(
+        id,
+        name,
+        entityColumn,
+        idColumn,
+        timeColumn,
+        fields,
+        timeRules,
+        maxFuture,
+        null,
+        null,
+        null);
   }
 
   /** A source with the usual column names and the default rules. */
@@ -83,7 +102,17 @@ public record TableSchema(
    */
   public TableSchema withTime(String column, TimeRules rules) {
     return new TableSchema(
-        id, name, entityColumn, idColumn, column, fields, rules, maxFuture, optional, keyParts);
+        id,
+        name,
+        entityColumn,
+        idColumn,
+        column,
+        fields,
+        rules,
+        maxFuture,
+        optional,
+        keyParts,
+        paths);
   }
 
   public TableSchema withOptional(@Nullable List<String> names) {
@@ -97,7 +126,56 @@ public record TableSchema(
         timeRules,
         maxFuture,
         names,
-        keyParts);
+        keyParts,
+        paths);
+  }
+
+  public TableSchema withPaths(Map<String, String> byColumn) {
+    return new TableSchema(
+        id,
+        name,
+        entityColumn,
+        idColumn,
+        timeColumn,
+        fields,
+        timeRules,
+        maxFuture,
+        optional,
+        keyParts,
+        byColumn.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(byColumn)));
+  }
+
+  /** The names that lead to a column in a record. A dot in a column's own name is no step. */
+  public List<String> stepsTo(String column) {
+    String path = paths == null ? null : paths.get(column);
+    return path == null ? List.of(column) : stepsOf(path);
+  }
+
+  static List<String> stepsOf(String path) {
+    return List.of(path.split("\\.", -1));
+  }
+
+  /** Columns are taken by name, so in a table that is still nested, a namesake might be. */
+  public void requireFlat(Collection<String> columns) {
+    for (String column : paths == null ? Set.<String>of() : paths.keySet()) {
+      String start = stepsTo(column).get(0);
+      if (columns.contains(start) && columns().noneMatch(start::equals)) {
+        throw RowChecks.inField(
+            column,
+            "a path is followed only in JSON, Avro and Protobuf; select %s as %s, and drop %s"
+                .formatted(String.join(".", stepsTo(column)), column, start));
+      }
+    }
+  }
+
+  /** The key's columns, the id, the time and the fields. */
+  public Stream<String> columns() {
+    return Stream.of(
+            keyColumns().stream(),
+            Stream.ofNullable(idColumn),
+            Stream.of(timeColumn),
+            fields.stream().map(Field::name))
+        .flatMap(names -> names);
   }
 
   /** The entity types whose keys make up that of a row, which are also their columns' names. */

@@ -235,7 +235,8 @@ class JsonRowsTest {
                     TimeRules.STRICT,
                     Duration.ZERO,
                     null,
-                    columns)));
+                    columns,
+                    null)));
     Function<List<String>, EntityKey> stored =
         parts ->
             pairs

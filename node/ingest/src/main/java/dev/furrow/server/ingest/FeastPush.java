@@ -72,7 +72,7 @@ public final class FeastPush implements RouteGroup {
     RowBodies.requireWriter(request, table);
     FeastTimes times = FeastTimes.of(table.schema(), required(push.df(), "df"), fromFeastsClient);
     Map<String, List<JsonNode>> columns = times.columns();
-    RowReader reader = new RowReader(times.schema());
+    RowReader reader = new RowReader(times.schema().withPaths(Map.of()));
     return ingest.write(
         request,
         table,

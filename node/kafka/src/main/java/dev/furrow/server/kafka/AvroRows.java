@@ -2,159 +2,134 @@ package dev.furrow.server.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
-import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.Member;
 import dev.furrow.core.rows.RowReader;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows from Avro records in the Confluent framing: a zero, the schema's id, then the record.
- * It walks the writer's schema itself, because Avro's readers allocate whatever length a damaged
- * record claims. Not thread-safe.
+ * Reads rows from Avro records. It walks the writer's schema itself, because Avro's readers
+ * allocate whatever length a damaged record claims.
  */
-final class AvroRows {
-  private static final int HEADER_BYTES = 5;
-  private static final int MOST_SCHEMAS = 1_000;
+final class AvroRows extends FramedRows {
   private static final int MOST_NESTING = 64;
-  private static final int LONGEST_DECIMAL = 64;
-
-  /** A registry may be asked before it has heard of a new schema, so its refusals expire. */
-  private static final long REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private interface Column {
     void read() throws IOException;
   }
 
-  /**
-   * @param named the table's fields that it fills
-   */
-  private record Layout(List<Column> columns, BitSet named) {}
-
-  private record Refusal(FurrowException cause, long since) {}
-
-  private final RowReader reader;
   private final SchemaRegistry registry;
-
-  private final Map<Integer, Layout> layouts = new HashMap<>();
-  private final Map<Integer, Refusal> unusable = new HashMap<>();
-  private final Set<String> undeclared = new LinkedHashSet<>();
   private BinaryDecoder in = DecoderFactory.get().binaryDecoder(new byte[0], null);
   private int recordBytes;
-  private BitSet named = new BitSet();
 
   /** Bounds the work on a record, since some values take no bytes however many there are. */
   private long skipsLeft;
 
   AvroRows(RowReader reader, SchemaRegistry registry) {
-    this.reader = reader;
+    super("Avro", reader);
     this.registry = registry;
   }
 
-  Row read(byte[] bytes, int offset, int length) {
-    if (length < HEADER_BYTES || bytes[offset] != 0) {
-      throw FurrowException.badInput("the record does not start with an Avro schema id");
-    }
-    Layout layout = layout(ByteBuffer.wrap(bytes).getInt(offset + 1));
-    named = layout.named();
-    recordBytes = length - HEADER_BYTES;
-    skipsLeft = 8L * recordBytes + 1_024;
-    in = DecoderFactory.get().binaryDecoder(bytes, offset + HEADER_BYTES, recordBytes, in);
-    reader.begin();
-    try {
-      for (Column column : layout.columns()) {
-        column.read();
-      }
+  @Override
+  Layout fetchLayout(int id, Member record) {
+    Column all = record(record, parse(id, registry.schema(id).text()));
+    return (bytes, offset, length) -> {
+      recordBytes = length;
+      skipsLeft = 8L * length + 1_024;
+      in = DecoderFactory.get().binaryDecoder(bytes, offset, length, in);
+      all.read();
       if (!in.isEnd()) {
         throw mismatch();
       }
-    } catch (FurrowException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      // Avro has no one exception for damage, and reading the same bytes again can't help.
-      throw mismatch();
-    }
-    return reader.finish();
+    };
   }
 
-  BitSet named() {
-    return named;
-  }
-
-  Set<String> undeclared() {
-    return undeclared;
-  }
-
-  private Layout layout(int id) {
-    Layout known = layouts.get(id);
-    if (known != null) {
-      return known;
-    }
-    Refusal refusal = unusable.get(id);
-    if (refusal != null && System.nanoTime() - refusal.since() < REFUSAL_NANOS) {
-      throw refusal.cause();
-    }
-    if (layouts.size() + unusable.size() >= MOST_SCHEMAS) {
-      layouts.clear();
-      unusable.clear();
-      undeclared.clear();
-    }
+  /** Registries accept defaults and names that Avro would not, and neither shapes the bytes. */
+  private static Schema parse(int id, String text) {
     try {
-      Schema schema = registry.schema(id);
-      List<Column> columns =
-          schema.getFields().stream().map(field -> column(schema, field)).toList();
-      BitSet filled = new BitSet();
-      schema.getFields().stream()
-          .flatMap(field -> Stream.ofNullable(cellFor(schema, field)))
-          .mapToInt(reader::fieldOf)
-          .filter(field -> field >= 0)
-          .forEach(filled::set);
-      Layout layout = new Layout(columns, filled);
-      layouts.put(id, layout);
-      return layout;
-    } catch (FurrowException e) {
-      if (e.code() == ErrorCode.BAD_INPUT) {
-        unusable.put(id, new Refusal(e, System.nanoTime()));
+      Schema schema =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(text);
+      if (schema.getType() == Schema.Type.RECORD) {
+        return schema;
       }
-      throw e;
+    } catch (AvroRuntimeException | NullPointerException e) {
+      // Refused below. Avro reports a reference to another schema as a null pointer.
     }
+    throw FurrowException.badInput("schema " + id + " is not a self-contained Avro record");
   }
 
-  private Column column(Schema record, Schema.Field field) {
-    Cell cell = cellFor(record, field);
-    if (cell == null) {
-      undeclared.add(field.name());
+  private Column record(Member object, Schema record) {
+    Column[] columns =
+        record.getFields().stream()
+            .map(field -> column(object, record, field))
+            .toArray(Column[]::new);
+    BitSet filled = new BitSet();
+    record.getFields().stream()
+        .flatMap(field -> Stream.ofNullable(memberFor(object, record, field)))
+        .filter(member -> member.cell() != null)
+        .forEach(member -> filled.or(member.fields()));
+    return () -> {
+      named.or(filled);
+      for (Column column : columns) {
+        column.read();
+      }
+    };
+  }
+
+  private Column column(Member object, Schema record, Schema.Field field) {
+    Member member = memberFor(object, record, field);
+    if (member == null) {
+      undeclared.add(object.pathTo(field.name()));
       return () -> skip(field.schema(), 0);
     }
-    return filler(cell, field.schema());
+    return member.cell() instanceof Cell cell
+        ? filler(cell, field.schema())
+        : nested(member, field.schema());
   }
 
   /** A renamed field keeps its old name as an alias, unless another field has taken that. */
-  private @Nullable Cell cellFor(Schema record, Schema.Field field) {
+  private static @Nullable Member memberFor(Member object, Schema record, Schema.Field field) {
     return Stream.concat(
             Stream.of(field.name()),
             field.aliases().stream().filter(alias -> record.getField(alias) == null))
-        .flatMap(name -> Stream.ofNullable(reader.cell(name)))
+        .flatMap(name -> Stream.ofNullable(object.get(name)))
         .findFirst()
         .orElse(null);
+  }
+
+  private Column nested(Member object, Schema type) {
+    return switch (type.getType()) {
+      case UNION -> {
+        // Only as they occur, since a recursive schema has very many ways down a path.
+        Map<Integer, Column> branches = new HashMap<>();
+        yield () ->
+            branches
+                .computeIfAbsent(
+                    in.readIndex(), index -> nested(object, type.getTypes().get(index)))
+                .read();
+      }
+      case NULL -> () -> named.or(object.fields());
+      case RECORD -> record(object, type);
+      default ->
+          () -> {
+            throw object.notAnObject();
+          };
+    };
   }
 
   private Column filler(Cell cell, Schema type) {
@@ -187,11 +162,10 @@ final class AvroRows {
   private void fillDecimal(Cell cell, Schema type) throws IOException {
     byte[] digits =
         bytes(type.getType() == Schema.Type.FIXED ? type.getFixedSize() : in.readLong());
-    if (!(type.getLogicalType() instanceof LogicalTypes.Decimal decimal)
-        || digits.length > LONGEST_DECIMAL) {
-      throw cell.refusal("holds bytes that are not a decimal");
+    if (!(type.getLogicalType() instanceof LogicalTypes.Decimal decimal)) {
+      throw notADecimal(cell);
     }
-    cell.number(new BigDecimal(new BigInteger(digits), decimal.getScale()));
+    fillDecimal(cell, digits, decimal.getScale());
   }
 
   private byte[] bytes(long length) throws IOException {
@@ -233,9 +207,5 @@ final class AvroRows {
         }
       }
     }
-  }
-
-  private static FurrowException mismatch() {
-    return FurrowException.badInput("the record does not match its Avro schema");
   }
 }

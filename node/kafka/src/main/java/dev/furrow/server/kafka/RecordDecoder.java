@@ -73,7 +73,7 @@ final class RecordDecoder implements AutoCloseable {
     this.assignment = assignment;
     KafkaSettings kafka = assignment.kafka();
     registry =
-        kafka.format() == KafkaSettings.Format.AVRO
+        kafka.format() != KafkaSettings.Format.JSON
             ? new SchemaRegistry(kafka.schemaRegistry(), properties)
             : null;
     whole = new RecordFormat(assignment, RowReader.Scope.ALL, registry);

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Row;
@@ -15,14 +16,20 @@ final class RecordFormat {
   private final RowReader reader;
 
   private final JsonRows json;
-  private final @Nullable AvroRows avro;
+  private final @Nullable FramedRows framed;
 
   /** The records are JSON unless there is a registry. */
   RecordFormat(Assignment assignment, RowReader.Scope scope, @Nullable SchemaRegistry registry) {
     reader = new RowReader(assignment.table().schema(), scope);
     assignment.kafka().renamed().forEach(reader::alias);
     json = new JsonRows(reader);
-    avro = registry == null ? null : new AvroRows(reader, registry);
+    if (registry == null) {
+      framed = null;
+    } else if (assignment.kafka().format() == KafkaSettings.Format.AVRO) {
+      framed = new AvroRows(reader, registry);
+    } else {
+      framed = new ProtobufRows(reader, registry);
+    }
   }
 
   RowReader reader() {
@@ -31,7 +38,7 @@ final class RecordFormat {
 
   /** The fields that the last record named, if only as null. */
   BitSet named() {
-    return avro != null ? avro.named() : json.named();
+    return framed != null ? framed.named : json.named();
   }
 
   /** The row is valid until the next call. */
@@ -39,8 +46,8 @@ final class RecordFormat {
     reader.begin();
 
     int start = value.arrayOffset() + value.position();
-    if (avro != null) {
-      return avro.read(value.array(), start, value.remaining());
+    if (framed != null) {
+      return framed.read(value.array(), start, value.remaining());
     }
     try {
       return json.readOne(value.array(), start, value.remaining());
@@ -53,6 +60,6 @@ final class RecordFormat {
   }
 
   Set<String> undeclared() {
-    return avro != null ? avro.undeclared() : json.undeclared();
+    return framed != null ? framed.undeclared : json.undeclared();
   }
 }

@@ -6,19 +6,19 @@ import dev.furrow.catalog.definitions.KafkaProperties;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.NameValidator;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -30,7 +30,9 @@ import tools.jackson.databind.JsonNode;
 final class SchemaRegistry implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int LONGEST_REPLY = 4 << 20;
-  private static final int SCHEMA_NOT_FOUND = 40403;
+
+  /** The registry's codes for a subject, a version and a schema that it lacks. */
+  private static final Set<Integer> NOT_FOUND = Set.of(40401, 40402, 40403);
 
   /** How long a registry's copies get to hear of a new schema. Reading waits meanwhile. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -40,6 +42,11 @@ final class SchemaRegistry implements AutoCloseable {
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
+  record Registered(String text, List<Reference> references) {}
+
+  /** Another schema, which one imports by that name. */
+  record Reference(String name, String subject, int version) {}
+
   private final String url;
   private final @Nullable String login;
   private final HttpClient http =
@@ -48,59 +55,67 @@ final class SchemaRegistry implements AutoCloseable {
 
   SchemaRegistry(@Nullable String url, Map<String, String> properties) {
     if (url == null || !url.matches("https?://[^?#@\\s]+")) {
-      throw FurrowException.refused("Avro needs a schema_registry such as https://host:8081");
+      throw FurrowException.refused("the format needs a schema_registry such as https://host:8081");
     }
     this.url = url.replaceFirst("/+$", "");
     login = properties.get(KafkaProperties.REGISTRY_LOGIN);
   }
 
-  /** Throws BAD_INPUT only if the registry itself says that the id names no Avro record. */
-  Schema schema(int id) {
-    long start = System.nanoTime();
-    boolean patient = start - gaveUpAt >= REST_NANOS;
-    String text = fetch(id);
-    while (text == null && patient && System.nanoTime() - start < PATIENCE_NANOS) {
-      LockSupport.parkNanos(RETRY_NANOS);
-      text = fetch(id);
-    }
-    if (text == null) {
-      gaveUpAt = patient ? System.nanoTime() : gaveUpAt;
-      throw FurrowException.badInput("the schema registry has no schema " + id);
-    }
-    return parse(id, text);
+  /** Throws BAD_INPUT only if the registry itself says that it has no such schema. */
+  Registered schema(int id) {
+    return await("/schemas/ids/" + id, "schema " + id);
   }
 
-  /** Null if the registry does not know the id. */
-  private @Nullable String fetch(int id) {
-    HttpResponse<byte[]> reply = get("/schemas/ids/" + id);
+  /** A schema that was deleted may still be that of records in the topic. */
+  Registered referenced(Reference reference) {
+    String subject = URLEncoder.encode(reference.subject(), UTF_8).replace("+", "%20");
+    return await(
+        "/subjects/%s/versions/%d?deleted=true".formatted(subject, reference.version()),
+        "schema for one of the imports");
+  }
+
+  private Registered await(String path, String what) {
+    long start = System.nanoTime();
+    boolean patient = start - gaveUpAt >= REST_NANOS;
+    Registered schema = fetch(path);
+    while (schema == null && patient && System.nanoTime() - start < PATIENCE_NANOS) {
+      LockSupport.parkNanos(RETRY_NANOS);
+      schema = fetch(path);
+    }
+    if (schema == null) {
+      gaveUpAt = patient ? System.nanoTime() : gaveUpAt;
+      throw FurrowException.badInput("the schema registry has no " + what);
+    }
+    return schema;
+  }
+
+  /** Null if the registry does not know it. */
+  private @Nullable Registered fetch(String path) {
+    HttpResponse<byte[]> reply = get(path);
     JsonNode body;
     try {
       body = Json.MAPPER.readTree(reply.body());
     } catch (JacksonException e) {
       body = Json.MAPPER.missingNode();
     }
-    if (reply.statusCode() == 404 && body.path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
+    if (reply.statusCode() == 404 && NOT_FOUND.contains(body.path("error_code").asInt(0))) {
       return null;
     }
     if (reply.statusCode() != 200 || !body.path("schema").isString()) {
       throw FurrowException.unavailable(
           "the schema registry gave no schema (HTTP " + reply.statusCode() + ")");
     }
-    return body.path("schema").stringValue();
-  }
-
-  /** Registries accept defaults and names that Avro would not, and neither shapes the bytes. */
-  private static Schema parse(int id, String text) {
-    try {
-      Schema schema =
-          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(text);
-      if (schema.getType() == Schema.Type.RECORD) {
-        return schema;
-      }
-    } catch (AvroRuntimeException | NullPointerException e) {
-      // Refused below. Avro reports a reference to another schema as a null pointer.
-    }
-    throw FurrowException.badInput("schema " + id + " is not a self-contained Avro record");
+    return new Registered(
+        body.path("schema").stringValue(),
+        body.path("references")
+            .valueStream()
+            .map(
+                one ->
+                    new Reference(
+                        one.path("name").asString(""),
+                        one.path("subject").asString(""),
+                        one.path("version").asInt(0)))
+            .toList());
   }
 
   @Override

@@ -2,19 +2,14 @@ package dev.furrow.server.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Json;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -32,24 +27,13 @@ class AvroRowsTest {
   /** Any other failure makes the reader try the record again, and so stops its topic for good. */
   @Test
   void aDamagedRecordIsAlwaysBadInput() throws IOException {
-    HttpServer registry =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    registry.createContext(
-        "/",
-        call -> {
-          try (call) {
-            call.sendResponseHeaders(200, 0);
-            call.getResponseBody().write(Json.bytes(Map.of("schema", SCHEMA)));
-          }
-        });
-    registry.start();
-    String url = "http://127.0.0.1:" + registry.getAddress().getPort();
     TableSchema table =
         TableSchema.view(1, "rows", "borrower", List.of(new Field("amount", FieldType.decimal(2))));
     Random random = new Random(1);
     int refused = 0;
-    try (SchemaRegistry schemas = new SchemaRegistry(url, Map.of())) {
-      AvroRows rows = new AvroRows(new RowReader(table), schemas);
+    try (StandInRegistry registry = new StandInRegistry()) {
+      registry.put("/schemas/ids/0", SCHEMA);
+      AvroRows rows = new AvroRows(new RowReader(table), registry.client);
       for (int i = 0; i < 20_000; i++) {
         byte[] record = new byte[5 + random.nextInt(30)];
         for (int at = 5; at < record.length; at++) {
@@ -62,8 +46,6 @@ class AvroRowsTest {
           refused++;
         }
       }
-    } finally {
-      registry.stop(0);
     }
     assertThat(refused).isGreaterThan(10_000);
   }

@@ -72,13 +72,17 @@ final class Accounts implements AutoCloseable {
   }
 
   void define(String stream) {
+    define("decimal(2)", stream);
+  }
+
+  void define(String amount, String stream) {
     client.apply(
         Map.of(
             "accounts.yaml",
             """
             sources:
               - {name: NAME, team: cards, entity: borrower, id: id, time: at,
-                 fields: {amount: decimal(2)}, complete_from: %s, %s}
+                 fields: {amount: %s}, complete_from: %s, %s}
             views:
               - name: NAME_totals
                 version: 1
@@ -92,7 +96,7 @@ final class Accounts implements AutoCloseable {
               - {model: NAME_tolerant, team: cards, checks: {recorded: [load_test]}}
             """
                 .replace("NAME", name)
-                .formatted(Times.format(completeFrom), stream)));
+                .formatted(amount, Times.format(completeFrom), stream)));
   }
 
   /** Registers the model "strict", or "tolerant", which accepts 30 minutes of lag. */

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.Timestamp;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.core.Times;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalNode;
 import dev.furrow.local.Ports;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,7 +28,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** SASL over TLS against a real broker, and Avro through a stand-in for a schema registry. */
+/**
+ * SASL over TLS against a real broker, and Avro and Protobuf through a stand-in for a schema
+ * registry.
+ */
 class SecuredKafkaTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
 
@@ -139,6 +147,60 @@ class SecuredKafkaTest {
     } finally {
       registry.close();
     }
+  }
+
+  @Test
+  void aWrongPathIntoProtobufMarksValuesUntilItIsMendedAndReplayed() throws IOException {
+    try (TestRegistry registry = new TestRegistry("");
+        TestTopic topic = new TestTopic(broker, "nested", 1);
+        Accounts accounts =
+            new Accounts(
+                CLUSTER, "nested", topic.stream("caught_up", registry.settings("protobuf")))) {
+      String stream = topic.stream("caught_up", registry.settings("protobuf"));
+      registry.register(
+          0,
+          """
+          syntax = "proto3";
+          import "google/protobuf/timestamp.proto";
+          message Event { int32 borrower = 1; int64 id = 2; google.protobuf.Timestamp at = 3; Price price = 4; }
+          message Price { string gross = 1; }
+          """);
+      accounts.define("{type: decimal(2), path: price.net}", stream);
+      topic.send(0, protobuf());
+      accounts.assertMarkOnceCaughtUp();
+      assertThat(accounts.rejects().toString()).contains("does not name 'price.net'");
+
+      assertThatThrownBy(() -> accounts.define("{type: decimal(2), path: at.seconds}", stream))
+          .hasMessageContaining("amount is read from the place of at");
+      accounts.define("{type: decimal(2), path: price.gross}", stream);
+      accounts.replay();
+      accounts.awaitTotals(1, List.of(event));
+      assertThat(accounts.marked(1)).isEmpty();
+
+      Event posted = new Event(0, 2, event.time(), 700);
+      String json =
+          posted.json().replace("\"amount\":", "\"amount\":1,\"price\":{\"gross\":") + "}";
+      CLUSTER.cli().write("nested.jsonl", json);
+      CLUSTER
+          .cli()
+          .write(
+              "flat.csv",
+              "borrower,id,at,amount\n0,3,%s,7\n".formatted(Times.format(event.time())));
+      CLUSTER.cli().text("ingest", "nested", "nested.jsonl", "flat.csv");
+      accounts.awaitTotals(1, List.of(event, posted, posted));
+    }
+  }
+
+  /** The borrower is 0, and so is not written. */
+  private byte[] protobuf() throws IOException {
+    ByteArrayOutputStream record = new ByteArrayOutputStream();
+    CodedOutputStream out = CodedOutputStream.newInstance(record);
+    out.writeRawBytes(new byte[6]);
+    out.writeInt64(2, event.id());
+    out.writeMessage(3, Timestamp.newBuilder().setSeconds(event.time() / Times.SECOND).build());
+    out.writeMessage(4, StringValue.of(BigDecimal.valueOf(event.cents(), 2).toString()));
+    out.flush();
+    return record.toByteArray();
   }
 
   private byte[] avro(int schemaId) throws IOException {

@@ -42,8 +42,12 @@ final class TestRegistry implements AutoCloseable {
 
   /** The keys of a {@code kafka} block that reads Avro through this registry. */
   String settings() {
-    return "format: avro, schema_registry: 'http://127.0.0.1:%d'"
-        .formatted(server.getAddress().getPort());
+    return settings("avro");
+  }
+
+  String settings(String format) {
+    return "format: %s, schema_registry: 'http://127.0.0.1:%d'"
+        .formatted(format, server.getAddress().getPort());
   }
 
   void register(int id, String schema) {

@@ -1,0 +1,123 @@
+package dev.furrow.server.kafka;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.RowChecks;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoField;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What the value of a Protobuf field means to a cell. */
+final class ProtobufValues {
+  private static final Pattern WRAPPER =
+      Pattern.compile("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String)Value");
+
+  private ProtobufValues() {}
+
+  /** Null if it is unset. A plain proto3 field is never unset: its zero is just not written. */
+  static @Nullable Object of(Message message, FieldDescriptor field) {
+    // The library sets such a value aside, and the field would pass for zero.
+    if (message.getUnknownFields().hasField(field.getNumber())) {
+      throw RowChecks.inField(field.getName(), "holds a value that its schema does not allow");
+    }
+    boolean isUnset = field.hasPresence() && !field.hasDefaultValue() && !message.hasField(field);
+    return isUnset ? null : message.getField(field);
+  }
+
+  static Consumer<Object> into(Cell cell, FieldDescriptor field) {
+    Consumer<Object> target = byType(cell, field);
+    boolean zeroIsNothing =
+        cell.holdsTime() || (cell.holdsKey() && field.getType() == FieldDescriptor.Type.STRING);
+    if (field.hasPresence() || !zeroIsNothing) {
+      return target;
+    }
+    return value -> {
+      if (!value.equals(field.getDefaultValue())) {
+        target.accept(value);
+      }
+    };
+  }
+
+  private static Consumer<Object> byType(Cell cell, FieldDescriptor field) {
+    return switch (field.getType()) {
+      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 ->
+          value -> cell.number(((Number) value).longValue());
+      case UINT32, FIXED32 -> value -> cell.number(Integer.toUnsignedLong((int) value));
+      case UINT64, FIXED64 ->
+          value -> cell.number(new BigDecimal(Long.toUnsignedString((long) value)));
+      case FLOAT -> value -> cell.float32((float) value);
+      case DOUBLE -> value -> cell.number((double) value);
+      case BOOL -> value -> cell.bool((boolean) value);
+      case STRING -> value -> cell.text((String) value);
+      case ENUM -> value -> fillSymbol(cell, (EnumValueDescriptor) value);
+      case MESSAGE, GROUP -> {
+        Consumer<Message> target = wellKnown(cell, field.getMessageType());
+        yield value -> target.accept((Message) value);
+      }
+      case BYTES ->
+          _ -> {
+            throw FramedRows.notADecimal(cell);
+          };
+    };
+  }
+
+  private static void fillSymbol(Cell cell, EnumValueDescriptor symbol) {
+    if (cell.holdsNumber()) {
+      cell.number((long) symbol.getNumber());
+    } else if (symbol.getType().findValueByNumber(symbol.getNumber()) == null) {
+      throw cell.refusal("its schema has no name for the value " + symbol.getNumber());
+    } else {
+      cell.text(symbol.getName());
+    }
+  }
+
+  private static Consumer<Message> wellKnown(Cell cell, Descriptor type) {
+    if (WRAPPER.matcher(type.getFullName()).matches()) {
+      Consumer<Object> target = byType(cell, type.findFieldByName("value"));
+      return wrapper -> target.accept(part(wrapper, "value"));
+    }
+    return switch (type.getFullName()) {
+      case "google.protobuf.Timestamp" ->
+          time ->
+              cell.instant(
+                  Instant.ofEpochSecond((long) part(time, "seconds"))
+                      .with(ChronoField.NANO_OF_SECOND, (int) part(time, "nanos")));
+      case "google.type.Date" ->
+          date ->
+              cell.date(
+                  LocalDate.of(
+                      (int) part(date, "year"),
+                      (int) part(date, "month"),
+                      (int) part(date, "day")));
+      case "google.type.Decimal" ->
+          decimal -> {
+            String digits = (String) part(decimal, "value");
+            cell.text(digits.isEmpty() ? "0" : digits);
+          };
+      case "confluent.type.Decimal" ->
+          decimal ->
+              FramedRows.fillDecimal(
+                  cell,
+                  ((ByteString) part(decimal, "value")).toByteArray(),
+                  (int) part(decimal, "scale"));
+      default ->
+          _ -> {
+            throw FramedRows.notAValue(cell);
+          };
+    };
+  }
+
+  private static Object part(Message message, String name) {
+    return Objects.requireNonNull(
+        of(message, message.getDescriptorForType().findFieldByName(name)));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.furrow.server.kafka;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.furrow.core.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Answers as a schema registry does, for the paths that it has been given. */
+final class StandInRegistry implements AutoCloseable {
+  final SchemaRegistry client;
+  private final HttpServer server;
+  private final Map<String, Object> replies = new ConcurrentHashMap<>();
+
+  StandInRegistry() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          try (call) {
+            Object reply = replies.get(call.getRequestURI().getRawPath());
+            call.sendResponseHeaders(reply == null ? 404 : 200, 0);
+            call.getResponseBody()
+                .write(Json.bytes(reply == null ? Map.of("error_code", 40403) : reply));
+          }
+        });
+    server.start();
+    client = new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), Map.of());
+  }
+
+  void put(String path, String schema, SchemaRegistry.Reference... references) {
+    replies.put(path, Map.of("schema", schema, "references", references));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    server.stop(0);
+  }
+}
