@@ -44,6 +44,9 @@ public final class Feeds {
 
     /** That of the feeds of both. */
     public Lag worse(Lag other) {
+      if (other.micros <= micros && other.late <= late) {
+        return this;
+      }
       Lag worst = other.micros > micros ? other : this;
       return new Lag(worst.table, worst.micros, worst.clocksLeapt, Math.max(late, other.late));
     }
@@ -69,6 +72,35 @@ public final class Feeds {
       return lateBy > late ? new Lag(table, micros, clocksLeapt, lateBy) : this;
     }
   }
+
+  /** The lags of the tables without a stream, by id, which are alike for all models and shards. */
+  private static final class Moment {
+    private static final int MOST_TABLES = 1 << 10;
+
+    final @Nullable Catalog catalog;
+    final long asOf;
+
+    /** Threads race on this, harmlessly. */
+    final @Nullable Known[] lags = new Known[MOST_TABLES];
+
+    Moment(@Nullable Catalog catalog, long asOf) {
+      this.catalog = catalog;
+      this.asOf = asOf;
+    }
+
+    @Nullable Lag find(int tableId) {
+      Known known = lags[tableId & (MOST_TABLES - 1)];
+      return known != null && known.tableId() == tableId ? known.lag() : null;
+    }
+
+    void keep(int tableId, Lag lag) {
+      lags[tableId & (MOST_TABLES - 1)] = new Known(tableId, lag);
+    }
+  }
+
+  private record Known(int tableId, Lag lag) {}
+
+  private static volatile Moment newest = new Moment(null, Times.BEGINNING);
 
   private final int[] tableIds;
 
@@ -105,12 +137,34 @@ public final class Feeds {
       long asOf,
       boolean lasting) {
     Lag worst = ofClocks(catalog, asOf);
+    Moment moment = momentAt(catalog, asOf);
     for (int feed = 0; feed < tableIds.length; feed++) {
-      Extent extent = catalog.history(tableIds[feed]).at(asOf);
-      long age = extent.lag(watermark(catalog, extent.table(), store, entity, asOf, lasting), asOf);
-      worst = judge(worst, catalog, feed, extent, age, asOf);
+      Lag own = moment == null ? null : moment.find(tableIds[feed]);
+      if (own == null) {
+        Extent extent = catalog.history(tableIds[feed]).at(asOf);
+        long watermark = watermark(catalog, extent.table(), store, entity, asOf, lasting);
+        own = judge(Lag.NONE, catalog, feed, extent, extent.lag(watermark, asOf), asOf);
+        if (moment != null && extent.table().stream() == null) {
+          moment.keep(tableIds[feed], own);
+        }
+      }
+      worst = worst.worse(own);
     }
     return worst;
+  }
+
+  /** Null for an instant before the newest that was asked for. */
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Moment momentAt(Catalog catalog, long asOf) {
+    Moment moment = newest;
+    if (asOf < moment.asOf) {
+      return null;
+    }
+    if (asOf > moment.asOf || catalog != moment.catalog) {
+      moment = new Moment(catalog, asOf);
+      newest = moment;
+    }
+    return moment;
   }
 
   /**

@@ -191,11 +191,14 @@ public record Assessment(
     if (question.request().isReplay()) {
       return feeds.micros();
     }
-    Instants.requireStillFresh(timeline, store, asOf);
-    long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
     long tolerated = toleratedLag();
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());
+    if (lag > Math.min(tolerated, CatalogFreshness.STRICT_LAG)) {
+      // A lag within the strict limit has shown the instant to be fresh.
+      Instants.requireStillFresh(timeline, store, asOf);
+    }
     if (lag > tolerated) {
+      long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
       if (staleOnEveryNode(feeds) instanceof FurrowException stale) {
         throw stale;
       }
