@@ -127,3 +127,26 @@ def test_the_order_in_which_a_converter_lists_its_opsets_makes_no_other_file() -
 
     assert len(exported.graph.opset_import) > 1
     assert exported.checked_on(SAMPLE)[0] == before
+
+
+def test_a_score_set_has_the_scores_and_reasons_of_serving(client: furrow.Client) -> None:
+    forest = RandomForestClassifier(10, random_state=1).fit(SAMPLE, LABELS)
+    baseline = SAMPLE.median()
+    reasons = {"baseline": baseline, "codes": {"INCOME": ["income"], "DEBT": ["debt"]}, "adverse": "lower"}
+    client.apply({"gates": [{"model": "book", "team": "risk", "checks": {"recorded": ["review"]}}]})
+    client.register("book", forest, team="risk", features=FEATURES, sample=SAMPLE, reasons=reasons)
+    keys = SERVED.reset_index(names="applicant")
+    scored = client.score_set(keys, model="book", version=1, reasons=2)
+    client.record("book", 1, "review", passed=True)
+    client.promote("book", 1)
+
+    served = [client.score("book", key, reasons=2) for key in SERVED.index]
+
+    assert scored.table["score"].to_pylist() == [one.score for one in served]
+    assert scored.table["reasons"].to_pylist() == [one.reasons for one in served]
+    with_baseline = forest.predict_proba(SERVED[:1].assign(income=baseline["income"]))[0, 1]
+    assert served[0].reasons[0] == {"code": "INCOME", "weight": pytest.approx(served[0].score - with_baseline)}
+    everyone = client.score_set(all="means@v1", model="book")
+    assert everyone.event_time == everyone.as_of > scored.as_of
+    assert sorted(everyone.to_pandas()["applicant"]) == sorted(SERVED.index)
+    assert client.score_set(keys[:0], model="book").table.num_rows == 0

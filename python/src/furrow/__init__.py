@@ -2,6 +2,6 @@
 
 from furrow.client import Client
 from furrow.errors import FurrowError
-from furrow.results import Gap, GateRun, LoadReport, Move, Score, TrainingSet, Value
+from furrow.results import Gap, GateRun, LoadReport, Move, Score, ScoreSet, TrainingSet, Value
 
-__all__ = ["Client", "FurrowError", "Gap", "GateRun", "LoadReport", "Move", "Score", "TrainingSet", "Value"]
+__all__ = ["Client", "FurrowError", "Gap", "GateRun", "LoadReport", "Move", "Score", "ScoreSet", "TrainingSet", "Value"]

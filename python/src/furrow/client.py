@@ -3,7 +3,9 @@ import json
 import os
 import time
 import warnings
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -19,7 +21,7 @@ from furrow._export import export
 from furrow._http import Connection, path
 from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
 from furrow.errors import FurrowError
-from furrow.results import Gap, GateRun, Json, LoadReport, Move, Score, TrainingSet, Value, parse
+from furrow.results import Gap, GateRun, Json, LoadReport, Move, Score, ScoreSet, TrainingSet, Value, parse
 
 Time = datetime | str
 Duration = timedelta | str
@@ -30,6 +32,7 @@ Features = Mapping[str, Feature] | Sequence[str]
 """Feature versions such as "spend@v1:total_30d": by column name, or else named by themselves."""
 
 _CELLS_PER_REQUEST = 100_000
+_PIECES_IN_FLIGHT = 4
 _VERIFIED_CELLS = 200_000
 _VERIFIED_ROWS = 8_000  # With the rows that try nulls, a call stays under the cluster's 10,000.
 _LONG_WAIT = 3_600
@@ -232,6 +235,67 @@ class Client:
         added = pa.concat_tables(parts or [evaluate([])])
         whole = pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
         return TrainingSet(whole, names, datetime.fromisoformat(outline["snapshot"]))
+
+    def score_set(
+        self,
+        keys: Table | None = None,
+        *,
+        model: str,
+        all: str | None = None,
+        version: int | None = None,
+        event_time: Time | None = None,
+        as_of: Time | None = None,
+        reasons: int | None = None,
+    ) -> ScoreSet:
+        """Scores a table of keys, or `all` that a source or view has, with one version at one instant.
+
+        The version is by default the champion. This leaves one audit entry, and no decisions.
+        """
+        if (keys is None) == (all is None):
+            raise ValueError("pass either keys, or all with a table's name")
+        pinned = {"version": version, "event_time": event_time, "as_of": as_of}
+        order: Json = {"model": model, "all": all, "reasons": reasons} | pinned
+        outline = self.post(path("score-sets"), order)
+        order |= {name: outline[name] for name in pinned}
+        if keys is None:
+            return parse(ScoreSet, order | {"table": self._scores(order, self._listed_keys(order))})
+        table = to_arrow(keys)
+        names = [column["name"] for column in outline["columns"]] + (["reasons"] if reasons else [])
+        if clashes := set(names) & set(table.column_names):
+            raise ValueError(f"the keys already have the columns {sorted(clashes)}")
+        types = {outline["entity_column"]: "string"} | _types(outline["inputs"])
+        require_intact(table, types)
+        size = min(outline["max_rows"], _CELLS_PER_REQUEST // len(types))
+        given = pieces(require_columns(table, list(types)), size, "Score set")
+        added = self._scores(order, ((start, {"keys": piece}) for start, piece in given))
+        whole = pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
+        return parse(ScoreSet, order | {"table": whole})
+
+    def _listed_keys(self, order: Json) -> Iterator[tuple[int, Json]]:
+        cursor = None
+        with tqdm(total=100, desc="Score set", unit="%", disable=None, leave=False) as bar:
+            while True:
+                page = self._cluster.post(path("score-sets", "keys"), order | {"cursor": cursor}, wait=_LONG_WAIT)
+                yield from ((0, {"encoded_keys": piece}) for piece in page["pieces"])
+                bar.update(int(100 * page["progress"]) - bar.n)
+                if not (cursor := page.get("next")):
+                    return
+
+    def _scores(self, order: Json, bodies: Iterator[tuple[int, Json]]) -> pa.Table:
+        def score(start: int, body: Json) -> pa.Table:
+            with _rows_from(start):
+                stream = self._cluster.send("POST", path("score-sets", "rows"), order | body, wait=_LONG_WAIT)
+            return pa.ipc.open_stream(stream.content).read_all()
+
+        parts = []
+        asked: deque[Future[pa.Table]] = deque()
+        with ThreadPoolExecutor(_PIECES_IN_FLIGHT) as threads:
+            for start, body in bodies:
+                asked.append(threads.submit(score, start, body))
+                if len(asked) == _PIECES_IN_FLIGHT:
+                    parts.append(asked.popleft().result())
+            parts += [answer.result() for answer in asked]
+        return pa.concat_tables(parts or [score(0, {"keys": []})])
 
     def register(
         self,

@@ -97,12 +97,8 @@ class GateRun:
 
 
 @dataclass(frozen=True)
-class TrainingSet:
-    """The labels, in order, with a column for each feature, `_simulated`, `_stale` and `_degraded`."""
-
+class _Rows:
     table: pa.Table
-    features: list[str]
-    snapshot: datetime
 
     def to_pandas(self) -> pd.DataFrame:
         """Integers beside a null become floats, or pandas' nullable integers if a float would round one."""
@@ -111,6 +107,23 @@ class TrainingSet:
             if column.null_count and _is_beyond_floats(column):
                 frame.isetitem(place, column.to_pandas(types_mapper=_NULLABLE.get).array)
         return frame
+
+
+@dataclass(frozen=True)
+class TrainingSet(_Rows):
+    """The labels, in order, with a column for each feature, `_simulated`, `_stale` and `_degraded`."""
+
+    features: list[str]
+    snapshot: datetime
+
+
+@dataclass(frozen=True)
+class ScoreSet(_Rows):
+    """The keys, in order, with `score`, `_stale`, `_degraded`, `_unknown_entity` and `_refusal`."""
+
+    version: int
+    event_time: datetime
+    as_of: datetime
 
 
 def _is_beyond_floats(column: pa.ChunkedArray) -> bool:

@@ -211,8 +211,83 @@ paths:
         '200':
           description: An Arrow stream with one row for each label, in order.
           content: {application/vnd.apache.arrow.stream: {}}
+  /v1/score-sets:
+    post:
+      operationId: beginScoreSet
+      tags: [Serving]
+      summary: Audit a score set, and pin its version and times
+      security: [{token: [scorer]}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ScoreSet'}}}
+      responses:
+        '200':
+          description: The set's shape.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [as_of, event_time, version, entity_column, entities, inputs, columns, max_rows]
+                properties:
+                  as_of: {$ref: '#/components/schemas/Time'}
+                  event_time: {$ref: '#/components/schemas/Time'}
+                  version: {type: integer}
+                  entity_column: {type: string}
+                  entities: {type: array, items: {type: string}, description: Which of the inputs are keys of other entity types.}
+                  inputs: {type: array, items: {$ref: '#/components/schemas/Field'}}
+                  columns: {type: array, items: {$ref: '#/components/schemas/Field'}, description: All but the reasons.}
+                  max_rows: {type: integer, description: The most keys in one call for rows.}
+  /v1/score-sets/keys:
+    post:
+      operationId: listScoreSetKeys
+      tags: [Serving]
+      summary: List a page of the keys of the table in `all`
+      security: [{token: [scorer]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ScoreSet'}}}
+      responses:
+        '200':
+          description: Some keys of every shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pieces, progress]
+                properties:
+                  pieces: {type: array, items: {type: string}, description: Each is the encoded_keys of a call for rows.}
+                  next: {type: string, description: The next page's cursor.}
+                  progress: {type: number, description: From 0 to 1.}
+  /v1/score-sets/rows:
+    post:
+      operationId: getScoreSetRows
+      tags: [Serving]
+      summary: Score a piece of the keys
+      security: [{token: [scorer]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ScoreSet'}}}
+      responses:
+        '200':
+          description: An Arrow stream with one row for each key, in order.
+          content: {application/vnd.apache.arrow.stream: {}}
 components:
   schemas:
+    ScoreSet:
+      type: object
+      description: Later calls repeat the first, with the version and times that it answered.
+      required: [model]
+      properties:
+        model: {type: string}
+        version: {type: integer, description: 'Default: the champion at as_of.'}
+        event_time: {$ref: '#/components/schemas/Time', description: 'Default: as_of.'}
+        as_of: {$ref: '#/components/schemas/Time', description: 'Default: the newest instant.'}
+        all: {$ref: '#/components/schemas/Target', description: Takes every key of this table. It needs the role reader too.}
+        reasons: {type: integer}
+        cursor: {type: string, description: For a page of keys after the first.}
+        keys: {type: array, items: {$ref: '#/components/schemas/Cells'}, description: For rows. Each has the entity column and any inputs.}
+        encoded_keys: {type: string, contentEncoding: base64, description: The same in the binary row format.}
     Score: {type: [number, 'null'], description: Null for an external model.}
     Reasons:
       type: array

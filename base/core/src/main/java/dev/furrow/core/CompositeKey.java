@@ -1,5 +1,6 @@
 package dev.furrow.core;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,26 @@ public final class CompositeKey {
     return key.length > EntityKey.MAX_BYTES
         ? null
         : EntityKey.ofCanonical(Arrays.copyOf(key.bytes, key.length));
+  }
+
+  /** The reverse of {@link #of}, for a key of so many parts. */
+  public static List<EntityKey> partsOf(EntityKey key, int count) {
+    if (count == 1) {
+      return List.of(key);
+    }
+    List<EntityKey> parts = new ArrayList<>(count);
+    Bytes.Writer part = new Bytes.Writer();
+    byte[] whole = key.bytes();
+    for (int i = 0; i <= whole.length; i++) {
+      if (i == whole.length || whole[i] == '|') {
+        parts.add(EntityKey.ofCanonical(part.toArray()));
+        part.clear();
+      } else {
+        i += whole[i] == '\\' ? 1 : 0;
+        part.int8(whole[i]);
+      }
+    }
+    return parts;
   }
 
   public void clear() {

@@ -59,6 +59,7 @@ public final class Main {
           ReadCommand.class,
           HistoryCommand.class,
           TrainingSetCommand.class,
+          ScoreSetCommand.class,
           ModelCommand.class,
           GateCommand.class,
           PromoteCommand.class,

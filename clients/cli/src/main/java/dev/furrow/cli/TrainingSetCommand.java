@@ -4,26 +4,15 @@ import static dev.furrow.core.TrainingColumns.DEGRADED;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
 
-import dev.furrow.client.Body;
-import dev.furrow.client.Request;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
-import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
-import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TimeRules;
 import dev.furrow.files.LabelFile;
 import dev.furrow.files.TrainingFile;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -43,8 +32,6 @@ import tools.jackson.databind.node.ObjectNode;
       "  furrow training-set labels.csv --features spent=spend@v1:total_30d,bureau@v1:score --out train.csv"
     })
 final class TrainingSetCommand extends Subcommand implements Runnable {
-  private static final int PIECES_IN_FLIGHT = 6;
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private record Outline(
       String snapshot,
@@ -110,14 +97,15 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
 
     try (TrainingFile result = new TrainingFile(labelFile, out, added);
         Progress progress = output().progress("Training set", result.labelCount())) {
-      BlockingQueue<CompletableFuture<byte @Nullable []>> asked =
-          new ArrayBlockingQueue<>(PIECES_IN_FLIGHT);
-      Thread.ofPlatform().daemon().start(() -> askForAll(order, outline, labelFile, asked));
+      Pieces pieces =
+          new Pieces(
+              client(),
+              "/v1/training-sets/rows",
+              rows -> order.deepCopy().put("encoded_labels", rows));
+      pieces.askFor(
+          ask -> labelFile.readRows(outline.maxRows(), rows -> ask.accept(rows.encode())));
       Totals totals = new Totals();
-      long rows =
-          result.write(
-              () -> Futures.await(uninterrupted(asked::take)),
-              batch -> progress.update(totals.add(batch)));
+      long rows = result.write(pieces::next, batch -> progress.update(totals.add(batch)));
       output()
           .result(
               object(
@@ -131,44 +119,6 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
                   totals.stale,
                   "degraded_rows",
                   totals.degraded));
-    }
-  }
-
-  /** Queues each piece's answer, in order, and then null. */
-  private void askForAll(
-      ObjectNode order,
-      Outline outline,
-      LabelFile labelFile,
-      BlockingQueue<CompletableFuture<byte @Nullable []>> asked) {
-    Consumer<CompletableFuture<byte @Nullable []>> queue =
-        answer ->
-            uninterrupted(
-                () -> {
-                  asked.put(answer);
-                  return answer;
-                });
-    try {
-      if (labelFile.readRows(outline.maxRows(), piece -> queue.accept(ask(order, piece))) == 0) {
-        queue.accept(ask(order, new RowBatch.Builder(labelFile.schema().types()).build()));
-      }
-      queue.accept(CompletableFuture.completedFuture(null));
-    } catch (RuntimeException e) {
-      queue.accept(CompletableFuture.failedFuture(e));
-    }
-  }
-
-  private CompletableFuture<byte @Nullable []> ask(ObjectNode order, RowBatch piece) {
-    Body body = Body.json(order.deepCopy().put("encoded_labels", piece.encode()));
-    return client()
-        .sendAsync(Request.post("/v1/training-sets/rows", body).withTimeout(PATIENCE))
-        .thenApply(response -> response.orThrow().body());
-  }
-
-  private static <T> T uninterrupted(Callable<T> waiting) {
-    try {
-      return waiting.call();
-    } catch (Exception e) {
-      throw FurrowException.of(e);
     }
   }
 

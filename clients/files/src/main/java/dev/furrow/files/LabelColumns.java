@@ -125,7 +125,9 @@ final class LabelColumns {
               }
             });
     List<String> header = List.copyOf(values.keySet());
-    values.put(header.get(ColumnNames.find(header, schema.timeColumn())), "NULL::BIGINT");
+    if (!schema.timeColumn().equals(TableSchema.NO_TIME)) {
+      values.put(header.get(ColumnNames.find(header, schema.timeColumn())), "NULL::BIGINT");
+    }
     Map<String, String> names = namesIn(header);
     return header.stream()
         .map(name -> values.get(name) + " AS " + Duck.identifier(at(names, name)))

@@ -38,10 +38,22 @@ public final class LabelFile {
       List<Field> fields,
       TimeRules timeRules,
       CsvOptions options) {
+    this(path, entityColumn, "event_time", keyFields, fields, timeRules, options);
+  }
+
+  /** The same with another time column, or {@link TableSchema#NO_TIME}. */
+  public LabelFile(
+      Path path,
+      String entityColumn,
+      String timeColumn,
+      List<String> keyFields,
+      List<Field> fields,
+      TimeRules timeRules,
+      CsvOptions options) {
     files = InputFile.list(List.of(path));
     schema =
         new TableSchema(
-            0, "labels", entityColumn, null, "event_time", fields, timeRules, Duration.ZERO);
+            0, "labels", entityColumn, null, timeColumn, fields, timeRules, Duration.ZERO);
     this.keyFields = keyFields;
     this.options = options;
   }
@@ -80,20 +92,28 @@ public final class LabelFile {
   /** Creates a table with every column of every row, in order. */
   void copyInto(Duck duck, String table) {
     // Read first, so that a bad row gets Furrow's message and not DuckDB's.
+    if (schema.timeColumn().equals(TableSchema.NO_TIME)) {
+      copyColumns(duck, table, forEachRow(_ -> {}));
+      return;
+    }
     TableWriter times =
         new TableWriter(duck, "times", List.of(new Field("furrow_time", FieldType.TIMESTAMP)));
     long count = forEachRow(row -> times.add(row.eventTime()));
     times.finish();
-    new LabelColumns(duck, schema, keyFields, options).copyInto("parts", files);
-    if (duck.count("parts") != count) {
-      throw FurrowException.badInput("the labels changed while they were read; try again");
-    }
+    copyColumns(duck, "parts", count);
     List<String> names = duck.columns("parts").stream().map(Duck.Column::name).toList();
     String time = Duck.identifier(names.get(ColumnNames.find(names, schema.timeColumn())));
     duck.execute(
         "CREATE TABLE %s AS SELECT parts.* REPLACE (times.furrow_time AS %s) FROM parts POSITIONAL JOIN times"
             .formatted(table, time));
     duck.execute("DROP TABLE parts");
+  }
+
+  private void copyColumns(Duck duck, String table, long count) {
+    new LabelColumns(duck, schema, keyFields, options).copyInto(table, files);
+    if (duck.count(table) != count) {
+      throw FurrowException.badInput("the labels changed while they were read; try again");
+    }
   }
 
   private long forEachRow(Consumer<Row> action) {

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** A file to write a query to, in the format of its ending. It appears whole or not at all. */
 final class Output {
+  /** The type of a score's reasons. */
+  static final String REASONS = "STRUCT(code VARCHAR, weight DOUBLE)[]";
+
   private static final String RFC_3339 = "'%Y-%m-%dT%H:%M:%S.%fZ'";
 
   /** Text that a spreadsheet would run as a formula. */
@@ -91,6 +94,8 @@ final class Output {
     String value = Duck.identifier(column.name());
     if (format != Format.PARQUET && column.type().equals("TIMESTAMP WITH TIME ZONE")) {
       value = "strftime(%s::TIMESTAMP, %s)".formatted(value, RFC_3339);
+    } else if (format == Format.CSV && column.type().equals(REASONS)) {
+      value = "to_json(%s)".formatted(value);
     } else if (format == Format.CSV && column.type().equals("VARCHAR")) {
       value = "regexp_replace(%s, %s, '''\\1')".formatted(value, Duck.literal(FORMULA));
     }

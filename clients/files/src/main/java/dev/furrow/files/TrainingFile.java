@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ScoreColumns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.arrow.c.ArrowArrayStream;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
@@ -24,17 +26,45 @@ import org.jspecify.annotations.Nullable;
 public final class TrainingFile implements AutoCloseable {
   private final Output output;
   private final Duck duck;
-  private final List<Duck.Column> columns;
+  private final List<Duck.Column> columns = new ArrayList<>();
+  private final boolean hasLabels;
 
   public TrainingFile(LabelFile labels, Path target, List<Field> added) {
+    this(labels, target, added.stream().map(TrainingFile::column));
+  }
+
+  /**
+   * A score set.
+   *
+   * @param keys null if they are among the added columns
+   * @param hasReasons whether a column of them follows those
+   */
+  public static TrainingFile ofScores(
+      @Nullable LabelFile keys, Path target, List<Field> added, boolean hasReasons) {
+    Duck.Column reasons = new Duck.Column(ScoreColumns.REASONS, Output.REASONS);
+    return new TrainingFile(
+        keys,
+        target,
+        Stream.concat(
+            added.stream().map(TrainingFile::column),
+            hasReasons ? Stream.of(reasons) : Stream.empty()));
+  }
+
+  private static Duck.Column column(Field field) {
+    return new Duck.Column(field.name(), TableWriter.sqlType(field.type()));
+  }
+
+  private TrainingFile(@Nullable LabelFile labels, Path target, Stream<Duck.Column> added) {
+    hasLabels = labels != null;
     output = new Output(target);
     duck = new Duck();
     try {
-      labels.copyInto(duck, "labels");
-      columns = new ArrayList<>(duck.columns("labels"));
-      labels.keyColumns().forEach(this::requireExactKeys);
-      added.forEach(
-          field -> columns.add(new Duck.Column(field.name(), TableWriter.sqlType(field.type()))));
+      if (labels != null) {
+        labels.copyInto(duck, "labels");
+        columns.addAll(duck.columns("labels"));
+        labels.keyColumns().forEach(this::requireExactKeys);
+      }
+      added.forEach(columns::add);
       Output.requireDistinct(columns.stream().map(Duck.Column::name));
     } catch (RuntimeException e) {
       duck.close();
@@ -74,7 +104,10 @@ public final class TrainingFile implements AutoCloseable {
       Data.exportArrayStream(memory, arriving, stream);
       duck.register("arriving", stream);
       return output.write(
-          duck, columns, "labels POSITIONAL JOIN arriving", () -> checked(arriving.finish()));
+          duck,
+          columns,
+          hasLabels ? "labels POSITIONAL JOIN arriving" : "arriving",
+          () -> checked(arriving.finish()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -94,7 +127,7 @@ public final class TrainingFile implements AutoCloseable {
   }
 
   private long checked(long rows) {
-    if (rows != labelCount()) {
+    if (hasLabels && rows != labelCount()) {
       throw FurrowException.badInput("the labels changed while they were read; try again");
     }
     return rows;

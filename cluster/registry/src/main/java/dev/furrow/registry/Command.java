@@ -14,6 +14,7 @@ import dev.furrow.catalog.gates.Chart;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.models.ScoreSet;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.UsualFields;
@@ -395,6 +396,9 @@ public sealed interface Command {
 
   /** Yields {@link Result.Registered}. The caller has stored the artifact, if there is one. */
   record RegisterModel(ModelSpec spec) implements Command {}
+
+  /** Audits a score set, whose defaults are those of this entry's time. */
+  record BeginScoreSet(ScoreSet set) implements Command {}
 
   /** Records a result by hand. Yields {@link Result.Recorded}. */
   record RecordResult(String model, int version, String check, boolean passed, String evidence)

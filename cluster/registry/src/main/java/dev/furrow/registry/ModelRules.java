@@ -9,6 +9,7 @@ import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.catalog.models.ScoreSet;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;
@@ -123,6 +124,12 @@ final class ModelRules {
             .formatted(Durations.format(command.tolerateLag()), Times.format(until)),
         command.reason());
     return new Result.Overridden(decision.time, until);
+  }
+
+  static Result begin(Decision decision, ScoreSet asked) {
+    ScoreSet set = asked.pinned(decision.catalog, decision.actor, decision.time);
+    decision.audit(ScoreSet.AUDITED_AS, set.model(), set.describe(), null);
+    return decision.done();
   }
 
   /** The model, if the actor may change it. */

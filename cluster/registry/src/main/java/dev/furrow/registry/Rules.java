@@ -111,6 +111,7 @@ final class Rules {
       case Command.ReportNoHttpRows report -> PostRules.report(decision, report);
       case Command.OnGap onGap -> GapRules.settle(decision, onGap);
       case Command.RegisterModel register -> ModelRules.register(decision, register.spec());
+      case Command.BeginScoreSet begin -> ModelRules.begin(decision, begin.set());
       case Command.OverrideLag override -> ModelRules.override(decision, override);
       case Command.RecordResult record -> GateRules.record(decision, record);
       case Command.RecordGateRun run -> GateRules.record(decision, run);

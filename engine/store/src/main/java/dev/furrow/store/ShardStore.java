@@ -109,6 +109,12 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** Visits the visible rows of all entities, in hash order, until the visitor returns false. */
   void scan(int tableId, TimeRange range, Sight sight, Predicate<RowVersion> visitor);
 
+  /**
+   * The first entities from an unsigned hash on that have a visible row, in hash order. It goes
+   * past the limit only to finish a hash.
+   */
+  List<EntityKey> keys(int tableId, TimeRange range, Sight sight, long leastHash, int limit);
+
   /** The entities with this hash that have rows in the table: nearly always none or one. */
   List<EntityKey> entitiesWithHash(int tableId, long hash);
 

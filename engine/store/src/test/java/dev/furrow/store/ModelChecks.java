@@ -89,6 +89,11 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
       assertThat(found.getOrDefault(entity, List.of())).isEqualTo(expected(entity, range, sight));
     }
     assertThat(model.entities()).containsAll(found.keySet());
+    List<EntityKey> paged = new ArrayList<>();
+    for (long from = 0; paged.addAll(store.keys(table, range, sight, from, 3)); ) {
+      from = paged.getLast().hash() + 1;
+    }
+    assertThat(paged).containsExactlyInAnyOrderElementsOf(found.keySet());
   }
 
   /** Compares the store's forecast for a load with what its publication then did in the model. */

@@ -58,6 +58,7 @@ import dev.furrow.server.protocols.FeastRoutes;
 import dev.furrow.server.protocols.InferenceRoutes;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scoresets.ScoreSetRoutes;
 import dev.furrow.server.serving.CacheWarming;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
@@ -208,6 +209,18 @@ final class Node implements AutoCloseable {
     serve(new History(timeline, calls, workers, disclosures));
     Training training = new Training(timeline, calls, workers, evaluators, gatherer);
     serve(new TrainingRoutes(timeline, largeBodies, workers, training, disclosures));
+    serve(
+        new ScoreSetRoutes(
+            timeline,
+            calls,
+            changes,
+            annex,
+            largeBodies,
+            workers,
+            models,
+            evaluators,
+            gatherer,
+            disclosures));
     DecisionSearch decisions = new DecisionSearch(timeline, calls, workers);
     Explainer explainer =
         new Explainer(timeline, annex, calls, workers, models, evaluators, gatherer);

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -275,6 +276,23 @@ class OpenApiTest {
             snapshot,
             "labels",
             List.of(Map.of("borrower", 1, "event_time", written))));
+    JsonNode begun =
+        api.call("POST /v1/score-sets", Map.of("model", "risk", "version", 2, "all", "bureau@v1"));
+    Map<String, Object> set =
+        new HashMap<>(
+            Map.of(
+                "model",
+                "risk",
+                "version",
+                2,
+                "all",
+                "bureau@v1",
+                "as_of",
+                begun.get("as_of"),
+                "event_time",
+                begun.get("event_time")));
+    set.put("encoded_keys", api.call("POST /v1/score-sets/keys", set).at("/pieces/0"));
+    api.call("POST /v1/score-sets/rows", set);
     poll("POST /v1/disclosures/search", answer -> !answer.get("disclosures").isEmpty());
     api.expectFailure(413, "POST " + MODEL + "/score", Map.of("entity", "x".repeat(32 << 10)));
   }

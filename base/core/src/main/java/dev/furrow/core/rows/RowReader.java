@@ -52,6 +52,7 @@ public final class RowReader {
 
   private final TableSchema schema;
   private final Scope scope;
+  private final boolean isTimed;
   private final TimeReader times;
   private final Row row;
   private final KeyReader key;
@@ -106,6 +107,7 @@ public final class RowReader {
   private RowReader(TableSchema schema, Scope scope, List<String> keyFields) {
     this.schema = schema;
     this.scope = scope;
+    isTimed = !schema.timeColumn().equals(TableSchema.NO_TIME);
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
     key = new KeyReader(schema.keyColumns(), row);
@@ -119,7 +121,7 @@ public final class RowReader {
       if (schema.idColumn() != null && takesId()) {
         add(schema.idColumn(), new Converter.Key(row.textId, RowBatch.MAX_ID_BYTES));
       }
-      if (scope != Scope.ENTITY) {
+      if (scope != Scope.ENTITY && isTimed) {
         add(schema.timeColumn(), new Converter.Time(times, this::takeEventTime));
       }
     }
@@ -243,7 +245,8 @@ public final class RowReader {
   /** The columns that every row needs. */
   public List<String> requiredColumns() {
     return Stream.concat(
-            schema.keyColumns().stream(), Stream.of(schema.idColumn(), schema.timeColumn()))
+            schema.keyColumns().stream(),
+            Stream.of(schema.idColumn(), isTimed ? schema.timeColumn() : null))
         .flatMap(Stream::ofNullable)
         .distinct()
         .toList();
@@ -268,7 +271,7 @@ public final class RowReader {
 
   public void begin() {
     key.begin();
-    row.clear().time(Times.NEVER);
+    row.clear().time(isTimed ? Times.NEVER : 0);
     deletedUpstream = false;
     hasUpstreamFlag = false;
     isBareZero = false;

@@ -37,6 +37,10 @@ public record TableSchema(
     @Nullable List<String> keyParts,
     @Nullable Map<String, String> paths) {
   public static final String EVERY_FIELD = "*";
+
+  /** The time column of rows that have none, such as keys to score. */
+  public static final String NO_TIME = "";
+
   public static final Duration DEFAULT_MAX_FUTURE = Duration.ofHours(1);
 
   /** Lower ids belong to Furrow's own tables. */

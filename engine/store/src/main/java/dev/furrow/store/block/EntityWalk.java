@@ -50,6 +50,11 @@ public final class EntityWalk {
     Arrays.stream(cursors).forEach(Part.Cursor::skipBodies);
   }
 
+  /** See {@link Part.Cursor#skipTowards}. */
+  public void skipTowards(long hash) {
+    Arrays.stream(cursors).forEach(cursor -> cursor.skipTowards(hash));
+  }
+
   public static int compareKeys(Buffer key, Buffer other) {
     return Arrays.compareUnsigned(key.bytes(), 0, key.size(), other.bytes(), 0, other.size());
   }

@@ -76,6 +76,9 @@ public interface Part {
     /** A hint that few bodies will be read, so that they should not be fetched ahead. */
     default void skipBodies() {}
 
+    /** Before it moves: skips nearly all the entities whose hash is lower. */
+    void skipTowards(long hash);
+
     /** Says, before it moves, that it is one of too many for each to hold a long read. */
     default void usePageCache() {}
   }

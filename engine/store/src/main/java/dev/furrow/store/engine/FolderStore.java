@@ -262,6 +262,12 @@ public final class FolderStore implements ShardStore {
   }
 
   @Override
+  public List<EntityKey> keys(
+      int tableId, TimeRange range, Sight sight, long leastHash, int limit) {
+    return new Scans(tableAt(tableId, sight), health).keys(range, sight, leastHash, limit);
+  }
+
+  @Override
   public List<EntityKey> entitiesWithHash(int tableId, long hash) {
     return new Scans(tables.get(tableId), health).entitiesWithHash(hash);
   }

@@ -75,6 +75,13 @@ final class MemTableCursor implements Part.Cursor {
     return true;
   }
 
+  @Override
+  public void skipTowards(long hash) {
+    while (index + 1 < entries.length && entries[index + 1] >>> 32 < hash >>> 32) {
+      index++;
+    }
+  }
+
   /** Walks the next entities' chunks abreast, so that the processor waits for many at once. */
   private void prefetch(int count) {
     for (int i = 0; i < count; i++) {

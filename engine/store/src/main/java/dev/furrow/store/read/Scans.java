@@ -205,17 +205,48 @@ public final class Scans {
       while (walk.next()) {
         EntityKey entity = EntityWalk.toEntity(walk.key());
         for (versions.begin(); versions.nextIdentity(); ) {
-          int winner = versions.winner();
-          while (versions.nextPiece(winner)) {
-            winner = versions.winner();
-          }
-          boolean visible = winner != Versions.NONE && !versions.rows().isRetraction(winner);
-          if (visible && !visitor.test(versions.copy(entity, winner, true))) {
+          int winner = visibleVersion(versions);
+          if (winner != Versions.NONE && !visitor.test(versions.copy(entity, winner, true))) {
             return;
           }
         }
       }
     }
+  }
+
+  /** See {@link ShardStore#keys}. */
+  public List<EntityKey> keys(TimeRange range, Sight sight, long leastHash, int limit) {
+    try (Table.Pinned pinned = table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
+      EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), range);
+      walk.skipTowards(leastHash);
+      walk.skipBodies();
+      Versions versions = versions(walk.blocks(), pinned, sight, range);
+      List<EntityKey> keys = new ArrayList<>();
+      while (walk.next() && (keys.size() < limit || walk.hash() == keys.getLast().hash())) {
+        if (Long.compareUnsigned(walk.hash(), leastHash) >= 0 && hasVisibleRow(versions)) {
+          keys.add(EntityWalk.toEntity(walk.key()));
+        }
+      }
+      return keys;
+    }
+  }
+
+  private static boolean hasVisibleRow(Versions versions) {
+    for (versions.begin(); versions.nextIdentity(); ) {
+      if (visibleVersion(versions) != Versions.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Of the current identity, or {@link Versions#NONE}. */
+  private static int visibleVersion(Versions versions) {
+    int winner = versions.winner();
+    while (versions.nextPiece(winner)) {
+      winner = versions.winner();
+    }
+    return winner == Versions.NONE || versions.rows().isRetraction(winner) ? Versions.NONE : winner;
   }
 
   public List<EntityKey> entitiesWithHash(long hash) {

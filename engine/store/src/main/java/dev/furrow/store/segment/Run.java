@@ -125,6 +125,7 @@ public final class Run implements Part {
     private Cursor current;
     private boolean skipsBodies;
     private boolean usesPageCache;
+    private long leastHash;
 
     FileAfterFile(Iterator<SegmentFile> files) {
       rest = files;
@@ -138,6 +139,9 @@ public final class Run implements Part {
           return false;
         }
         current = rest.next().cursor();
+        if (leastHash != 0) {
+          current.skipTowards(leastHash);
+        }
         if (skipsBodies) {
           current.skipBodies();
         }
@@ -152,6 +156,12 @@ public final class Run implements Part {
     public void skipBodies() {
       skipsBodies = true;
       current.skipBodies();
+    }
+
+    @Override
+    public void skipTowards(long hash) {
+      leastHash = hash;
+      current.skipTowards(hash);
     }
 
     @Override

@@ -104,6 +104,13 @@ final class SegmentCursor implements Part.Cursor {
   }
 
   @Override
+  public void skipTowards(long least) {
+    usePageCache(); // A direct scan reads on from the file's start.
+    HashIndex index = records.index();
+    nextLine = Long.compareUnsigned(least, index.minHash()) < 0 ? 0 : index.home(least);
+  }
+
+  @Override
   public void usePageCache() {
     lines = segment.file();
     records = segment.records();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,18 @@ public final class Annex {
       }
     }
     return found;
+  }
+
+  /** Whether the audit log has such an entry. It reads no page that is older than the newest. */
+  public boolean hasAudited(String subject, Predicate<AuditEntry> wanted) {
+    AuditLog log = timeline.catalog().auditLog();
+    Predicate<AuditEntry> matches = wanted.and(entry -> entry.subject().equals(subject));
+    return log.recent().stream().anyMatch(matches)
+        || log.pages().reversed().stream()
+            .anyMatch(
+                page ->
+                    page.mayHave(subject)
+                        && read(page.digest()).audit().stream().anyMatch(matches));
   }
 
   private AnnexPage read(String page) {

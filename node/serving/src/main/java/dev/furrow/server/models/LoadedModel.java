@@ -2,9 +2,7 @@ package dev.furrow.server.models;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
-import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.FeatureNames;
-import dev.furrow.core.FurrowException;
 import dev.furrow.features.Plan;
 import dev.furrow.scorers.Scorer;
 import dev.furrow.scorers.loading.Scorers;
@@ -51,16 +49,6 @@ public record LoadedModel(
         new ManifestRestrictions(spec.refs()),
         FeatureNames.of(names),
         names.stream().<SerializableString>map(SerializedString::new).toList());
-  }
-
-  /** Throws REFUSED if the manifest has no reasons. */
-  public ReasonFinder requireReasons(ModelVersion version) {
-    if (reasons == null) {
-      throw FurrowException.refused(
-          "version %d of %s has no `reasons` in its manifest"
-              .formatted(version.version(), version.spec().name()));
-    }
-    return reasons;
   }
 
   @Override

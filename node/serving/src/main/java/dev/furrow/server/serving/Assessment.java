@@ -14,6 +14,7 @@ import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
+import dev.furrow.features.Plan;
 import dev.furrow.features.Values;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.http.Disclosures.Grant;
@@ -48,6 +49,20 @@ public record Assessment(
 
     NotAvailable(String message) {
       super(ErrorCode.REFUSED, message);
+    }
+
+    public static void refuseAny(Values values, Plan plan, Catalog catalog, long time, long asOf) {
+      int index = values.firstNotAvailable();
+      if (index >= 0) {
+        FeatureRef ref = plan.refs().get(index);
+        GapStanding gap = catalog.findOpenGap(ref, time, asOf);
+        String why =
+            gap != null
+                ? gap.describe()
+                : "its history does not cover its window; see `furrow table`";
+        throw new NotAvailable(
+            "%s is not available at %s: %s".formatted(ref, Times.format(time), why));
+      }
     }
   }
 
@@ -140,8 +155,8 @@ public record Assessment(
   }
 
   private List<ReasonCode> reasons(Evaluator evaluator, Values values, @Nullable Double score) {
-    return model
-        .requireReasons(version)
+    version.requireReasons();
+    return Objects.requireNonNull(model.reasons())
         .find(
             values.numbers(),
             Objects.requireNonNull(score),
@@ -242,17 +257,7 @@ public record Assessment(
   }
 
   private void requireAvailable(Values values) {
-    int index = values.firstNotAvailable();
-    if (index >= 0) {
-      FeatureRef ref = model.plan().refs().get(index);
-      GapStanding gap = catalog.findOpenGap(ref, asOf, asOf);
-      String why =
-          gap != null
-              ? gap.describe()
-              : "its history does not cover its window; see `furrow table`";
-      throw new NotAvailable(
-          "%s is not available at %s: %s".formatted(ref, Times.format(asOf), why));
-    }
+    NotAvailable.refuseAny(values, model.plan(), catalog, asOf, asOf);
   }
 
   private double finite(double score) {

@@ -117,12 +117,20 @@ public final class Gatherer {
 
   /** Waits for each row's parts, as serving saw them or would have. */
   public List<Others> forTraining(Plan plan, List<Ask> rows, long snapshot, Ticket ticket) {
+    return inBulk(Kind.TRAINING, plan, rows, snapshot, ticket);
+  }
+
+  /** Waits for each row's parts, as a read has them. */
+  public List<Others> forScoreSet(Plan plan, List<Ask> rows, long asOf, Ticket ticket) {
+    return inBulk(Kind.SCORE_SET, plan, rows, asOf, ticket);
+  }
+
+  private List<Others> inBulk(Kind kind, Plan plan, List<Ask> rows, long snapshot, Ticket ticket) {
     long values = Math.max(1, (long) rows.size() * plan.gatheredCount());
     Ticket call = ticket.forAttempt();
     try {
       return Futures.await(
-          gatherAll(
-              plan, rows, new Order(Kind.TRAINING, snapshot, MAX_BYTES / values), call, false));
+          gatherAll(plan, rows, new Order(kind, snapshot, MAX_BYTES / values), call, false));
     } finally {
       call.cancel(); // Once one shard has refused, the others work for nobody.
     }

@@ -31,7 +31,13 @@ final class PartReader {
   enum Kind {
     LIVE,
     REPLAY,
-    TRAINING
+    /** A replay of many keys, which nobody waits for. */
+    SCORE_SET,
+    TRAINING;
+
+    boolean isBulk() {
+      return this == SCORE_SET || this == TRAINING;
+    }
   }
 
   /**
@@ -98,7 +104,7 @@ final class PartReader {
     out.string(order.kind().name()).int64(order.instant()).varint(order.bytesPerValue());
     out.varint(lookups.size());
     lookups.forEach(one -> out.sized(one.key().bytes()).int64(one.eventTime()).int64(one.asOf()));
-    ShardCall<byte[], byte[]> call = order.kind() == Kind.TRAINING ? inBackground : promptly;
+    ShardCall<byte[], byte[]> call = order.kind().isBulk() ? inBackground : promptly;
     return ticket
         .call(() -> call.on(shard, order.instant(), out.toArray()))
         .thenApply(PartReader::decode);
@@ -145,7 +151,7 @@ final class PartReader {
                     .thenApply(_ -> call.out.toArray()));
   }
 
-  /** Another node's lookups, and their answers so far. Only training has more than one. */
+  /** Another node's lookups, and their answers so far. Only bulk work has more than one. */
   private final class Call {
     final int count;
     final Bytes.Writer out = new Bytes.Writer();
@@ -171,7 +177,7 @@ final class PartReader {
       answer.lag().writeTo(out.sized(answer.values()));
       out.varint(answer.nanos());
       valueBytes += answer.values().length;
-      if (order.kind() == Kind.TRAINING
+      if (order.kind().isBulk()
           && valueBytes > order.bytesPerValue() * count * compiled.plan().size() + SPARE_BYTES) {
         throw new FurrowException(
             ErrorCode.TOO_LARGE,
@@ -211,7 +217,7 @@ final class PartReader {
     Feeds.Lag lag =
         switch (order.kind()) {
           case LIVE -> part.feeds().lag(catalog, store, key, asOf);
-          case REPLAY -> part.feeds().replayedLag(catalog, store, key, asOf);
+          case REPLAY, SCORE_SET -> part.feeds().replayedLag(catalog, store, key, asOf);
           case TRAINING ->
               part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant());
         };

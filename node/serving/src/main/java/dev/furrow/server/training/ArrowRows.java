@@ -33,8 +33,8 @@ import org.apache.arrow.vector.types.pojo.Schema;
  * Turns evaluated rows into an Arrow IPC stream of one batch. Arrow's library writes the metadata,
  * and the values go straight to their places: by way of its vectors, each is copied four times.
  */
-final class ArrowRows {
-  static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
+public final class ArrowRows {
+  public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
   private final TrainingRows rows;
   private final int width;

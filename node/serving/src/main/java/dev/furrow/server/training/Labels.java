@@ -27,7 +27,7 @@ public final class Labels {
    * Each label's keys, from its {@link Plan#labelFields}. An empty one is null, as a CSV file has
    * it.
    */
-  static List<Gatherer.Ask> asks(Plan plan, RowBatch labels) {
+  public static List<Gatherer.Ask> asks(Plan plan, RowBatch labels) {
     List<Gatherer.Ask> asks = new ArrayList<>(labels.size());
     RowChecks.eachRow(
         labels,
