@@ -103,10 +103,7 @@ final class Brokers implements AutoCloseable {
                         && !leader.equals(followed.get(known.getKey())));
   }
 
-  /** As of {@link #follow}. */
-  @Nullable InetSocketAddress leaderOf(int partition) {
-    return followed.get(partition);
-  }
+  
 
   /** Whether a leader of this epoch has been replaced. */
   boolean isDeposed(int partition, Position end) {

@@ -128,7 +128,7 @@ final class Clients {
   }
 
   /** In no consumer group: the registry assigns partitions, and the shards keep the offsets. */
-  Consumer<ByteBuffer, ByteBuffer> consumer(Topic topic) {
+  PinnedConsumer consumer(Topic topic)  {
     return consumer(
         topic,
         Map.of(
@@ -155,7 +155,7 @@ final class Clients {
             0));
   }
 
-  private Consumer<ByteBuffer, ByteBuffer> consumer(Topic topic, Map<String, Object> particular) {
+  private PinnedConsumer consumer(Topic topic, Map<String, Object> particular) {
     Map<String, Object> all = fromBootstrap();
     all.putAll(particular);
     all.put("auto.offset.reset", "none");

@@ -45,6 +45,7 @@ final class Cursor implements AutoCloseable {
   private final @Nullable ShardFeed[] byShard;
   private final List<ShardFeed> feeds = new ArrayList<>();
   private final Bookmarks place;
+private final Fetches fetches;
   private final long[] watermarks;
   private final BadRecords bad;
   private final FieldWatch fields;
@@ -64,7 +65,8 @@ final class Cursor implements AutoCloseable {
   /** The partitions in which a row has shown that. */
   private final BitSet keysSeen = new BitSet();
 
-  Cursor(Context context, Consumer<ByteBuffer, ByteBuffer> consumer, int shards) {
+  Cursor(Context context, PinnedConsumer consumer, int shards) {
+fetches = consumer.fetches();
     this.context = context;
     topic = context.topic();
     clocks =
@@ -86,7 +88,11 @@ final class Cursor implements AutoCloseable {
             context.destination()::noteNamed);
   }
 
-  List<ShardFeed> feeds() {
+  Fetches fetches() {
+return fetches;
+}
+
+List<ShardFeed> feeds() {
     return feeds;
   }
 

@@ -19,6 +19,7 @@ import org.apache.kafka.common.Uuid;
  */
 final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
+private final Fetches fetches = new Fetches(System::nanoTime);
   private final Unpacker unpacker = new Unpacker();
   private volatile boolean isRecreated;
 
@@ -29,6 +30,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private PinnedConsumer(Map<String, Object> settings, Topic topic, PollRoom room) {
     super(settings, room, room);
     this.room = room;
+fetches.install(this);
     BoundedBatches.install(this, unpacker);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
     Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
@@ -42,7 +44,11 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
         });
   }
 
-  static FurrowException recreated() {
+  Fetches fetches() {
+return fetches;
+}
+
+static FurrowException recreated() {
     return FurrowException.unavailable("the topic was recreated");
   }
 

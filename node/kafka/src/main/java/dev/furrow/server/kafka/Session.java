@@ -50,7 +50,7 @@ final class Session implements AutoCloseable {
   /** After a round with so many records, the next is likely to have some. */
   private static final int STEADY_RECORDS = 16;
 
-  private static final Duration FETCH_WAIT = Duration.ofMillis(2);
+  
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   /** Reading this many records again takes about a tenth of a second. */
@@ -73,6 +73,7 @@ final class Session implements AutoCloseable {
   private long taken;
 
   private long takenBefore;
+private boolean hurries;
 
   /** When it last took a record, or had trouble with a shard. */
   private long stirredAt = dueAt;
@@ -106,8 +107,8 @@ final class Session implements AutoCloseable {
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
-    if (taken > 0
-        && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0)) {
+    hurries = taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
+if (hurries) {
       dueAt = now;
     } else if (!isSteady() && !context.topic().own().isEmpty()) {
       dueAt = now + SHORT_REST_NANOS;
@@ -141,7 +142,8 @@ final class Session implements AutoCloseable {
     if (takenBefore == 0 && isSteady()) {
       Cursor cursor = cursors.getFirst();
       Catalog catalog = timeline.catalog();
-      do {
+cursor.fetches().beginRound(/* limited= */ false);
+do {
         if (!take(cursor, cursor.poll(timeUntil(Math.min(dueAt, System.nanoTime() + NAP_NANOS))))) {
           return false;
         }
@@ -165,40 +167,37 @@ final class Session implements AutoCloseable {
   }
 
   /**
-   * Takes two fetches from each broker that has records: the one that the client made when the last
-   * round ended, and one for what has come since. If the second is missed, its records wait a whole
-   * round. One that took long to read is followed by another. A reader that is far behind stops
-   * when the round's time is up.
-   */
-  private boolean takeUpToNow(Cursor cursor) {
-    long start = System.nanoTime();
-    long fetchedAt = start;
-    long waitEnds =
-        start + (takenBefore < STEADY_RECORDS ? UNLIKELY_WAIT_NANOS : LIKELY_WAIT_NANOS);
-    Set<@Nullable InetSocketAddress> answering = new HashSet<>();
-    Map<@Nullable InetSocketAddress, Integer> fetches = new HashMap<>();
-    for (var records = cursor.poll(FETCH_WAIT);
-        take(cursor, records);
-        records = cursor.poll(timeUntil(waitEnds))) {
-      long now = System.nanoTime();
-      fetchedAt = answering.isEmpty() ? now : fetchedAt;
-      records.partitions().forEach(at -> answering.add(context.watch().leaderOf(at.partition())));
-      if (records.count() < Clients.POLL_RECORDS) {
-        answering.forEach(broker -> fetches.merge(broker, 1, Integer::sum));
-        answering.clear();
-      }
-      boolean isComplete =
-          answering.isEmpty() && !fetches.containsValue(1) && now - fetchedAt < STALE_FETCH_NANOS;
-      boolean isOverdue =
-          now - (answering.isEmpty() ? waitEnds : start + StreamBeat.PERIOD_NANOS) > 0;
-      if (records.isEmpty() || isComplete || isOverdue) {
-        return true;
-      }
-    }
-    return false;
-  }
+ * Takes what each broker has now, since whatever is missed waits a whole round. A fetch that took long to read is
+ * followed by another. A reader that is far behind stops when the round's time is up.
+ */
+private boolean takeUpToNow(Cursor cursor) {
+long start = System.nanoTime();
+long fetchedAt = start;
+boolean hasMore = false;
+Fetches fetches = cursor.fetches();
+fetches.beginRound(/* limited= */ !hurries);
+for (long waitEnds = start + UNLIKELY_WAIT_NANOS; ; ) {
+var records = cursor.poll(timeUntil(waitEnds));
+fetchedAt = hasMore ? fetchedAt : System.nanoTime();
+if (!take(cursor, records)) {
+return false;
+}
+long now = System.nanoTime();
+hasMore = records.count() == Clients.POLL_RECORDS;
+boolean isLikely = takenBefore >= STEADY_RECORDS && fetches.awaitsLively();
+waitEnds = start + (isLikely ? LIKELY_WAIT_NANOS : UNLIKELY_WAIT_NANOS);
+if (now - start > (hasMore ? StreamBeat.PERIOD_NANOS : LIKELY_WAIT_NANOS)) {
+return true;
+} else if (!hasMore && taken >= Clients.POLL_RECORDS && now - fetchedAt > STALE_FETCH_NANOS) {
+fetches.beginRound(/* limited= */ !hurries);
+waitEnds = now + UNLIKELY_WAIT_NANOS;
+} else if (!hasMore && (!fetches.awaitsAny() || now - waitEnds >= 0)) {
+return true;
+}
+}
+}
 
-  /** Whether writes get to at least half of the shards in time. */
+/** Whether writes get to at least half of the shards in time. */
   boolean reachesShards() {
     long nanos = System.nanoTime();
     long prompt =

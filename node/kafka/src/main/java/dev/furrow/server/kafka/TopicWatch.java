@@ -132,9 +132,7 @@ final class TopicWatch implements AutoCloseable {
     return brokers.areInReach();
   }
 
-  @Nullable InetSocketAddress leaderOf(int partition) {
-    return brokers.leaderOf(partition);
-  }
+  
 
   Confirmations confirmations() {
     return confirmations;
