@@ -8,7 +8,9 @@ import java.time.Duration;
  * nothing else. All times are {@code nanoTime}s.
  */
 public final class StreamBeat {
-  public static final Duration PERIOD = Duration.ofMillis(80);
+  /** An event waits for up to this long, of the 150 ms in which it should be readable. */
+  public static final Duration PERIOD = Duration.ofMillis(64);
+
   public static final long PERIOD_NANOS = PERIOD.toNanos();
 
   /** A write should be made this long before a beat, to reach its copies in time. */

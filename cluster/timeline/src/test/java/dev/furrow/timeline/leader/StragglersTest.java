@@ -2,14 +2,15 @@ package dev.furrow.timeline.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.StreamBeat;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 class StragglersTest {
   private static final long MS = 1_000_000;
+  private static final long BEAT = StreamBeat.PERIOD_NANOS;
 
-  private final Stragglers stragglers =
-      new Stragglers(time -> Math.ceilDiv(time, 80 * MS) * 80 * MS);
+  private final Stragglers stragglers = new Stragglers(time -> Math.ceilDiv(time, BEAT) * BEAT);
 
   private void cutTwoShardsAt(long now) {
     stragglers.onRequest(0, now);
@@ -19,26 +20,26 @@ class StragglersTest {
 
   @Test
   void aBeatsTickWaitsBrieflyForTheShardsOfTheBeatBefore() {
-    cutTwoShardsAt(83 * MS);
-    stragglers.onRequest(0, 162 * MS);
-    assertThat(stragglers.waitLeft(103 * MS, 162 * MS)).isEqualTo(14 * MS);
-    stragglers.onRequest(1, 164 * MS);
-    assertThat(stragglers.waitLeft(103 * MS, 164 * MS)).isNotPositive();
+    cutTwoShardsAt(BEAT + 3 * MS);
+    stragglers.onRequest(0, 2 * BEAT + 2 * MS);
+    assertThat(stragglers.waitLeft(BEAT + 23 * MS, 2 * BEAT + 2 * MS)).isEqualTo(14 * MS);
+    stragglers.onRequest(1, 2 * BEAT + 4 * MS);
+    assertThat(stragglers.waitLeft(BEAT + 23 * MS, 2 * BEAT + 4 * MS)).isNotPositive();
   }
 
   @Test
   void aTickStraightAfterAnotherWaitsForItsShards() {
-    cutTwoShardsAt(83 * MS);
-    stragglers.onRequest(0, 100 * MS);
-    assertThat(stragglers.waitLeft(103 * MS, 103 * MS)).isEqualTo(6 * MS);
+    cutTwoShardsAt(BEAT + 3 * MS);
+    stragglers.onRequest(0, BEAT + 20 * MS);
+    assertThat(stragglers.waitLeft(BEAT + 23 * MS, BEAT + 23 * MS)).isEqualTo(6 * MS);
   }
 
   @Test
   void aWriteBetweenBeatsOrAfterASilenceWaitsForNobody() {
-    cutTwoShardsAt(83 * MS);
-    stragglers.onRequest(0, 130 * MS);
-    assertThat(stragglers.waitLeft(103 * MS, 130 * MS)).isNotPositive();
-    stragglers.onRequest(0, 242 * MS);
-    assertThat(stragglers.waitLeft(103 * MS, 242 * MS)).isNotPositive();
+    cutTwoShardsAt(BEAT + 3 * MS);
+    stragglers.onRequest(0, BEAT + 50 * MS);
+    assertThat(stragglers.waitLeft(BEAT + 23 * MS, BEAT + 50 * MS)).isNotPositive();
+    stragglers.onRequest(0, 3 * BEAT + 2 * MS);
+    assertThat(stragglers.waitLeft(BEAT + 23 * MS, 3 * BEAT + 2 * MS)).isNotPositive();
   }
 }

@@ -103,8 +103,6 @@ final class Brokers implements AutoCloseable {
                         && !leader.equals(followed.get(known.getKey())));
   }
 
-  
-
   /** Whether a leader of this epoch has been replaced. */
   boolean isDeposed(int partition, Position end) {
     return end.hasEpoch()

@@ -128,7 +128,7 @@ final class Clients {
   }
 
   /** In no consumer group: the registry assigns partitions, and the shards keep the offsets. */
-  PinnedConsumer consumer(Topic topic)  {
+  PinnedConsumer consumer(Topic topic) {
     return consumer(
         topic,
         Map.of(

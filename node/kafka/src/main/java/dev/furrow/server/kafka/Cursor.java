@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -45,7 +44,7 @@ final class Cursor implements AutoCloseable {
   private final @Nullable ShardFeed[] byShard;
   private final List<ShardFeed> feeds = new ArrayList<>();
   private final Bookmarks place;
-private final Fetches fetches;
+  private final Fetches fetches;
   private final long[] watermarks;
   private final BadRecords bad;
   private final FieldWatch fields;
@@ -66,7 +65,7 @@ private final Fetches fetches;
   private final BitSet keysSeen = new BitSet();
 
   Cursor(Context context, PinnedConsumer consumer, int shards) {
-fetches = consumer.fetches();
+    fetches = consumer.fetches();
     this.context = context;
     topic = context.topic();
     clocks =
@@ -89,10 +88,10 @@ fetches = consumer.fetches();
   }
 
   Fetches fetches() {
-return fetches;
-}
+    return fetches;
+  }
 
-List<ShardFeed> feeds() {
+  List<ShardFeed> feeds() {
     return feeds;
   }
 

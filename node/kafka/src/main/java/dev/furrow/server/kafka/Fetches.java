@@ -33,7 +33,8 @@ final class Fetches extends AbstractSet<Integer> {
   }
 
   void install(KafkaConsumer<?, ?> consumer) {
-    Innards.set(Innards.get(consumer, "delegate", "fetcher"), "nodesWithPendingFetchRequests", this);
+    Innards.set(
+        Innards.get(consumer, "delegate", "fetcher"), "nodesWithPendingFetchRequests", this);
   }
 
   /** A reader that is behind, or waits for a first record, should fetch without limit. */
@@ -45,7 +46,9 @@ final class Fetches extends AbstractSet<Integer> {
 
   /** Whether a broker that had records last time has yet to answer a fetch of this round. */
   boolean awaitsLively() {
-    return sentAt.keySet().stream().anyMatch(broker -> lively.contains(broker) && !answered.contains(broker) && isRecent(broker));
+    return sentAt.keySet().stream()
+        .anyMatch(
+            broker -> lively.contains(broker) && !answered.contains(broker) && isRecent(broker));
   }
 
   boolean awaitsAny() {

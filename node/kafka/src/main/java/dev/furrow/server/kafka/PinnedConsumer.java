@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
  */
 final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
-private final Fetches fetches = new Fetches(System::nanoTime);
+  private final Fetches fetches = new Fetches(System::nanoTime);
   private final Unpacker unpacker = new Unpacker();
   private volatile boolean isRecreated;
 
@@ -30,7 +30,7 @@ private final Fetches fetches = new Fetches(System::nanoTime);
   private PinnedConsumer(Map<String, Object> settings, Topic topic, PollRoom room) {
     super(settings, room, room);
     this.room = room;
-fetches.install(this);
+    fetches.install(this);
     BoundedBatches.install(this, unpacker);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
     Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
@@ -45,10 +45,10 @@ fetches.install(this);
   }
 
   Fetches fetches() {
-return fetches;
-}
+    return fetches;
+  }
 
-static FurrowException recreated() {
+  static FurrowException recreated() {
     return FurrowException.unavailable("the topic was recreated");
   }
 

@@ -7,21 +7,15 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.DefinitionLease;
 import dev.furrow.server.ingest.Present;
 import dev.furrow.timeline.Timeline;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one assignment, round after round, on one thread.
@@ -50,7 +44,6 @@ final class Session implements AutoCloseable {
   /** After a round with so many records, the next is likely to have some. */
   private static final int STEADY_RECORDS = 16;
 
-  
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   /** Reading this many records again takes about a tenth of a second. */
@@ -73,7 +66,7 @@ final class Session implements AutoCloseable {
   private long taken;
 
   private long takenBefore;
-private boolean hurries;
+  private boolean hurries;
 
   /** When it last took a record, or had trouble with a shard. */
   private long stirredAt = dueAt;
@@ -107,8 +100,9 @@ private boolean hurries;
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
-    hurries = taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
-if (hurries) {
+    hurries =
+        taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
+    if (hurries) {
       dueAt = now;
     } else if (!isSteady() && !context.topic().own().isEmpty()) {
       dueAt = now + SHORT_REST_NANOS;
@@ -142,8 +136,8 @@ if (hurries) {
     if (takenBefore == 0 && isSteady()) {
       Cursor cursor = cursors.getFirst();
       Catalog catalog = timeline.catalog();
-cursor.fetches().beginRound(/* limited= */ false);
-do {
+      cursor.fetches().beginRound(/* limited= */ false);
+      do {
         if (!take(cursor, cursor.poll(timeUntil(Math.min(dueAt, System.nanoTime() + NAP_NANOS))))) {
           return false;
         }
@@ -167,37 +161,38 @@ do {
   }
 
   /**
- * Takes what each broker has now, since whatever is missed waits a whole round. A fetch that took long to read is
- * followed by another. A reader that is far behind stops when the round's time is up.
- */
-private boolean takeUpToNow(Cursor cursor) {
-long start = System.nanoTime();
-long fetchedAt = start;
-boolean hasMore = false;
-Fetches fetches = cursor.fetches();
-fetches.beginRound(/* limited= */ !hurries);
-for (long waitEnds = start + UNLIKELY_WAIT_NANOS; ; ) {
-var records = cursor.poll(timeUntil(waitEnds));
-fetchedAt = hasMore ? fetchedAt : System.nanoTime();
-if (!take(cursor, records)) {
-return false;
-}
-long now = System.nanoTime();
-hasMore = records.count() == Clients.POLL_RECORDS;
-boolean isLikely = takenBefore >= STEADY_RECORDS && fetches.awaitsLively();
-waitEnds = start + (isLikely ? LIKELY_WAIT_NANOS : UNLIKELY_WAIT_NANOS);
-if (now - start > (hasMore ? StreamBeat.PERIOD_NANOS : LIKELY_WAIT_NANOS)) {
-return true;
-} else if (!hasMore && taken >= Clients.POLL_RECORDS && now - fetchedAt > STALE_FETCH_NANOS) {
-fetches.beginRound(/* limited= */ !hurries);
-waitEnds = now + UNLIKELY_WAIT_NANOS;
-} else if (!hasMore && (!fetches.awaitsAny() || now - waitEnds >= 0)) {
-return true;
-}
-}
-}
+   * Takes what each broker has now, since whatever is missed waits a whole round. A fetch that took
+   * long to read is followed by another. A reader that is far behind stops when the round's time is
+   * up.
+   */
+  private boolean takeUpToNow(Cursor cursor) {
+    long start = System.nanoTime();
+    long fetchedAt = start;
+    boolean hasMore = false;
+    Fetches fetches = cursor.fetches();
+    fetches.beginRound(/* limited= */ !hurries);
+    for (long waitEnds = start + UNLIKELY_WAIT_NANOS; ; ) {
+      var records = cursor.poll(timeUntil(waitEnds));
+      fetchedAt = hasMore ? fetchedAt : System.nanoTime();
+      if (!take(cursor, records)) {
+        return false;
+      }
+      long now = System.nanoTime();
+      hasMore = records.count() == Clients.POLL_RECORDS;
+      boolean isLikely = takenBefore >= STEADY_RECORDS && fetches.awaitsLively();
+      waitEnds = start + (isLikely ? LIKELY_WAIT_NANOS : UNLIKELY_WAIT_NANOS);
+      if (now - start > (hasMore ? StreamBeat.PERIOD_NANOS : LIKELY_WAIT_NANOS)) {
+        return true;
+      } else if (!hasMore && taken >= Clients.POLL_RECORDS && now - fetchedAt > STALE_FETCH_NANOS) {
+        fetches.beginRound(/* limited= */ !hurries);
+        waitEnds = now + UNLIKELY_WAIT_NANOS;
+      } else if (!hasMore && (!fetches.awaitsAny() || now - waitEnds >= 0)) {
+        return true;
+      }
+    }
+  }
 
-/** Whether writes get to at least half of the shards in time. */
+  /** Whether writes get to at least half of the shards in time. */
   boolean reachesShards() {
     long nanos = System.nanoTime();
     long prompt =

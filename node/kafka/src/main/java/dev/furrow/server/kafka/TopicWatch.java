@@ -40,7 +40,7 @@ final class TopicWatch implements AutoCloseable {
   private static final long DESCRIBE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** All topics probe on the same beats, so that their marks can share writes. */
-  private static final int BEATS_PER_PROBE = 5;
+  private static final int BEATS_PER_PROBE = 6;
 
   private static final long IDENTITY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -131,8 +131,6 @@ final class TopicWatch implements AutoCloseable {
   boolean reachesLeaders() {
     return brokers.areInReach();
   }
-
-  
 
   Confirmations confirmations() {
     return confirmations;
