@@ -1,5 +1,6 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Outage;
@@ -46,7 +47,8 @@ final class EventFeed {
           now = Clock.now();
         }
         long id = data.id(borrower);
-        topic.send(partition, id, stream.event(data, number).json(id));
+        Event event = stream.event(data, number);
+        topic.send(partition, id, stream.retracts(data, number) ? event.retraction(id) : event.json(id));
         measuredEvents.add(measured.contains(time) ? 1 : 0);
       }
     }

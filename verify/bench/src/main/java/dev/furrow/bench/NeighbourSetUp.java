@@ -68,6 +68,8 @@ final class NeighbourSetUp {
     stream(BUSY_CARD, 1_000_000);
     stream(USUAL_CARD, 20_000);
     promote(
+        client,
+        TEAM,
         SLOW_MODEL,
         """
         features: ['bench_neighbour_asked@v1:a', 'bench_neighbour_asked@v1:b']
@@ -75,6 +77,8 @@ final class NeighbourSetUp {
         """,
         Map.of("artifact", slowGraph()));
     promote(
+        client,
+        TEAM,
         COUNTING_MODEL,
         """
         features: ['bench_neighbour_merchants@v1:month']
@@ -113,9 +117,9 @@ final class NeighbourSetUp {
     out.flush();
   }
 
-  private void promote(String model, String manifest, Map<String, ?> files) {
+  static void promote(FurrowClient client, String team, String model, String manifest, Map<String, ?> files) {
     Map<String, Object> body = new HashMap<>(files);
-    body.put("text", "name: %s\nteam: %s\n%s".formatted(model, TEAM, manifest));
+    body.put("text", "name: %s\nteam: %s\n%s".formatted(model, team, manifest));
     int version = client.post("/v1/models", body).path("version").asInt();
     client.post(
         "/v1/models/" + model + "/versions/" + version + "/gate-results",

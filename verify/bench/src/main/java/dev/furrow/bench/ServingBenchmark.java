@@ -1,5 +1,7 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.workload.Sales;
+import java.util.ArrayList;
 import dev.furrow.bench.Meter.Usage;
 import dev.furrow.bench.oracle.Answer;
 import dev.furrow.bench.workload.Dataset;
@@ -70,6 +72,10 @@ final class ServingBenchmark {
         options.driver == 0 && options.trouble.neighbour instanceof Nuisance nuisance
             ? new Neighbour(nuisance, testbed, progress)
             : null;
+    Merchant merchant =
+        options.driver == 0 && options.trouble.merchantSales > 0
+            ? new Merchant(client, new Sales(data.seed(), options.trouble.merchantSales), options.timeout, progress)
+            : null;
     if (data.shape().hasEvents() && options.drivers == 1) {
       awaitReaders();
     }
@@ -82,13 +88,13 @@ final class ServingBenchmark {
     this.measured = new TimeRange(from, from + Times.of(options.duration));
     long events = (long) (Clock.seconds(measured.to() - start) * options.eventRate());
     this.stream =
-        new LiveStream(start, options.eventRate(), events, options.driver, options.drivers);
+        new LiveStream(start, options.eventRate(), events, options.driver, options.drivers, options.trouble.busySpell(from));
     this.outage = options.outage(from);
     this.lag =
         options.lagAt == null ? null : new StreamLag(client, data, definitions, stream, outage);
     this.rollbacks = new Rollbacks(client, data, definitions);
     this.trouble =
-        options.trouble.any() ? new Trouble(options, testbed, neighbour, measured) : null;
+        options.trouble.any() ? new Trouble(options, testbed, neighbour, merchant, measured) : null;
   }
 
   /** Nodes and a broker that have just started may take a while to find each other. */
@@ -215,7 +221,10 @@ final class ServingBenchmark {
     if (!Waiting.until(this::backfillIsRecorded, OTHER_DRIVER_LIMIT)) {
       throw FurrowException.unavailable("driver 0 did not finish, so its loads are not known");
     }
-    List<String> faults = Checker.faults(client, data, notes.allRuns(), answers);
+    List<String> faults = new ArrayList<>(Checker.faults(client, data, notes.allRuns(), answers));
+    if (trouble != null) {
+      faults.addAll(trouble.faults());
+    }
     faults.stream().limit(FAULTS_SHOWN).forEach(fault -> progress.say("WRONG: " + fault));
     return faults;
   }
@@ -282,6 +291,12 @@ final class ServingBenchmark {
     }
     if (trouble != null) {
       trouble.report(report, progress);
+    }
+    if (stream.spell() != null) {
+      report
+          .put("busy_p50_ms", traffic.busyLatencies.millisAt(50))
+          .put("busy_p99_ms", traffic.busyLatencies.millisAt(99))
+          .put("beside_busy_p99_ms", traffic.besideBusyLatencies.millisAt(99));
     }
     if (options.rollbacksAt != null) {
       rollbacks.report(report);

@@ -1,5 +1,6 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.workload.BusySpell;
 import dev.furrow.bench.oracle.Answer;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Definitions;
@@ -29,6 +30,8 @@ final class Traffic {
 
   final Latencies latencies = new Latencies();
   final Latencies hotLatencies = new Latencies();
+  final Latencies busyLatencies = new Latencies();
+  final Latencies besideBusyLatencies = new Latencies();
 
   /** How late the driver itself was in sending, which is part of every latency. */
   final Latencies sendDelays = new Latencies();
@@ -111,7 +114,8 @@ final class Traffic {
       if (measured.contains(due) && measuredSoFar++ % options.checkEvery == 0) {
         checksOwed.incrementAndGet();
       }
-      int borrower = data.pickToScore(due - start, random);
+      int busy = stream.spell() instanceof BusySpell spell ? spell.pick(data, due, random) : BusySpell.NOBODY;
+      int borrower = busy != BusySpell.NOBODY ? busy : data.pickToScore(due - start, random);
       Model usual = definitions.pickModel(borrower, random);
       Model model = lag == null ? usual : lag.pickModel(usual, random);
       // Only the driver that sends a borrower's events can judge answers about that borrower.
@@ -184,6 +188,10 @@ final class Traffic {
       misses.add(failure == null ? 0 : 1);
       if (data.hasHotBorrower() && borrower == Dataset.HOT_BORROWER) {
         hotLatencies.record(latency);
+      }
+      int busy = stream.spell() instanceof BusySpell spell ? spell.borrowerAt(data, due) : BusySpell.NOBODY;
+      if (busy != BusySpell.NOBODY) {
+        (borrower == busy ? busyLatencies : besideBusyLatencies).record(latency);
       }
     } else {
       warmUpLatencies.record(latency);

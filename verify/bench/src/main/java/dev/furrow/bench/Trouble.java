@@ -5,20 +5,22 @@ import dev.furrow.local.LocalNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A burst of requests, a restart of all nodes or a bad neighbour, in a part of the run. */
+/** A burst of requests, a restart of all nodes, a bad neighbour or a busy key, in a part of the run. */
 final class Trouble {
   final Phases phases;
 
   private final Options options;
   private final Testbed testbed;
   private final @Nullable Neighbour neighbour;
+  private final @Nullable Merchant merchant;
   private final TimeRange range;
   private final OwnWrites writes;
 
-  Trouble(Options options, Testbed testbed, @Nullable Neighbour neighbour, TimeRange measured) {
+  Trouble(Options options, Testbed testbed, @Nullable Neighbour neighbour, @Nullable Merchant merchant, TimeRange measured) {
     this.options = options;
     this.testbed = testbed;
     this.neighbour = neighbour;
+    this.merchant = merchant;
     range = options.trouble.range(measured.from());
     phases = new Phases(measured, range);
     writes = new OwnWrites(testbed.client());
@@ -40,6 +42,9 @@ final class Trouble {
       if (neighbour instanceof Neighbour team) {
         tasks.add(() -> team.run(range.to()));
       }
+      if (merchant instanceof Merchant large) {
+        tasks.add(() -> large.run(range.to()));
+      }
       tasks.run();
     }
     progress.say("the trouble has ended");
@@ -52,10 +57,18 @@ final class Trouble {
     nodes.forEach(testbed::restart);
   }
 
+  /** One line for each wrong answer to its own requests. */
+  List<String> faults() {
+    return merchant == null ? List.of() : merchant.faults();
+  }
+
   void report(Report report, Progress progress) {
     phases.describe(progress);
     phases.report(report);
     writes.report(report);
+    if (merchant != null) {
+      merchant.report(report);
+    }
     if (neighbour != null) {
       neighbour.report(report, progress);
     }

@@ -1,5 +1,7 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.workload.BusySpell;
+import dev.furrow.bench.workload.Shape;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -11,8 +13,9 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code furrow bench} that bring {@link Trouble}. */
 final class TroubleOptions {
-  // All three are off by default, since trouble spoils the steady figures. They gain no speed: turn
-  // one on to see how serving holds. See journal/overload.md, restart.md and fair-shares.md.
+  // All are off by default, since trouble spoils the steady figures. They gain no speed: turn
+  // one on to see how serving holds. See journal/overload.md, restart.md, fair-shares.md and
+  // busy-keys.md.
   @Option(names = "--burst", paramLabel = "RATE", description = "Trouble: requests at this rate.")
   @Nullable Double burstRate;
 
@@ -27,6 +30,19 @@ final class TroubleOptions {
       converter = Nuisance.Name.class,
       description = "Trouble: another team does one of ${COMPLETION-CANDIDATES}.")
   @Nullable Nuisance neighbour;
+
+  @Option(
+      names = "--busy-keys",
+      description = "Trouble: a borrower takes a quarter of all requests and events, then another.")
+  boolean busyKeys;
+
+  @Option(
+      names = "--merchant",
+      paramLabel = "SALES",
+      arity = "0..1",
+      fallbackValue = "10000000",
+      description = "Trouble: models count the cards of a merchant with 10 M sales, or so many.")
+  int merchantSales;
 
   @Option(
       names = "--trouble-at",
@@ -45,13 +61,18 @@ final class TroubleOptions {
   }
 
   private long count() {
-    return Stream.of(burstRate != null, restartAll, neighbour != null).filter(is -> is).count();
+    return Stream.of(burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0).filter(is -> is).count();
   }
 
   TimeRange range(long measuredFrom) {
     long from = measuredFrom + Times.of(at);
     Duration usual = Duration.ofSeconds(restartAll ? 1 : 20);
     return new TimeRange(from, from + Times.of(Objects.requireNonNullElse(length, usual)));
+  }
+
+  @Nullable BusySpell busySpell(long measuredFrom) {
+    TimeRange range = range(measuredFrom);
+    return busyKeys ? new BusySpell(range.from(), range.to()) : null;
   }
 
   double peakRate(double usualRate) {
@@ -61,7 +82,11 @@ final class TroubleOptions {
   void validate(Options run) {
     if (count() > 1 || (any() && range(0).to() >= Times.of(run.duration))) {
       throw FurrowException.badInput(
-          "give one of --burst, --restart-all and --neighbour, and a --duration that outlasts it");
+          "give one of --burst, --restart-all, --neighbour, --busy-keys and --merchant,"
+              + " and a --duration that outlasts it");
+    }
+    if (busyKeys && (run.shape != Shape.HARROW || run.lagAt != null)) {
+      throw FurrowException.badInput("--busy-keys is for the harrow shape, without --lag-at");
     }
     if (peakRate(run.rate) < run.rate || (restartAll && run.url != null)) {
       throw FurrowException.badInput(

@@ -51,6 +51,13 @@ final class Expectation {
     }
   }
 
+  /** Becomes like another of the same model and instant, having had no events itself. */
+  void copy(Expectation other) {
+    for (int i = 0; i < tallies.size(); i++) {
+      tallies.get(i).copy(other.tallies.get(i));
+    }
+  }
+
   /** The values as trees take them. */
   float[] row() {
     return row(MissingNode.getInstance());

@@ -1,5 +1,6 @@
 package dev.furrow.bench.oracle;
 
+import java.util.function.Supplier;
 import static java.util.Comparator.comparingLong;
 
 import dev.furrow.bench.workload.Dataset;
@@ -51,14 +52,15 @@ public final class Oracle {
             .sorted(comparingLong(LiveStream::start))
             .flatMap(stream -> sentTo(borrowers, stream).stream())
             .collect(Collectors.groupingBy(Sent::borrower));
-    // An event that is delivered again counts from its first delivery, and once.
+    // An event that is delivered again counts from its first delivery, and once, unless it was
+    // retracted in between.
     for (List<Sent> deliveries : streamed.values()) {
       Set<Event> seen = new HashSet<>();
-      deliveries.removeIf(sent -> !seen.add(sent.event()));
+      deliveries.removeIf(sent -> sent.retracts() ? !seen.remove(sent.event()) : !seen.add(sent.event()));
     }
   }
 
-  private record Sent(int borrower, long time, Event event) {}
+  private record Sent(int borrower, long time, Event event, boolean retracts) {}
 
   private List<Sent> sentTo(Set<Integer> borrowers, LiveStream stream) {
     return LongStream.range(0, stream.count())
@@ -71,7 +73,7 @@ public final class Oracle {
         .mapToObj(
             number ->
                 new Sent(
-                    stream.borrower(data, number), stream.time(number), stream.event(data, number)))
+                    stream.borrower(data, number), stream.time(number), stream.event(data, number), stream.retracts(data, number)))
         .toList();
   }
 
@@ -112,30 +114,35 @@ public final class Oracle {
   private List<String> valueFaults(Answer answer, Score replay) {
     int borrower = answer.borrower();
     long asOf = answer.score().asOf();
-    Expectation expected =
-        new Expectation(answer.model(), forests, asOf, column -> stored(borrower, column, asOf));
-    data.history(borrower).forEach(expected::add);
+    Supplier<Expectation> blank =
+        () -> new Expectation(answer.model(), forests, asOf, column -> stored(borrower, column, asOf));
+    Expectation lasting = blank.get();
+    data.history(borrower).forEach(lasting::add);
 
+    List<Sent> deliveries = streamed.getOrDefault(borrower, List.of());
+    Set<Event> everRetracted =
+        deliveries.stream().filter(Sent::retracts).map(Sent::event).collect(Collectors.toSet());
+    Prefix prefix = new Prefix(blank, lasting, everRetracted);
     // One more millisecond, since the lag may have been rounded down.
     long watermark = asOf - (long) ((answer.score().lagMs() + 1) * Times.MILLISECOND);
-    List<Event> inFlight = new ArrayList<>();
-    for (Sent sent : streamed.getOrDefault(borrower, List.of())) {
+    List<Sent> inFlight = new ArrayList<>();
+    for (Sent sent : deliveries) {
       Optional<Correction> owner =
           corrections.stream().filter(load -> load.owns(sent.event(), asOf)).findFirst();
       if (owner.isPresent()) {
         if (sent.time() <= owner.get().sentBy()) {
-          expected.add(sent.event().corrected());
+          lasting.add(sent.event().corrected());
         }
       } else if (sent.time() < watermark) {
-        expected.add(sent.event());
+        prefix.extend(sent.event(), sent.retracts());
       } else if (sent.time() <= answer.receivedAt() && sent.event().time() <= asOf) {
-        inFlight.add(sent.event());
+        inFlight.add(sent);
       }
     }
-    List<String> fewest = expected.differences(replay);
+    List<String> fewest = prefix.expectation().differences(replay);
     for (int i = 0; i < inFlight.size() && !fewest.isEmpty(); i++) {
-      expected.add(inFlight.get(i));
-      List<String> differences = expected.differences(replay);
+      prefix.extend(inFlight.get(i).event(), inFlight.get(i).retracts());
+      List<String> differences = prefix.expectation().differences(replay);
       fewest = differences.size() < fewest.size() ? differences : fewest;
     }
     return fewest;

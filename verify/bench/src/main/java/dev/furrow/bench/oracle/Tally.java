@@ -24,7 +24,7 @@ final class Tally {
   private static final MathContext PRECISE = new MathContext(50);
 
   /** A run checks so many estimates that some are over 2% off, but none should be this far. */
-  private static final double MAX_ESTIMATE_ERROR = 0.035;
+  static final double MAX_ESTIMATE_ERROR = 0.035;
 
   private static final Set<Kind> NEED_EVENTS =
       EnumSet.of(Kind.MEDIAN, Kind.APPROX_MEDIAN, Kind.MODE, Kind.SUM_OF_NEWEST);
@@ -66,6 +66,19 @@ final class Tally {
     lowestBalance = Math.min(lowestBalance, event.balance());
     distinct.set(feature.column().equals(Aggregate.MERCHANT) ? event.merchant() : event.category());
     last = last == null || event.isAfter(last) ? event : last;
+  }
+
+  /** Becomes like another of the same feature and instant, having had no events itself. */
+  void copy(Tally other) {
+    distinct.or(other.distinct);
+    events.addAll(other.events);
+    count = other.count;
+    sumAtNight = other.sumAtNight;
+    sum = other.sum;
+    sumOfSquares = other.sumOfSquares;
+    largestAmount = other.largestAmount;
+    lowestBalance = other.lowestBalance;
+    last = other.last;
   }
 
   /** A {@link Double} where the exact result has to be rounded. */

@@ -14,7 +14,9 @@ public enum Dice {
   IDS(6),
   REPEATS(7),
   PLACES(8),
-  TREES(9);
+  TREES(9),
+  BUSY(10),
+  SALES(11);
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 

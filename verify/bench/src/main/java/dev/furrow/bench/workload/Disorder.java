@@ -37,7 +37,7 @@ final class Disorder {
   }
 
   /** Each order of magnitude is as likely as any other. */
-  private static long anyScale(long least, long most, RandomGenerator random) {
+  static long anyScale(long least, long most, RandomGenerator random) {
     return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
   }
 }

@@ -189,6 +189,13 @@ public record Event(
     return daysPastDue == UNKNOWN ? row : row.set(7, daysPastDue);
   }
 
+  /** The record that retracts one of Harrow's. */
+  public byte[] retraction(long borrowerId) {
+    return "{\"borrower_id\":%d,\"event_id\":\"%s\",\"event_time\":\"%s\",\"_deleted\":true}"
+        .formatted(borrowerId, uuid(), Times.format(time))
+        .getBytes(US_ASCII);
+  }
+
   /** About 250 bytes, or 300 with a merchant. */
   public byte[] json(long borrowerId) {
     String json =
