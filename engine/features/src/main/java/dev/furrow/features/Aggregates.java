@@ -1,10 +1,13 @@
 package dev.furrow.features;
 
+import dev.furrow.features.fold.FoldPlan;
+import dev.furrow.store.read.EntityEvents;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Effort;
 import dev.furrow.features.fold.Fold;
-import dev.furrow.features.fold.Recall;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.Summary;
@@ -21,24 +24,39 @@ final class Aggregates {
   private final Runnable onHeavyWork;
   private final MappedCheckpoint checkpoints;
   private final Fold fold;
-  private final Recall recall;
+  private final Effort effort;
+  private final BusyKeys busyKeys;
   private final Scans scans = new Scans();
   private boolean metARow;
 
-  Aggregates(StoreReader reader, Values values, Modes modes, Effort effort, Runnable onHeavyWork) {
+  Aggregates(StoreReader reader, Values values, Modes modes, Effort effort, Runnable onHeavyWork, BusyKeys busyKeys) {
     this.reader = reader;
     this.values = values;
     this.modes = modes;
     this.onHeavyWork = onHeavyWork;
     checkpoints = new MappedCheckpoint(reader.isResidentOnly());
     fold = new Fold(effort);
-    recall = new Recall(effort);
+    this.effort = effort;
+    this.busyKeys = busyKeys;
   }
 
   /** Chooses the summaries that {@link #read} will try. */
   Scans choose(Read read, Sight sight) {
     scans.choose(read.plan(), read.catalog(), read.store(), read.time(), sight);
+    for (int index = 0; index < scans.size(); index++) {
+      Plan.Scan scan = scans.get(index);
+      if (ifBusy(scan, read, sight) instanceof EntityEvents events
+          && busyKeys.isReady(scan.fold(), events, read, sight)) {
+        scans.spare(index);
+      }
+    }
     return scans;
+  }
+
+  private @Nullable EntityEvents ifBusy(Plan.Scan scan, Read read, Sight sight) {
+    return busyKeys.isBusy(scan.tableId(), read.entity())
+        ? reader.follow(read.store(), scan.tableId(), read.entity(), sight)
+        : null;
   }
 
   /** Sets those that have a mode. Returns whether it met a row that is sure to be visible. */
@@ -50,7 +68,7 @@ final class Aggregates {
       Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
       Summary summary = mode == Modes.AS_SERVED ? scans.summaries()[index] : null;
       if (modes.count(scan.indexes(), mode) > 0) {
-        if (summary == null || !foldSummary(summary, stretch, read, sight)) {
+        if (!foldLive(stretch, read, sight) && (summary == null || !foldSummary(summary, stretch, read, sight))) {
           foldRows(stretch, read, sight);
         }
         markMoved(stretch, read, sight);
@@ -67,6 +85,39 @@ final class Aggregates {
   /** A scan's values of one mode, whose windows span these event times, both included. */
   private record Stretch(Plan.Scan scan, long start, long end, byte mode) {}
 
+  /** Returns false unless the key is busy, and has live folds that give all that is wanted. */
+  private boolean foldLive(Stretch of, Read read, Sight sight) {
+    if (!(ifBusy(of.scan, read, sight) instanceof EntityEvents events)) {
+      return false;
+    }
+    Predicate<FoldPlan> finishes =
+        plan ->
+            of.mode == Modes.AS_SERVED
+                && busyKeys.finish(fold, plan, of.end, of.scan.tableId(), events, read, sight);
+    try {
+      if (finishes.test(of.scan.fold())) {
+        writeResults(of);
+        metARow |= fold.sliceCount() > 0;
+        if (values.hasTimes() && finishes.test(of.scan.timesFold())) {
+          writeTimes(of);
+        } else if (values.hasTimes()) {
+          effort.expectLong();
+          findTimes(of, findRows(of, read, sight));
+        }
+        return true;
+      }
+    } finally {
+      fold.release();
+    }
+    effort.expectLong();
+    return false;
+  }
+
+  private int findRows(Stretch of, Read read, Sight sight) {
+    Sight needed = values.hasTimes() ? sight : sight.withoutEchoes();
+    return reader.events(read.store(), of.scan.tableId(), read.entity(), of.start, of.end + 1, needed);
+  }
+
   /** Returns false, having set no value, if the entity's rows must be read after all. */
   private boolean foldSummary(Summary summary, Stretch of, Read read, Sight sight) {
     SummaryRecord record =
@@ -74,9 +125,10 @@ final class Aggregates {
     if (record == null) {
       return false;
     }
+    busyKeys.judge(reader, record.newerSlices(), of.scan.tableId(), read, sight);
     fold.begin(of.scan.fold(), of.end);
     try {
-      if (!fold.finishFrom(summary, record, reader, checkpoints, recall)) {
+      if (!fold.finishFrom(summary, record, reader, checkpoints)) {
         return false;
       }
       writeResults(of);
@@ -92,9 +144,8 @@ final class Aggregates {
   }
 
   private void foldRows(Stretch of, Read read, Sight sight) {
-    Sight needed = values.hasTimes() ? sight : sight.withoutEchoes();
-    int slices =
-        reader.events(read.store(), of.scan.tableId(), read.entity(), of.start, of.end + 1, needed);
+    int slices = findRows(of, read, sight);
+    busyKeys.judge(reader, slices, of.scan.tableId(), read, sight);
     for (int i = 0; i < slices && !metARow; i++) {
       // A block's rows before the start need not be visible.
       metARow = reader.slice(i).isWhole() || reader.slice(i).block().minTime() >= of.start;
@@ -104,7 +155,7 @@ final class Aggregates {
       fold.add(reader.slice(i));
     }
     try {
-      fold.finish(checkpoints, recall, onHeavyWork);
+      fold.finish(checkpoints, onHeavyWork);
       writeResults(of);
     } finally {
       fold.release();
@@ -124,7 +175,11 @@ final class Aggregates {
     for (int i = 0; i < slices; i++) {
       fold.add(reader.slice(i));
     }
-    fold.finish(Checkpoint.Source.NONE, null, onHeavyWork);
+    fold.finish(Checkpoint.Source.NONE, onHeavyWork);
+    writeTimes(of);
+  }
+
+  private void writeTimes(Stretch of) {
     long[] cells = fold.cells();
     for (Plan.TimeCells times : of.scan.times()) {
       if (modes.of(times.index()) == of.mode) {

@@ -23,6 +23,7 @@ public final class Evaluator {
   private final Runnable onLongWork;
   private final Runnable onHeavyWork;
   private final Effort effort;
+  private final BusyKeys busyKeys;
   private final Values values = new Values();
   private final Modes modes = new Modes(values);
   private final StoredValues stored;
@@ -44,13 +45,18 @@ public final class Evaluator {
    *     too many distinct values to hold at once, and so takes long and may wait for its turn
    */
   public Evaluator(StoreReader reader, Runnable onLongWork, Runnable onHeavyWork) {
+    this(reader, onLongWork, onHeavyWork, BusyKeys.ofProcess());
+  }
+
+  Evaluator(StoreReader reader, Runnable onLongWork, Runnable onHeavyWork, BusyKeys busyKeys) {
     effort = new Effort(onLongWork);
+    this.busyKeys = busyKeys;
     this.reader = reader;
     reader.onLongWork(onLongWork);
     this.onLongWork = onLongWork;
     this.onHeavyWork = onHeavyWork;
     stored = new StoredValues(reader, values, modes);
-    aggregates = new Aggregates(reader, values, modes, effort, onHeavyWork);
+    aggregates = new Aggregates(reader, values, modes, effort, onHeavyWork, busyKeys);
   }
 
   /** The features at an event time, as known at an acceptance time. Valid until the next call. */
@@ -72,7 +78,7 @@ public final class Evaluator {
   /** Keeps nothing large for the next read, since the thread may idle until then. */
   private void release(Plan plan) {
     if (reader.release() || aggregates.isWide() || plan.bytes() > KEPT_PLAN_BYTES) {
-      aggregates = new Aggregates(reader, values, modes, effort, onHeavyWork);
+      aggregates = new Aggregates(reader, values, modes, effort, onHeavyWork, busyKeys);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.views.View;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -57,6 +58,13 @@ final class Scans {
     scans = parts.toArray(Plan.Scan[]::new);
     tableIds = parts.stream().mapToInt(Plan.Scan::tableId).toArray();
     summaries = chosen.toArray(new Summary[0]);
+  }
+
+  /** Says that a scan needs nothing fetched. */
+  void spare(int index) {
+    tableIds = tableIds.clone();
+    tableIds[index] = View.NO_TABLE;
+    summaries[index] = null;
   }
 
   int size() {

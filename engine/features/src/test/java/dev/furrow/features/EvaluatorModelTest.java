@@ -1,5 +1,9 @@
 package dev.furrow.features;
 
+import dev.furrow.core.EntityKey;
+import dev.furrow.features.fold.LiveFold;
+import dev.furrow.store.engine.Reader;
+import java.util.concurrent.CancellationException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,8 +46,9 @@ class EvaluatorModelTest {
   private Random random;
   private RandomLending lending;
   private Shard shard;
+  private int chancesToEnd;
 
-  /** Whether entity 0 gets so many events, mostly in order, that its windows are remembered. */
+  /** Whether entity 0 gets so many events, mostly in order, that it gets live folds. */
   private boolean busy;
 
   /** Whether only loads feed the source, so that windows end where they do. */
@@ -184,6 +189,76 @@ class EvaluatorModelTest {
       addView();
       labels.forEach(this::checkTraining);
     }
+  }
+
+  /** Every key is busy, and every read moves a live fold, however far and in either direction. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyReadFromALiveFoldEqualsTheModel(int seed, @TempDir Path folder) {
+    random = new Random(4000 + seed);
+    lending = seed % 2 == 0 ? new RandomLending(random) : new RandomLending(random).mostlyNarrow();
+    busy = seed % 3 == 0;
+    BusyKeys keys =
+        new BusyKeys(new BusyKeys.Limits(0, 0, 365 * Times.DAY, 1 << 28, new LiveFold.Sizes(8, 8, 1 << 26)));
+    Evaluator live = new Evaluator(Reader.waiting(), this::endSomeReads, () -> {}, keys);
+    try (Shard opened = new Shard(folder)) {
+      shard = opened;
+      shard.define(RandomLending.SOURCE);
+      addView();
+      addView();
+      Plan plan = Plan.compileWithTimes(shard.catalog(), List.copyOf(refs));
+      write(fresh(1_500, shard.now() - 4 * Times.DAY));
+      for (int step = 0; step < 60; step++) {
+        long from = shard.now();
+        shard.advanceTo(from + random.nextLong(1, step % 4 == 0 ? 9 * Times.HOUR : Times.SECOND));
+        write(lively(from));
+        if (random.nextInt(4) == 0) {
+          disturb();
+        }
+        long earlier = writes.get(Math.max(0, writes.size() - 1 - random.nextInt(4))).acceptedAt();
+        for (long asOf : List.of(shard.now(), earlier - random.nextInt(2))) {
+          checkLive(live, plan, random.nextInt(8) == 0 ? 1 : 0, asOf);
+        }
+      }
+      assertThat(keys.scans()).isGreaterThan(100);
+    }
+  }
+
+  /** New, late and future events, repeats, and changes to old ones and to the newest. */
+  private List<Event> lively(long from) {
+    List<Event> events = fresh(random.nextInt(150), from);
+    events.addAll(fresh(random.nextInt(40), from - 3 * Times.DAY));
+    events.add(new Event(0, shard.now() + random.nextLong(2 * Times.SECOND), 0L, 0, lending.fields()));
+    List<Event> known = visible(0, shard.now());
+    for (int i = random.nextInt(80); i > 0; i--) {
+      int back = random.nextInt(random.nextBoolean() ? 10 : known.size());
+      Event old = i % 8 == 0 ? someEvent() : known.get(known.size() - 1 - back);
+      Map<String, Object> fields = random.nextBoolean() ? null : lending.fields();
+      events.add(i % 4 == 0 ? old : new Event(old.entity(), old.time(), old.id(), 0, fields));
+    }
+    return events;
+  }
+
+  /** As a server ends those that are long or need the disk, to start them over. */
+  private void endSomeReads() {
+    if (random.nextInt(++chancesToEnd * chancesToEnd + 1) == 0) {
+      throw new CancellationException();
+    }
+  }
+
+  private void checkLive(Evaluator live, Plan plan, long entity, long asOf) {
+    chancesToEnd = 0;
+    Values values;
+    try {
+      values = live.read(plan, shard.catalog(), shard.store, EntityKey.of(entity), asOf, asOf, Inputs.NONE);
+    } catch (CancellationException _) {
+      checkLive(live, plan, entity, asOf);
+      return;
+    }
+    List<FeatureRef> own = refs.subList(0, 50);
+    checkValues(values, own.size(), visible(entity, asOf), asOf, asOf);
+    Values replayed = shard.read(Plan.compile(shard.catalog(), own), entity, asOf, asOf);
+    assertThat(Shard.shown(values)).isEqualTo(Shard.shown(replayed));
   }
 
   private void checkTraining(long label) {
@@ -431,7 +506,7 @@ class EvaluatorModelTest {
     List<Event> visible = visible(entity, asOf);
     long end = batch ? Math.min(time, loadedThrough(asOf)) : time;
     Plan lasting = plans.computeIfAbsent(refs.size(), _ -> Plan.compile(shard.catalog(), refs));
-    // The third read remembers what it misses, and the fourth uses that.
+    // The third read of a busy key starts a live fold.
     List<List<String>> scored =
         Stream.generate(() -> Shard.shown(shard.read(lasting, entity, time, asOf)))
             .limit(4)
@@ -439,7 +514,17 @@ class EvaluatorModelTest {
     Values values = shard.read(Plan.compileWithTimes(shard.catalog(), refs), entity, time, asOf);
     assertThat(scored).as("read again and again").containsOnly(Shard.shown(values));
     List<String> all = Shard.shown(values);
-    for (int i = 0; i < refs.size(); i++) {
+    checkValues(values, refs.size(), visible, end, asOf);
+    // One set that is too large to save keeps a whole plan from summaries, so read a few at a time.
+    for (int first = 0; first < refs.size(); first += 5) {
+      Plan few = Plan.compile(shard.catalog(), refs.subList(first, first + 5));
+      assertThat(Shard.shown(shard.read(few, entity, time, asOf)))
+          .isEqualTo(all.subList(first, first + 5));
+    }
+  }
+
+  private void checkValues(Values values, int count, List<Event> visible, long end, long asOf) {
+    for (int i = 0; i < count; i++) {
       NaiveAggregate aggregate = aggregates.get(i);
       if (publishedAt.get(i) > asOf) {
         assertThat(values.status(i)).isEqualTo(Status.NOT_AVAILABLE);
@@ -451,12 +536,6 @@ class EvaluatorModelTest {
           .isEqualTo(rows.stream().mapToLong(Event::time).max().orElse(Times.NEVER));
       assertThat(values.acceptedAt(i))
           .isEqualTo(rows.stream().mapToLong(Event::acceptedAt).max().orElse(Times.NEVER));
-    }
-    // One set that is too large to save keeps a whole plan from summaries, so read a few at a time.
-    for (int first = 0; first < refs.size(); first += 5) {
-      Plan few = Plan.compile(shard.catalog(), refs.subList(first, first + 5));
-      assertThat(Shard.shown(shard.read(few, entity, time, asOf)))
-          .isEqualTo(all.subList(first, first + 5));
     }
   }
 }

@@ -37,12 +37,6 @@ public interface Block {
   /** The block's number among its segment's large blocks, or -1 if it is small or in memory. */
   int ordinal();
 
-  /**
-   * For a block in memory that will stay as it is, a number that no other has in this process, and
-   * that is one more than that of the entity's block before it. Otherwise 0.
-   */
-  long serial();
-
   /** Whether this is the next large block after another, of the same segment and load. */
   default boolean follows(Block other) {
     return other.ordinal() >= 0

@@ -17,6 +17,11 @@ public interface Slice {
   /** If masked: bit {@code row % 64} of word {@code row / 64} is set for each visible row. */
   long[] liveMask();
 
+  /** Whether a row in the range is visible. */
+  default boolean isLive(int row) {
+    return !isMasked() || (liveMask()[row >>> 6] & (1L << row)) != 0;
+  }
+
   /** When a row became visible: its acceptance, its load's publication, or the simulated time. */
   long acceptedAt(int row);
 

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.store.read.EntityEvents;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.rows.RejectMark;
 import java.util.function.Predicate;
@@ -63,6 +64,9 @@ public interface StoreReader {
    */
   @Nullable SummaryRecord summarised(
       ShardStore store, Summary summary, EntityKey entity, long from, long to, Sight sight);
+
+  /** An entity's events at any instant that a sight's loads know of. It reads through this reader. */
+  EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight);
 
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */
   boolean keepsRejectMarks(ShardStore store);

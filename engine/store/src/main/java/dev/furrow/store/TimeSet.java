@@ -21,10 +21,7 @@ public final class TimeSet {
     if (from >= to) {
       return;
     }
-    int first = 0;
-    while (first < bounds.size() && bounds.getLong(first + 1) < from) {
-      first += 2;
-    }
+    int first = from == Long.MIN_VALUE ? 0 : rangeEndingAfter(from - 1);
     int end = first;
     while (end < bounds.size() && bounds.getLong(end) <= to) {
       end += 2;
@@ -74,10 +71,15 @@ public final class TimeSet {
   }
 
   private int rangeEndingAfter(long time) {
-    int range = 0;
-    while (range < bounds.size() && bounds.getLong(range + 1) <= time) {
-      range += 2;
+    int low = 0;
+    for (int high = bounds.size() / 2; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (bounds.getLong(2 * middle + 1) <= time) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return range;
+    return 2 * low;
   }
 }

@@ -250,7 +250,7 @@ public final class RunsBenchmark {
       reads++;
       for (int i = 0; i < slices; i++) {
         Slice slice = reader.slice(i);
-        boolean lasts = slice.block().ordinal() >= 0 || slice.block().serial() != 0;
+        boolean lasts = slice.block().ordinal() >= 0;
         looseRows += lasts && slice.isWhole() ? 0 : slice.to() - slice.from();
       }
     }

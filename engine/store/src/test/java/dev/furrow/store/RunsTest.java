@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.store.block.BlockView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -140,7 +141,7 @@ class RunsTest {
 
     List<Slice> slices = values();
     assertThat(slices)
-        .filteredOn(slice -> slice.block().ordinal() >= 0 || slice.block().serial() != 0)
+        .filteredOn(slice -> slice.block().ordinal() >= 0 || ((BlockView) slice.block()).hasOnlyFirstVersions())
         .hasSizeGreaterThan(20)
         .allMatch(Slice::isWhole);
     assertThat(Reads.events(reader, slices.size(), TYPES)).hasSize(10_000);

@@ -1,9 +1,15 @@
 package dev.furrow.features.fold;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.features.expr.Types;
 
 /** Runs a plan's filters over a batch, and hands its rows to the {@link Accumulator}s. */
 final class BatchFolder {
+  /** Stands in for {@link Accumulator#update}. */
+  interface Sink {
+    void update(BatchFolder batch, Steps steps, int run, Selection rows);
+  }
+
   private final Fold fold;
   private final Batch batch;
   private final Comparer comparer = new Comparer();
@@ -18,7 +24,7 @@ final class BatchFolder {
   }
 
   /** Folds, for each window, the rows that count toward it, and clears its selection. */
-  void foldWindows(Selection[] inWindow) {
+  void foldWindows(Selection[] inWindow, @Nullable Sink sink) {
     FoldPlan plan = fold.plan();
     batch.compute();
     plan.circuit().run(batch, comparer, wires);
@@ -28,7 +34,12 @@ final class BatchFolder {
         batch.dropDead(rows);
         Steps steps = plan.steps(window);
         for (int run = 0; run < steps.end(); run = steps.end(run)) {
-          steps.accumulator(run).update(this, steps, run, withoutNulls(rows, steps.column(run)));
+          Selection counted = withoutNulls(rows, steps.column(run));
+          if (sink == null) {
+            steps.accumulator(run).update(this, steps, run, counted);
+          } else {
+            sink.update(this, steps, run, counted);
+          }
         }
         rows.clear();
       }

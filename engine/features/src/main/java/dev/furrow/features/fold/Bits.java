@@ -8,11 +8,6 @@ final class Bits {
     return (bits + 63) >> 6;
   }
 
-  /** Whether a word has a bit, which may lie past its end. */
-  static boolean has(long word, int bit) {
-    return bit < Long.SIZE && (word >>> bit & 1) != 0;
-  }
-
   /** The bit after the last one of a word, in a bitmap of the given size. */
   static int endOf(int word, int size) {
     return Math.min(size, (word + 1) << 6);

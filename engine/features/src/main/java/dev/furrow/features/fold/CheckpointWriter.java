@@ -35,7 +35,7 @@ final class CheckpointWriter {
         plan.foldPlan(),
         i -> CheckpointPlan.keeps(windows[i].reach(), span) ? Long.MIN_VALUE : Long.MAX_VALUE);
     span.blocks().forEach(block -> fold.add(new WholeBlock(block)));
-    fold.finishAtOnce(inner, null);
+    fold.finishAtOnce(inner);
     byte[][] pages = new byte[plan.layout().pageCount()][0];
     for (int page = 0; page < pages.length; page++) {
       if (CheckpointPlan.keeps(plan.layout().page(page).reach(), span)) {

@@ -15,7 +15,6 @@ final class Cover {
     void rows(int slice);
   }
 
-  static final int MAX_SETTLED_WINDOWS = Long.SIZE;
 
   private Slice[] slices = {};
   private long[] minTimes = {};
@@ -24,10 +23,8 @@ final class Cover {
   /** How many whole large blocks follow each other from a slice on, counting its own. */
   private int[] runLengths = {};
 
-  /** For each slice, a bit for each window that has it already. */
-  private long[] settled = {};
 
-  private long[] rowsBefore = new long[1];
+  private long rowCount;
   private int size;
 
   /** The slices before this one are a summary's. */
@@ -49,6 +46,7 @@ final class Cover {
       uncovered = new int[windows];
     }
     size = 0;
+    rowCount = 0;
     summarised = 0;
     firstWalked = 0;
   }
@@ -78,14 +76,11 @@ final class Cover {
       minTimes = Arrays.copyOf(minTimes, slices.length);
       maxTimes = Arrays.copyOf(maxTimes, slices.length);
       runLengths = new int[slices.length];
-      settled = new long[slices.length];
-      rowsBefore = Arrays.copyOf(rowsBefore, slices.length + 1);
     }
     slices[size] = slice;
     minTimes[size] = slice.block().minTime();
     maxTimes[size] = slice.block().maxTime();
-    settled[size] = 0;
-    rowsBefore[size + 1] = rowsBefore[size] + slice.to() - slice.from();
+    rowCount += slice.to() - slice.from();
     size++;
   }
 
@@ -145,8 +140,7 @@ final class Cover {
   /** During a walk: whether a window reaches a slice, and has not taken it from a checkpoint. */
   boolean needsRows(int window, int index) {
     return uncovered[window] <= index
-        && starts[window] <= maxTimes[index]
-        && !Bits.has(settled[index], window);
+        && starts[window] <= maxTimes[index];
   }
 
   long start(int window) {
@@ -162,48 +156,11 @@ final class Cover {
   }
 
   long rowCount() {
-    return rowsBefore[size];
-  }
-
-  long rowsIn(int from, int to) {
-    return rowsBefore[to] - rowsBefore[from];
+    return rowCount;
   }
 
   int size() {
     return size;
   }
 
-  int runLength(int index) {
-    return runLengths[index];
-  }
-
-  /** The first of the slices {@code [from, to)} that a window reaches, or {@code to}. */
-  int firstReached(int window, int from, int to) {
-    int index = from;
-    while (index < to && maxTimes[index] < starts[window]) {
-      index++;
-    }
-    return index;
-  }
-
-  /** The earliest time in the slices {@code [from, to)}. */
-  long minTime(int from, int to) {
-    long min = Long.MAX_VALUE;
-    for (int index = from; index < to; index++) {
-      min = Math.min(min, minTimes[index]);
-    }
-    return min;
-  }
-
-  /** Forgets what was {@linkplain #settle settled}. */
-  void unsettle() {
-    Arrays.fill(settled, 0, size, 0);
-  }
-
-  /** Notes that a window has the slices {@code [from, to)}, which no checkpoint may then span. */
-  void settle(int window, int from, int to) {
-    for (int index = from; index < to; index++) {
-      settled[index] |= 1L << window;
-    }
-  }
 }

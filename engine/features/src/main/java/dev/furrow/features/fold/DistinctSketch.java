@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
  * <p>It is saved as one more than the number of hashes, and those; or as 0, and the bits.
  */
 public final class DistinctSketch extends Partial {
-  private static final int MAX_EXACT = 128;
+  static final int MAX_EXACT = 128;
 
   private final LongOpenHashSet hashes = new LongOpenHashSet(MAX_EXACT + 1);
   private final HashBits bits = new HashBits();
@@ -34,36 +34,45 @@ public final class DistinctSketch extends Partial {
 
   @Override
   void add(BatchFolder batch, Steps steps, int run, int step, Selection rows) {
+    for (int i = 0, count = listHashes(batch, steps, run, step, rows); i < count; i++) {
+      addHash(batch.passingValues()[i]);
+    }
+  }
+
+  /** Like {@link BatchFolder#listPassing}, for the values' hashes. */
+  static int listHashes(BatchFolder batch, Steps steps, int run, int step, Selection rows) {
     Column column = batch.column(steps, run);
     int count = batch.listKeys(steps, run, step, rows);
     long[] keys = batch.passingValues();
     for (int i = 0; i < count; i++) {
-      if (column.isString()) {
-        addText(column, (int) keys[i]);
-      } else {
-        addNumber(keys[i]);
-      }
+      keys[i] = column.isString() ? hashOfText(column, (int) keys[i]) : hashOfNumber(keys[i]);
     }
+    return count;
   }
 
-  private void addText(Column column, int code) {
+  private static long hashOfText(Column column, int code) {
     if (code < UncodedTexts.FIRST_CODE) {
-      addHash(column.dictionary().hashOf(code));
-    } else {
-      byte[] text = column.text(code).getBytes(UTF_8);
-      addHash(EntityKey.hash(text, 0, text.length));
+      return column.dictionary().hashOf(code);
     }
+    byte[] text = column.text(code).getBytes(UTF_8);
+    return EntityKey.hash(text, 0, text.length);
   }
 
   /** By SplitMix64, which gives no two numbers the same hash. */
-  void addNumber(long key) {
+  static long hashOfNumber(long key) {
     long hash = (key + 1) * 0x9E37_79B9_7F4A_7C15L;
     hash = (hash ^ hash >>> 30) * 0xBF58_476D_1CE4_E5B9L;
     hash = (hash ^ hash >>> 27) * 0x94D0_49BB_1331_11EBL;
-    addHash(hash ^ hash >>> 31);
+    return hash ^ hash >>> 31;
   }
 
-  private void addHash(long hash) {
+  /** Becomes that of the values, too many to count exactly, that have set some bits. */
+  void become(HashBits others) {
+    isExact = false;
+    bits.copy(others);
+  }
+
+  void addHash(long hash) {
     if (!isExact) {
       bits.add(hash);
     } else if (hashes.add(hash) && hashes.size() > MAX_EXACT) {

@@ -27,13 +27,27 @@ public final class Effort {
     spent = 0;
   }
 
+  /** Says that the read is about to take long, however little it has folded. */
+  public void expectLong() {
+    onLong.run();
+  }
+
   void add(int rows, FoldPlan plan) {
-    spent +=
+    spend(
         (long) rows
             * (PER_ROW
                 + plan.emptyCells().length
                 + PER_SET * plan.setCount()
-                + PER_PARTIAL * plan.partials().size());
+                + PER_PARTIAL * plan.partials().size()));
+  }
+
+  /** For values that are put into a hash table. */
+  void addValues(int values) {
+    spend((long) PER_SET * values);
+  }
+
+  private void spend(long more) {
+    spent += more;
     if (spent > LONG) {
       onLong.run();
     }

@@ -52,11 +52,12 @@ public final class Fold {
   private boolean mayWidenSets = true;
   private boolean isUndecided;
   private @Nullable Passes passes;
+  private BatchFolder.@Nullable Sink sink;
 
   /** For the rows that a summary should no longer have. Most folds never need it. */
   private @Nullable Fold lost;
 
-  /** The size of each set, if they were counted in passes. */
+  /** The size of each set, if they were counted in passes or elsewhere. */
   private int @Nullable [] setSizes;
 
   /** One whose results are only saved. */
@@ -100,14 +101,13 @@ public final class Fold {
   /**
    * Folds what was added. The results hold for as long as the slices do.
    *
-   * @param recall what is remembered from earlier folds
    * @param onHeavyWork runs, and may throw to end the fold, before and all through one whose sets
    *     take {@link Passes}
    */
-  public void finish(Checkpoint.Source checkpoints, @Nullable Recall recall, Runnable onHeavyWork) {
+  public void finish(Checkpoint.Source checkpoints, Runnable onHeavyWork) {
     this.onHeavyWork = onHeavyWork;
     try {
-      finishAtOnce(checkpoints, recall);
+      finishAtOnce(checkpoints);
     } catch (Allowance.Exceeded _) {
       releaseSets();
       setSizes = Passes.countSets(this, onHeavyWork);
@@ -122,8 +122,7 @@ public final class Fold {
       Summary summary,
       SummaryRecord record,
       StoreReader reader,
-      Checkpoint.Source checkpoints,
-      Recall recall) {
+      Checkpoint.Source checkpoints) {
     for (int i = 0; i < record.blockCount(); i++) {
       cover.add(new WholeBlock(record.block(i)));
     }
@@ -140,7 +139,7 @@ public final class Fold {
       for (int window = 0; window < plan.windows().length; window++) {
         gatherEdge(window, summary, record);
       }
-      finishAtOnce(checkpoints, recall);
+      finishAtOnce(checkpoints);
       return (!isOutdated || mergeOutdated(summary, record)) && !isUndecided && partials.settle();
     } catch (Allowance.Exceeded _) {
       return false;
@@ -167,10 +166,22 @@ public final class Fold {
       lost.add(record.outdated(i));
     }
     try {
-      lost.finishAtOnce(Checkpoint.Source.NONE, null);
+      lost.finishAtOnce(Checkpoint.Source.NONE);
       return pages.merge(summary, record, lost);
     } finally {
       lost.release();
+    }
+  }
+
+  /** Filters some rows for a sink, in place of the accumulators. The caller counts the effort. */
+  void feed(FoldPlan next, IntToLongFunction starts, List<? extends Slice> rows, BatchFolder.Sink to) {
+    begin(next, starts);
+    rows.forEach(this::add);
+    sink = to;
+    try {
+      finishAtOnce(Checkpoint.Source.NONE);
+    } finally {
+      sink = null;
     }
   }
 
@@ -210,15 +221,12 @@ public final class Fold {
   }
 
   /** Throws {@link Allowance.Exceeded} if the sets are too large to hold. */
-  void finishAtOnce(Checkpoint.Source checkpoints, @Nullable Recall recall) {
+  void finishAtOnce(Checkpoint.Source checkpoints) {
     if (cover.rowCount() > Limbs.MAX_ADDITIONS) {
       throw FurrowException.refused(
           "an entity has over " + Limbs.MAX_ADDITIONS + " events in one window");
     }
     if (cover.findRuns() && !checkpoints.equals(Checkpoint.Source.NONE)) {
-      if (recall != null) {
-        recall.settle(this, cover, checkpoints);
-      }
       lookahead.fetch(plan, checkpoints);
     }
     cover.walk(checkpoints, taker);
@@ -229,11 +237,10 @@ public final class Fold {
   void pass(Passes of, int[] sizes) {
     releaseSets();
     clearResults();
-    cover.unsettle();
     passes = of;
     try {
       of.reportProgress();
-      finishAtOnce(Checkpoint.Source.NONE, null);
+      finishAtOnce(Checkpoint.Source.NONE);
     } finally {
       passes = null;
     }
@@ -272,6 +279,14 @@ public final class Fold {
 
   public int distinctCount(int cell) {
     return setSizes == null ? DistinctValues.count(this, cell) : setSizes[(int) cells[cell]];
+  }
+
+  /** Call it for all the sets or none. */
+  void setDistinctCount(int cell, int count) {
+    if (setSizes == null) {
+      setSizes = new int[plan.setCount()];
+    }
+    setSizes[(int) cells[cell]] = count;
   }
 
   /** The block with the row that a first or last measure picked, or null if it had no rows. */
@@ -334,7 +349,7 @@ public final class Fold {
         : blockAt(place).compareIds(rowAt(place), blockAt(other), rowAt(other));
   }
 
-  int sliceCount() {
+  public int sliceCount() {
     return cover.size();
   }
 
@@ -441,8 +456,10 @@ public final class Fold {
 
   private void drain() {
     if (batch.size() > 0) {
-      effort.add(batch.size(), plan);
-      folder.foldWindows(inWindow);
+      if (sink == null) {
+        effort.add(batch.size(), plan);
+      }
+      folder.foldWindows(inWindow, sink);
       batch.clear();
       if (uncoded().bytes() > 0 && (passes != null || !hasLargeSet())) {
         uncoded().clear(); // No set refers to these codes.

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import java.util.stream.Stream;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.Expr;
@@ -19,19 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that one pass over an entity's events computes: measures, by window. */
 public final class FoldPlan {
-  private static final AtomicLong WINDOW_IDS = new AtomicLong();
 
   static final FoldPlan EMPTY = new Builder().build();
 
   private static final int MAX_LAYOUTS = 64;
 
-  private final long firstId;
   private final Columns columns;
   private final Circuit circuit;
   private final Window[] windows;
 
   private final Steps[] steps;
-  private final @Nullable Steps[] pageSteps;
   private final long[] emptyCells;
   private final int setCount;
 
@@ -58,8 +56,6 @@ public final class FoldPlan {
         builder.slots.values().stream()
             .map(group -> Steps.filtering(List.copyOf(group.values())))
             .toArray(Steps[]::new);
-    pageSteps = new Steps[steps.length];
-    firstId = WINDOW_IDS.getAndAdd(windows.length);
     emptyCells = new long[builder.cellCount];
     int sets = 0;
     List<Partials.Need> needs = new ArrayList<>();
@@ -153,19 +149,8 @@ public final class FoldPlan {
     return steps[window];
   }
 
-  /** Tells a window's measures from those of every other window and plan in this process. */
-  long idOf(int window) {
-    return firstId + window;
-  }
-
-  /** Steps that merge one page with just a window's measures. Threads may race to make them. */
-  Steps pageSteps(int window) {
-    Steps known = pageSteps[window];
-    if (known == null) {
-      known = Steps.readingInOrder(steps[window].slots());
-      pageSteps[window] = known;
-    }
-    return known;
+  boolean has(Measure.Kind kind) {
+    return Stream.of(steps).flatMap(one -> one.slots().stream()).anyMatch(slot -> slot.kind() == kind);
   }
 
   /** The cells of a fold over no rows. */

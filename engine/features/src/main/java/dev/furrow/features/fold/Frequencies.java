@@ -131,6 +131,15 @@ public final class Frequencies extends Partial {
     }
   }
 
+  /** This and the next may throw {@link Allowance.Exceeded}. */
+  void add(long key, int count) {
+    counts.add(key, count);
+  }
+
+  void add(String text, int count) {
+    counts.add(keyOf(text), count);
+  }
+
   private void dropIfUseless() {
     if (fold.partials().areOnlySaved() && counts.countWaiting() > MAX_SAVED_VALUES) {
       drop();

@@ -49,13 +49,22 @@ final class HashBits {
     return lacking == 0;
   }
 
-  private static int bitOf(long hash) {
+  static int bitOf(long hash) {
     int level = Long.numberOfTrailingZeros(hash | (1L << (LEVELS - 1)));
     return level * LEVEL_BITS + (int) ((hash >>> 32) * LEVEL_BITS >>> 32);
   }
 
   private void set(int bit) {
     words[bit >> 6] |= 1L << bit;
+  }
+
+  void set(int bit, boolean isSet) {
+    words[bit >> 6] = (words[bit >> 6] & ~(1L << bit)) | (isSet ? 1L << bit : 0);
+  }
+
+  void copy(HashBits other) {
+    clear();
+    System.arraycopy(other.words, 0, words, 0, words.length);
   }
 
   /** By Newton's method, which climbs to the root of a concave function without passing it. */

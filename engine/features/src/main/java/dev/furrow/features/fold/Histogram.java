@@ -98,9 +98,13 @@ public final class Histogram extends Partial {
   }
 
   void addKey(long key) {
+    addKey(key, 1);
+  }
+
+  void addKey(long key, int times) {
     int bucket = bucketOf(key);
     int start = startOf((bucket >> BITS) + zeroGroup);
-    counts[start + (bucket & (GROUP - 1))]++;
+    counts[start + (bucket & (GROUP - 1))] += times;
   }
 
   private int startOf(int group) {
@@ -146,14 +150,17 @@ public final class Histogram extends Partial {
   @Override
   boolean mergeWithout(Partial lost, Buffer.Cursor saved) {
     merge(saved);
-    Histogram gone = (Histogram) lost;
-    for (int i = 0; i < gone.groupCount; i++) {
-      int start = startOf(gone.groups[i]);
+    addAll((Histogram) lost, -1);
+    return true;
+  }
+
+  void addAll(Histogram other, int times) {
+    for (int i = 0; i < other.groupCount; i++) {
+      int start = startOf(other.groups[i]);
       for (int bucket = 0; bucket < GROUP; bucket++) {
-        counts[start + bucket] -= gone.counts[gone.starts[gone.groups[i]] + bucket];
+        counts[start + bucket] += times * other.counts[other.starts[other.groups[i]] + bucket];
       }
     }
-    return true;
   }
 
   @Override

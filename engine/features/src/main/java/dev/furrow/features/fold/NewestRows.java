@@ -51,7 +51,7 @@ public final class NewestRows extends Partial {
     addSlices(second, /* areSummarised= */ true);
     second.endSummarisedRows();
     addSlices(second, /* areSummarised= */ false);
-    second.finish(Checkpoint.Source.NONE, null, fold.onHeavyWork());
+    second.finish(Checkpoint.Source.NONE, fold.onHeavyWork());
     return second;
   }
 
@@ -91,6 +91,15 @@ public final class NewestRows extends Partial {
         }
         takeOffered();
       }
+    }
+  }
+
+  /** Becomes the fold's slices {@code [from, to)}, of one row each, the oldest first. */
+  void keepSlices(int from, int to) {
+    kept.clear(to - from);
+    for (int slice = to - 1; slice >= from; slice--) {
+      long place = Fold.place(slice, 0);
+      kept.append(fold.sliceAt(place).block().minTime(), place);
     }
   }
 

@@ -39,12 +39,6 @@ final class Pages {
     return pages.length > 0 && mergeAll(reading.steps(), copies.bytes(), place);
   }
 
-  /** Likewise for a page that has a window's own measures, in the order of its steps. */
-  boolean merge(byte[] paddedPage, int window, long place) {
-    starts[0] = 0;
-    return mergeAll(fold.plan().pageSteps(window), paddedPage, place);
-  }
-
   /**
    * Adds the pages in a summary's record, whose rows are the fold's first slices, to every window.
    * Returns false if they can't give the results.

@@ -120,6 +120,6 @@ final class Recount {
       fold.add(source.sliceAt(Fold.place(slice, 0)));
     }
     fold.allowance().limitTo(Long.MAX_VALUE); // Without sets, it holds only one batch's texts.
-    fold.finishAtOnce(Checkpoint.Source.NONE, null);
+    fold.finishAtOnce(Checkpoint.Source.NONE);
   }
 }

@@ -15,6 +15,14 @@ final class Selection {
     }
   }
 
+  int size() {
+    int size = 0;
+    for (int rest = used; rest != 0; rest &= rest - 1) {
+      size += Long.bitCount(words[Integer.numberOfTrailingZeros(rest)]);
+    }
+    return size;
+  }
+
   boolean isEmpty() {
     return used == 0;
   }

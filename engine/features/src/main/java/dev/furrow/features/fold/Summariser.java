@@ -43,7 +43,7 @@ public final class Summariser {
       fold.add(reader.slice(i));
     }
     try {
-      fold.finishAtOnce(checkpoints, null);
+      fold.finishAtOnce(checkpoints);
       for (int summary = serves.size() - 1; summary >= 0; summary--) {
         TimeRange times = serves.get(summary);
         fold.extend(i -> SummaryLayout.edgeEnd(windows[i], times));

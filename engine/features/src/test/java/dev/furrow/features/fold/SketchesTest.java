@@ -89,7 +89,7 @@ class SketchesTest {
   private static DistinctSketch sketch(long first, int count) {
     DistinctSketch sketch = new DistinctSketch();
     for (int i = 0; i < count; i++) {
-      sketch.addNumber(first + i);
+      sketch.addHash(DistinctSketch.hashOfNumber(first + i));
     }
     return sketch;
   }

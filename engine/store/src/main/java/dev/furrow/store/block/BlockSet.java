@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import dev.furrow.store.TimeSet;
 import dev.furrow.store.bytes.Buffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ public final class BlockSet {
   private Dictionaries dictionaries = Dictionaries.NONE;
   private long from;
   private long to;
+  private long since;
+  private @Nullable TimeSet orAt;
   private int size;
   private int slotsUsed;
   private int borrowedUsed;
@@ -93,6 +96,7 @@ public final class BlockSet {
     dictionaries = tableDictionaries;
     from = newFrom;
     to = newTo;
+    since = Long.MIN_VALUE;
     size = 0;
     slotsUsed = 0;
     heavy.clear();
@@ -112,6 +116,19 @@ public final class BlockSet {
       bytes += borrowed.get(i).release();
     }
     return bytes;
+  }
+
+  /** Lets parts leave out streamed blocks with no row accepted after a time or at some times. */
+  public void focus(long acceptedAfter, TimeSet times) {
+    since = acceptedAfter;
+    orAt = times;
+  }
+
+  /** Whether streamed rows within these bounds may be of use. */
+  public boolean wantsStreamed(long minTime, long maxTime, long maxAccepted) {
+    return minTime < to
+        && maxTime >= from
+        && (maxAccepted > since || (orAt != null && orAt.overlaps(minTime, maxTime)));
   }
 
   /** A view to fill in. It joins the set only if {@link #offer()} follows. */

@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import dev.furrow.core.LoadState;
 import dev.furrow.store.Block;
 import dev.furrow.store.Dictionary;
 import dev.furrow.store.Segment;
@@ -21,7 +22,6 @@ public final class BlockView extends BlockHeader implements Block {
   private final BlockSet set;
   private @Nullable Part part;
   private int ordinal;
-  private long serial;
 
   // The body is in one of three places: in rows from memory, in an array, or in the segment.
   private @Nullable PackedRows inRows;
@@ -46,6 +46,26 @@ public final class BlockView extends BlockHeader implements Block {
     this.index = index;
   }
 
+  /** A block by itself, of sorted rows that nothing changes any more. */
+  static BlockView of(Rows rows) {
+    BlockSet own = new BlockSet();
+    own.reset(rows.dictionaries(), Long.MIN_VALUE, Long.MAX_VALUE);
+    BlockView block = new BlockView(own, 0);
+    block.describe(rows, 0, rows.size(), LoadState.STREAMED);
+    block.ordinal = -1;
+    block.loaded = rows;
+    return block;
+  }
+
+  Dictionaries dictionaries() {
+    return set.dictionaries();
+  }
+
+  /** Whether no row has an earlier streamed version, in this part or another. */
+  public boolean hasOnlyFirstVersions() {
+    return isSettled() && hasBody() && !(part instanceof StoredPart);
+  }
+
   public void ofRows(Part owner, PackedRows rows) {
     locate(owner, null, 0, 0);
     inRows = rows;
@@ -54,11 +74,6 @@ public final class BlockView extends BlockHeader implements Block {
 
   public void ofArray(@Nullable Part owner, byte[] bytes, int start, int bodyLength) {
     locate(owner, bytes, start, bodyLength);
-  }
-
-  public void ofSealed(Part owner, byte[] body, int bodyLength, long blockSerial) {
-    locate(owner, body, 0, bodyLength);
-    serial = blockSerial;
   }
 
   public void ofFile(
@@ -98,7 +113,6 @@ public final class BlockView extends BlockHeader implements Block {
     scan = null;
     isFormat1 = false;
     ordinal = -1;
-    serial = 0;
     inRows = null;
     loaded = null;
   }
@@ -279,11 +293,6 @@ public final class BlockView extends BlockHeader implements Block {
   @Override
   public int ordinal() {
     return ordinal;
-  }
-
-  @Override
-  public long serial() {
-    return serial;
   }
 
   @Override

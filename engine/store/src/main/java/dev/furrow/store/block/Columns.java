@@ -233,6 +233,20 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
     return byTime != 0 ? byTime : compareIds(row, other, otherRow);
   }
 
+  /** How many of these sorted rows have an identity before another's, or if wanted the same. */
+  public final int countBefore(Columns other, int otherRow, boolean orSame) {
+    int low = 0;
+    for (int high = size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compareIdentities(middle, other, otherRow) < (orSame ? 1 : 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** The first row in {@code [from, to)} whose time is at least {@code time}, or {@code to}. */
   public final int firstRowFrom(long time, int from, int to) {
     int low = from;

@@ -180,18 +180,8 @@ public final class Predecessors {
 
   /** Negative if the block has none. */
   private int lastVersionIn(Columns block, int row) {
-    int found = -1;
-    for (int low = 0, high = block.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      int order = block.compareIdentities(middle, rows, row);
-      found = order == 0 ? middle : found;
-      if (order <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return found;
+    int last = block.countBefore(rows, row, /* orSame= */ true) - 1;
+    return last >= 0 && block.compareIdentities(last, rows, row) == 0 ? last : -1;
   }
 
   /** {@link Verdict#DIFFERENT} for a row that was not looked up. */

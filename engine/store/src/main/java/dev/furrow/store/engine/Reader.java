@@ -1,5 +1,7 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.read.ChangeFinder;
+import dev.furrow.store.read.EntityEvents;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -54,6 +56,7 @@ public final class Reader implements StoreReader {
   private long[] owners = {};
   private boolean wasCached;
   private EventFinder events;
+  private ChangeFinder changes;
   private ValueFinder latest;
   private OldDeletions oldDeletions;
   private MovedRows moved;
@@ -61,7 +64,7 @@ public final class Reader implements StoreReader {
   private SummaryFinder summarised;
   private RejectMarkFinder rejectMarks;
 
-  /** Whether one of the four finders of marks was used since the last release. Few reads do. */
+  /** Whether a finder of marks or changes was used since the last release. Few reads do. */
   private boolean hasJudged;
 
   private long judgesHold;
@@ -101,6 +104,7 @@ public final class Reader implements StoreReader {
 
   private void makeFinders() {
     events = new EventFinder(residentOnly);
+    changes = new ChangeFinder(residentOnly, events);
     latest = new ValueFinder(residentOnly);
     oldDeletions = new OldDeletions(residentOnly);
     moved = new MovedRows(residentOnly);
@@ -135,7 +139,7 @@ public final class Reader implements StoreReader {
     if (hasJudged) {
       hasJudged = false;
       judgesHold =
-          oldDeletions.release() + moved.release() + oldDoubles.release() + rejectMarks.release();
+          oldDeletions.release() + moved.release() + oldDoubles.release() + rejectMarks.release() + changes.release();
     }
     boolean isLarge = held + judgesHold > KEPT_BYTES;
     if (isLarge) {
@@ -249,6 +253,12 @@ public final class Reader implements StoreReader {
         || (run.maxTime() >= newest.minTime()
             && !run.isStreamed()
             && Arrays.equals(run.loadIds(), newest.loadIds()));
+  }
+
+  @Override
+  public EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight) {
+    Table table = ((FolderStore) store).tableAt(tableId, sight);
+    return new EntityEvents(events, judging(changes), table, entity, sight.loads());
   }
 
   @Override

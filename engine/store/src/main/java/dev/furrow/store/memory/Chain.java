@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * versions from one instant, the later in the log is in the list that is named first.
  *
  * @param unsettled rows that have not been compared with earlier ones
+ * @param late first versions whose times lie far from those of the rows that came with them
  * @param length how many batches have been settled
  */
 record Chain(
@@ -25,19 +26,11 @@ record Chain(
   }
 
   void addBlocks(MemTable owner, BlockSet blocks) {
-    add(unsettled, owner, blocks);
-    add(corrections, owner, blocks);
-    add(echoes, owner, blocks);
-    add(late, owner, blocks);
-    add(main, owner, blocks);
+    SealedBlock.addAll(unsettled, owner, blocks);
+    SealedBlock.addAll(corrections, owner, blocks);
+    SealedBlock.addAll(echoes, owner, blocks);
+    SealedBlock.addAll(late, owner, blocks);
+    SealedBlock.addAll(main, owner, blocks);
   }
 
-  private static void add(@Nullable SealedBlock newest, MemTable owner, BlockSet blocks) {
-    for (SealedBlock block = newest; block != null; block = block.previous) {
-      BlockView view = blocks.draft();
-      view.copyFrom(block);
-      view.ofSealed(owner, block.body, block.length(), block.serial);
-      blocks.offer();
-    }
-  }
 }

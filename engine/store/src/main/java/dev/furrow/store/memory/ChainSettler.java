@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.core.TimeRange;
 import static dev.furrow.store.block.BlockHeader.CONTINUES;
 import static dev.furrow.store.block.BlockHeader.CORRECTION;
 import static dev.furrow.store.block.BlockHeader.ECHO;
@@ -20,20 +21,19 @@ import org.jspecify.annotations.Nullable;
  * Sorts a busy entity's rows into the lists of its {@link Chain}, a batch at a time. Otherwise each
  * read would compare its late rows with hundreds of old blocks, until they were flushed.
  *
- * <p>It never waits for the disk. A row whose past is not in memory counts as a correction, and is
- * tried again with the next batch.
+ * <p>It never waits for the disk. A row whose past is not in memory counts as a correction.
  */
 final class ChainSettler {
   private final MemTable owner;
   private final Sealer sealer;
   private final Supplier<List<Part>> streamed;
   private final Predecessors predecessors = new Predecessors(true);
-  private final Rows rows = new Rows();
+  private final Rows extended = new Rows();
   private final Rows corrections = new Rows();
   private final Rows echoes = new Rows();
   private final Rows late = new Rows();
   private final Rows main = new Rows();
-  private final List<Rows> scratches = List.of(rows, corrections, echoes, late, main);
+  private final List<Rows> scratches = List.of(extended, corrections, echoes, late, main);
 
   ChainSettler(MemTable owner, Sealer sealer, Supplier<List<Part>> streamed) {
     this.owner = owner;
@@ -48,19 +48,14 @@ final class ChainSettler {
     for (Rows scratch : scratches) {
       scratch.reset(batch.width(), batch.dictionaries());
     }
-    SealedBlock finishedCorrections = sealer.reopen(chain.corrections(), rows);
-    rows.append(batch, 0, batch.size());
-    rows.sort();
-    lookUp(entity, new Chain(null, finishedCorrections, null, chain.late(), chain.main(), 0));
-    divide();
+    lookUp(entity, new Chain(null, chain.corrections(), null, chain.late(), chain.main(), 0), batch);
+    divide(batch);
     return new Chain(
         null,
-        corrections.size() == 0
-            ? finishedCorrections
-            : sealer.seal(corrections, CORRECTION | CONTINUES, finishedCorrections, false),
+        extend(chain.corrections(), corrections, CORRECTION | CONTINUES),
         extend(chain.echoes(), echoes, ECHO),
         extend(chain.late(), late, SETTLED),
-        main.size() == 0 ? chain.main() : sealer.seal(main, SETTLED, chain.main(), true),
+        main.size() == 0 ? chain.main() : sealer.seal(main, SETTLED, chain.main()),
         chain.length() + 1);
   }
 
@@ -72,10 +67,10 @@ final class ChainSettler {
     return bytes;
   }
 
-  private void lookUp(EntityKey entity, Chain older) {
+  private void lookUp(EntityKey entity, Chain older, Rows rows) {
     predecessors.reset(rows);
     for (int row = 0; row < rows.size(); row++) {
-      if (isFirstVersion(row)) {
+      if (isFirstVersion(rows, row)) {
         predecessors.ask(row);
       }
     }
@@ -84,13 +79,15 @@ final class ChainSettler {
         entity, streamed.get().stream().filter(part -> !part.equals(owner)).toList());
   }
 
-  private void divide() {
-    long lateBefore = owner.minAccepted() - BlockHeader.LATE;
-    // When history is streamed, all of it is late.
-    boolean fewAreLate = rows.cell(Columns.TIME, rows.size() / 2) >= lateBefore;
+  private void divide(Rows rows) {
+    // A few stray times would stretch a block over those of many others.
+    long lowerQuartile = rows.cell(Columns.TIME, rows.size() / 4);
+    long upperQuartile = rows.cell(Columns.TIME, rows.size() * 3 / 4);
+    long reach = 2 * (upperQuartile - lowerQuartile);
+    TimeRange usual = new TimeRange(lowerQuartile - reach, upperQuartile + reach + 1);
     Verdict verdict = Verdict.FIRST;
     for (int row = 0; row < rows.size(); row++) {
-      if (isFirstVersion(row)) {
+      if (isFirstVersion(rows, row)) {
         verdict = predecessors.of(row);
       } else if (verdict != Verdict.DIFFERENT) {
         boolean same = rows.hasSameValues(row - 1, rows, row, rows.dictionaries());
@@ -98,7 +95,7 @@ final class ChainSettler {
       }
       Rows list =
           switch (verdict) {
-            case FIRST -> fewAreLate && rows.cell(Columns.TIME, row) < lateBefore ? late : main;
+            case FIRST -> usual.contains(rows.cell(Columns.TIME, row)) ? main : late;
             case SAME -> echoes;
             case DIFFERENT -> corrections;
           };
@@ -106,7 +103,7 @@ final class ChainSettler {
     }
   }
 
-  private boolean isFirstVersion(int row) {
+  private static boolean isFirstVersion(Rows rows, int row) {
     return row == 0 || !rows.sameIdentity(row - 1, row);
   }
 
@@ -114,8 +111,10 @@ final class ChainSettler {
     if (added.size() == 0) {
       return list;
     }
-    SealedBlock previous = sealer.reopen(list, added);
-    added.sort();
-    return sealer.seal(added, flags, previous, false);
+    extended.reset(added.width(), added.dictionaries());
+    SealedBlock previous = sealer.reopen(list, extended);
+    extended.append(added, 0, added.size());
+    extended.sort();
+    return sealer.tidy(sealer.seal(extended, flags, previous), flags, added.dictionaries());
   }
 }

@@ -214,12 +214,17 @@ public final class MemTable implements Part {
 
   void addBlocks(int entity, BlockSet blocks) {
     PackedRows rows = blocks.borrowRows();
-    int chain = chunks.gather(entities.head(entity), rows);
-    if (chain == 0 && tail != null && settles) {
+    int number;
+    Chain chain;
+    do {
+      number = chunks.gather(entities.head(entity), rows);
+      chain = sealed.get(number);
+    } while (chain == null);
+    if (number == 0 && tail != null && settles) {
       tail.offer(this, rows, blocks);
     } else {
       offer(rows, BlockHeader.CONTINUES, blocks);
-      sealed.get(chain).addBlocks(this, blocks);
+      chain.addBlocks(this, blocks);
     }
   }
 
@@ -283,9 +288,9 @@ public final class MemTable implements Part {
     return tail == null ? otherBytes() : unsaved == null ? 0 : unsaved.bytes();
   }
 
-  /** Whether it is running out of addresses, or one entity's reads would gain from a flush. */
+  /** Whether it is running out of addresses, or one entity's reads would gain from a flush. Those of a busy key's events would not, since they take only what is new. */
   public boolean wantsFlush() {
-    return slabs.isNearlyFull() || (readOften && sealed.longestChain() >= (isTail() ? 4096 : 256));
+    return slabs.isNearlyFull() || (readOften && !settles && sealed.longestChain() >= (isTail() ? 4096 : 256));
   }
 
   /**

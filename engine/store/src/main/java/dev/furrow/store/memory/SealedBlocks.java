@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import java.util.Objects;
 import dev.furrow.core.EntityKey;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.Dictionaries;
@@ -26,9 +27,12 @@ final class SealedBlocks {
   private final Sealer sealer;
   private final Rows rows = new Rows();
   private @Nullable ChainSettler settler;
-  private volatile Chain[] chains = {Chain.EMPTY};
+  private volatile @Nullable Chain[] chains = {Chain.EMPTY};
   private int count = 1;
   private int longestChain;
+
+  /** The chain that was last added to. It is dropped once its successor has been published. */
+  private int replaced;
 
   /**
    * @param streamed null if nothing reads the rows as they arrive, so each list is packed just once
@@ -41,7 +45,11 @@ final class SealedBlocks {
 
   /** Adds the {@link #newest} rows to a chain, and returns the new chain's number. */
   int add(int number, EntityKey entity, int width, Dictionaries dictionaries) {
-    Chain chain = get(number);
+    Chain chain = Objects.requireNonNull(get(number));
+    if (replaced != 0) {
+      chains[replaced] = null;
+    }
+    replaced = number;
     rows.reset(width, dictionaries);
     if (streamed != null) {
       var _ = sealer.reopen(chain.unsettled(), rows);
@@ -50,7 +58,7 @@ final class SealedBlocks {
     rows.sort();
     if (streamed == null || rows.size() < sealer.finishedRows) {
       SealedBlock previous = streamed == null ? chain.unsettled() : null;
-      SealedBlock block = sealer.seal(rows, BlockHeader.CONTINUES, previous, false);
+      SealedBlock block = sealer.seal(rows, BlockHeader.CONTINUES, previous);
       if (streamed == null || !sealer.isFinished(block)) {
         return number(chain.withUnsettled(block));
       }
@@ -62,14 +70,15 @@ final class SealedBlocks {
   }
 
   private int number(Chain chain) {
-    Chain[] all = count == chains.length ? Arrays.copyOf(chains, 2 * count) : chains;
+    @Nullable Chain[] all = count == chains.length ? Arrays.copyOf(chains, 2 * count) : chains;
     all[count] = chain;
     chains = all;
     longestChain = Math.max(longestChain, chain.length());
     return count++;
   }
 
-  Chain get(int number) {
+  /** Null once the entity has a newer chain. */
+  @Nullable Chain get(int number) {
     return chains[number];
   }
 

@@ -203,10 +203,6 @@ public final class BlockSlice implements Slice {
     masked = false;
   }
 
-  public boolean isLive(int row) {
-    return !masked || (live[row >>> 6] & (1L << row)) != 0;
-  }
-
   public void drop(int row) {
     if (!masked) {
       masked = true;

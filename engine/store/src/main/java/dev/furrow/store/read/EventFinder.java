@@ -59,6 +59,7 @@ public final class EventFinder {
     }
     visibility.reset(table, sight).focus(table, entity, from, to, blocks.residentOnly());
     blocks.reset(table.dictionaries(), from, to);
+    blocks.focus(since, orAt);
     for (Part part : table.parts(visibility)) {
       if (part instanceof Run && part.maxTime() < from) {
         break; // the runs after it are older still

@@ -167,7 +167,7 @@ public final class LoadIndex {
   }
 
   /** When a load was last published or reverted. All later sights see the same loads. */
-  long lastChange() {
+  public long lastChange() {
     return lastChange;
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.core.LoadState;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
@@ -34,6 +35,7 @@ public final class Table {
   public final AtomicLong hiddenRows = new AtomicLong();
 
   private final int id;
+  private final long uid = EntityCache.newOwner();
   private final Dictionaries dictionaries = new Dictionaries();
   private final LoadCache loadCache;
   private volatile Part[] parts = {};
@@ -55,6 +57,11 @@ public final class Table {
   /** Negative for the store's own tables, which have no loads. */
   public int id() {
     return id;
+  }
+
+  /** No other table has it, in any store of this process. */
+  public long uid() {
+    return uid;
   }
 
   /** {@link #EMPTY} until it has a note. */

@@ -1,0 +1,72 @@
+package dev.furrow.features.fold;
+
+import java.util.Objects;
+import dev.furrow.core.Times;
+import dev.furrow.store.read.EntityEvents;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import dev.furrow.store.read.EntityEvents.Change;
+
+/**
+ * The latest changes to a busy key's events, so that each is worked out once for all its {@link
+ * LiveFold}s. Threads may race to work one out, but none waits while another does.
+ */
+public final class ChangeLog {
+  private static final long MAX_AGE = 5 * Times.SECOND;
+
+  private final long maxBytes;
+
+  /** By when they begin. They do not overlap. */
+  private final NavigableMap<Long, Change> changes = new TreeMap<>();
+
+  private long end = Times.BEGINNING;
+  private long bytes;
+
+  public ChangeLog(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  public synchronized long bytes() {
+    return bytes;
+  }
+
+  /** The first change on the way from one instant to another, or null if it is too large. */
+  @Nullable Change next(long from, long to, EntityEvents events, Effort effort) {
+    long stop;
+    synchronized (this) {
+      Map.Entry<Long, Change> near = from < to ? changes.ceilingEntry(from) : changes.lowerEntry(from);
+      if (near != null && leads(near.getValue(), from, to)) {
+        return near.getValue();
+      }
+      long nextKnown = Objects.requireNonNullElse(changes.higherKey(from), end);
+      stop = to < from || from >= end ? to : Math.min(to, nextKnown);
+    }
+    Change found =
+        events.change(Math.min(from, stop), Math.max(from, stop), Allowance.USUAL, effort::expectLong);
+    if (found != null) {
+      keep(found);
+    }
+    return found;
+  }
+
+  private static boolean leads(Change change, long from, long to) {
+    return from < to
+        ? change.after() == from && change.by() <= to
+        : change.by() == from && change.after() >= to;
+  }
+
+  private synchronized void keep(Change change) {
+    if (change.after() < end) {
+      return;
+    }
+    changes.put(change.after(), change);
+    end = change.by();
+    bytes += change.bytes();
+    while (!changes.isEmpty()
+        && (bytes > maxBytes || changes.firstEntry().getValue().by() < end - MAX_AGE)) {
+      bytes -= changes.pollFirstEntry().getValue().bytes();
+    }
+  }
+}

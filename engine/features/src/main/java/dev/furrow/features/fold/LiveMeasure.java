@@ -1,0 +1,41 @@
+package dev.furrow.features.fold;
+
+import org.jspecify.annotations.Nullable;
+/** A measure of a {@link LiveFold} whose cells do not simply add up. It can also lose rows. */
+abstract sealed class LiveMeasure
+    permits LiveExtreme, LiveHistogram, LiveRows, LiveSketch, LiveValues {
+  static final int GAINED = 1;
+  static final int LOST = -1;
+
+  /** Reads rows of a measure's window again. It may throw, so change nothing before it returns. */
+  interface Rereader {
+    /** Has a stand-in for the measure gain those with event times in {@code [from, to)}. */
+    void feed(LiveMeasure standIn, long from, long to);
+  }
+
+  /** Null for a measure whose cells add up. */
+  static @Nullable LiveMeasure of(Measure measure, Stretches stretches) {
+    return switch (measure.kind()) {
+      case COUNT, SUM, SQUARES, DOUBLE_SUM, DOUBLE_SQUARES -> null;
+      case MIN, MAX, ACCEPTED -> new LiveExtreme(measure.kind(), stretches);
+      case FIRST, LAST, NEWEST -> new LiveRows(measure, stretches);
+      case DISTINCT, FREQUENCIES -> new LiveValues(measure);
+      case DISTINCT_SKETCH -> new LiveSketch();
+      case HISTOGRAM -> new LiveHistogram(measure);
+    };
+  }
+
+  /** Gains or loses those of some rows that pass a step's filter. It loses only rows that it has. */
+  abstract void take(BatchFolder batch, Steps steps, int run, int step, Selection rows, int sign);
+
+  /** Makes up for what it has lost, or returns false if only all its rows could. */
+  boolean repair(Rereader rows) {
+    return true;
+  }
+
+  /** Once repaired, makes a fold that has had no rows hold its result. */
+  abstract void writeTo(Fold fold, int cell);
+
+  /** About the memory that it holds. */
+  abstract long bytes();
+}

@@ -1,0 +1,134 @@
+package dev.furrow.features.fold;
+
+import dev.furrow.store.Block;
+import dev.furrow.store.Slice;
+import dev.furrow.store.block.RowCopy;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * A {@link Pick} or {@link NewestRows}, as copies of the best rows: the oldest or the newest. After
+ * losing one, it reads on from the worst that it knew.
+ */
+final class LiveRows extends LiveMeasure {
+  private final Measure measure;
+  private final Stretches stretches;
+  private final boolean wantsOldest;
+  private final int limit;
+
+  /** The best first. */
+  private List<RowCopy> kept = new ArrayList<>();
+
+  /** Every row that is at least as good as this one is kept. If it is null, all are. */
+  private @Nullable RowCopy cutoff;
+
+  LiveRows(Measure measure, Stretches stretches) {
+    this.measure = measure;
+    this.stretches = stretches;
+    wantsOldest = measure.kind() == Measure.Kind.FIRST;
+    limit = Math.max(1, measure.limit());
+  }
+
+  /** A piece is sorted, so it is left at its first row past the cutoff. */
+  @Override
+  void take(BatchFolder folder, Steps steps, int run, int step, Selection rows, int sign) {
+    Selection passing = folder.passing(steps, step, rows);
+    Batch batch = folder.rows();
+    for (int i = 0; i < batch.pieces(); i++) {
+      int piece = wantsOldest ? i : batch.pieces() - 1 - i;
+      int start = batch.startOf(piece);
+      int end = batch.startOf(piece + 1);
+      Slice slice = folder.fold().sliceAt(batch.placeOf(piece, start));
+      int row = wantsOldest ? passing.first(start, end) : passing.last(start, end);
+      while (row >= 0 && take(slice, Fold.rowAt(batch.placeOf(piece, row)), sign)) {
+        row = wantsOldest ? passing.first(row + 1, end) : passing.last(start, row);
+      }
+    }
+  }
+
+  /** Returns false for a row past the cutoff. */
+  private boolean take(Slice slice, int row, int sign) {
+    if (cutoff != null && compare(slice.block(), row, cutoff) > 0) {
+      return false;
+    }
+    int rank = rankOf(slice.block(), row);
+    if (sign == LOST) {
+      assert compare(slice.block(), row, kept.get(rank)) == 0 : "it lost a row that it never had";
+      kept.remove(rank);
+      return true;
+    }
+    kept.add(rank, RowCopy.of(slice, row));
+    if (kept.size() > limit) {
+      kept.removeLast();
+    }
+    cutoff = kept.size() == limit ? kept.getLast() : cutoff;
+    return true;
+  }
+
+  /** How many of the kept rows are better. */
+  private int rankOf(Block block, int row) {
+    int low = 0;
+    for (int high = kept.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compare(block, row, kept.get(middle)) > 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Positive if a row is worse than another. */
+  private int compare(Block block, int row, RowCopy other) {
+    int byTime = Long.compare(block.time(row), timeOf(other));
+    int order = byTime != 0 ? byTime : block.compareIds(row, other.block(), 0);
+    return wantsOldest ? order : -Integer.signum(order);
+  }
+
+  private static long timeOf(RowCopy row) {
+    return row.block().minTime();
+  }
+
+  @Override
+  boolean repair(Rereader rows) {
+    if (kept.size() == limit || cutoff == null) {
+      return true;
+    }
+    long time = timeOf(cutoff);
+    LiveRows again = new LiveRows(measure, stretches);
+    kept.stream().filter(row -> timeOf(row) != time).forEach(again.kept::add);
+    for (int stretch = stretches.at(time);
+        again.kept.size() < limit && stretch >= 0 && stretch < stretches.size();
+        stretch += wantsOldest ? 1 : -1) {
+      long from = stretches.from(stretch);
+      long to = stretches.to(stretch);
+      rows.feed(
+          again, wantsOldest ? Math.max(from, time) : from, wantsOldest ? to : Math.min(to, time + 1));
+    }
+    kept = again.kept;
+    cutoff = again.cutoff;
+    return true;
+  }
+
+  @Override
+  void writeTo(Fold fold, int cell) {
+    int first = fold.sliceCount();
+    kept.reversed().forEach(fold::add);
+    if (measure.kind() == Measure.Kind.NEWEST) {
+      fold.partials().newestRows(cell).keepSlices(first, fold.sliceCount());
+    } else if (!kept.isEmpty()) {
+      fold.cells()[cell] = timeOf(kept.getFirst());
+      fold.cells()[cell + 1] = Fold.place(first, 0);
+    }
+  }
+
+  @Override
+  long bytes() {
+    long bytes = 0;
+    for (RowCopy row : kept) {
+      bytes += row.bytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.furrow.features.fold;
+
+import dev.furrow.core.Times;
+import dev.furrow.store.read.EntityEvents;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+/**
+ * Has threads take turns at a {@link LiveFold}, which it starts at a plan's third read, and anew
+ * when one is of no more use.
+ */
+public final class SharedFold {
+  private static final int READS_BEFORE_BUILDING = 2;
+
+  /** As long as another read's turn takes as a rule. A longer wait is long work. */
+  private static final long TURN_MICROS = 300;
+
+  private static final long REST_WHEN_TOO_LARGE = 10 * Times.MINUTE;
+
+  private final FoldPlan plan;
+  private final LiveFold.Sizes sizes;
+  private final ReentrantLock turn = new ReentrantLock();
+  private @Nullable LiveFold live;
+  private int readsWithout;
+  private long restsUntil = Times.BEGINNING;
+  private volatile boolean isReady;
+  private volatile long bytes;
+
+  public SharedFold(FoldPlan plan, LiveFold.Sizes sizes) {
+    this.plan = plan;
+    this.sizes = sizes;
+  }
+
+  /** Whether the last read got its results. */
+  public boolean isReady() {
+    return isReady;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Returns whether the fold has its results. Nobody waits for a read that is building. */
+  public boolean finish(Fold fold, EntityEvents events, ChangeLog log, long time, long asOf) {
+    Effort effort = fold.partials().effort();
+    if (!isReady) {
+      effort.expectLong();
+    }
+    if (!takeTurn(effort)) {
+      return false;
+    }
+    try {
+      if (live == null) {
+        if (asOf < restsUntil || readsWithout++ < READS_BEFORE_BUILDING) {
+          return false;
+        }
+        live = new LiveFold(plan, sizes, events, time, asOf);
+      }
+      LiveFold.Result result = live.finish(fold, events, log, time, asOf);
+      if (result == LiveFold.Result.SPOILT || result == LiveFold.Result.TOO_LARGE) {
+        live = null;
+        readsWithout = 0;
+        restsUntil = result == LiveFold.Result.SPOILT ? restsUntil : asOf + REST_WHEN_TOO_LARGE;
+      }
+      isReady = result == LiveFold.Result.FINISHED;
+      return isReady;
+    } finally {
+      bytes = live == null ? 0 : live.bytes();
+      turn.unlock();
+    }
+  }
+
+  private boolean takeTurn(Effort effort) {
+    try {
+      if (!isReady) {
+        return turn.tryLock();
+      }
+      if (!turn.tryLock(TURN_MICROS, TimeUnit.MICROSECONDS)) {
+        effort.expectLong();
+        turn.lockInterruptibly();
+      }
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}
