@@ -128,6 +128,7 @@ public final class Frequencies extends Partial {
       dropIfUseless();
     } catch (Allowance.Exceeded _) {
       drop();
+      fold.onHeavyWork().run(); // A recount is now certain.
     }
   }
 

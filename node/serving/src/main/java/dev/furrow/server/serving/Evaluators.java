@@ -1,5 +1,9 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.features.BusyKeys;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import java.util.function.Supplier;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.features.Evaluator;
@@ -31,6 +35,7 @@ public final class Evaluators {
 
   private final Workers workers;
   private final SlowRequests slowRequests = new SlowRequests(System::nanoTime);
+  private final HeavyScores heavyScores = new HeavyScores();
   private final Counter diskWaits;
   private final Counter restarts;
   private final LoopFetchers fetchers;
@@ -44,6 +49,10 @@ public final class Evaluators {
     diskWaits = metrics.counter("furrow.disk.requests");
     restarts = metrics.counter("furrow.disk.restarts");
     fetchers = new LoopFetchers(metrics);
+    BusyKeys busyKeys = BusyKeys.ofProcess();
+    Gauge.builder("furrow.busy.keys", busyKeys::count).register(metrics);
+    Gauge.builder("furrow.busy.bytes", busyKeys::bytes).register(metrics);
+    FunctionCounter.builder("furrow.busy.scans", busyKeys, BusyKeys::scans).register(metrics);
     this.workers = workers;
     waiting = ThreadLocal.withInitial(() -> new Evaluator(Reader.waiting()));
     light =
@@ -116,14 +125,19 @@ public final class Evaluators {
     if (!served) {
       served = true; // A store for each request would take the cache line from the other loops.
     }
-    if (assessment.model().threads() instanceof FairPool own) {
-      return patiently(own, ticket, assessment::make);
+    Supplier<Object> subject = () -> subjectOf(assessment);
+    Supplier<Object> ifLive = assessment.question().request().isReplay() ? null : subject;
+    if (ifLive != null && heavyScores.isRefused(subject)) {
+      return Futures.refusal(HeavyScores.refusal());
     }
-    if (slowRequests.foreseenRefusal(ticket, () -> subjectOf(assessment))
+    if (assessment.model().threads() instanceof FairPool own) {
+      return patiently(own, ticket, assessment::make, ifLive);
+    }
+    if (slowRequests.foreseenRefusal(ticket, subject)
         instanceof FurrowException refusal) {
       return Futures.refusal(refusal);
     }
-    return new OnLoop<>(evaluator -> make(assessment, evaluator), ticket)
+    return new OnLoop<>(evaluator -> make(assessment, evaluator), ticket, ifLive)
         .start(assessment::prefetch);
   }
 
@@ -147,10 +161,12 @@ public final class Evaluators {
     private final @Nullable Fetch fetch = fetchers.lend();
     private final Function<Evaluator, T> work;
     private final Ticket ticket;
+    private final @Nullable Supplier<Object> liveScore;
     private @Nullable Consumer<Evaluator> prefetch;
     private int batches;
 
-    OnLoop(Function<Evaluator, T> work, Ticket ticket) {
+    OnLoop(Function<Evaluator, T> work, Ticket ticket, @Nullable Supplier<Object> liveScore) {
+      this.liveScore = liveScore;
       this.work = work;
       this.ticket = ticket;
     }
@@ -190,10 +206,10 @@ public final class Evaluators {
           countWait();
           restarts.increment();
           fetchers.noteNeed();
-          var _ = onWorker(ticket, this::apply).whenComplete(this::end);
+          var _ = onWorker(ticket, this::apply, liveScore).whenComplete(this::end);
         }
       } catch (LongWork | HeavyWork kind) {
-        var _ = startOver(kind, ticket, this::apply).whenComplete(this::end);
+        var _ = startOver(kind, ticket, this::apply, liveScore).whenComplete(this::end);
       }
     }
 
@@ -247,40 +263,57 @@ public final class Evaluators {
 
   /** Runs work on this thread, and over again elsewhere if it would wait or take long. */
   <T> CompletableFuture<T> hereIfQuick(Ticket ticket, Function<Evaluator, T> work) {
-    return new OnLoop<>(work, ticket).start(null);
+    return new OnLoop<>(work, ticket, null).start(null);
   }
 
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */
   <T> CompletableFuture<T> onWorker(Ticket ticket, Function<Evaluator, T> work) {
+    return onWorker(ticket, work, null);
+  }
+
+  private <T> CompletableFuture<T> onWorker(Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
     return workers
         .interactive()
         .run(ticket, () -> work.apply(light.get()))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof LongWork || failure.getCause() instanceof HeavyWork
-                    ? startOver(failure.getCause(), ticket, work)
+                    ? startOver(failure.getCause(), ticket, work, liveScore)
                     : CompletableFuture.failedFuture(failure));
   }
 
   private <T> CompletableFuture<T> startOver(
-      Throwable kind, Ticket ticket, Function<Evaluator, T> work) {
+      Throwable kind, Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
     return slowRequests.admit(
         ticket,
         () ->
             kind instanceof LongWork
-                ? patiently(workers.slow(), ticket, work)
-                : workers.heavy().run(ticket, () -> work.apply(heavy(ticket))));
+                ? patiently(workers.slow(), ticket, work, liveScore)
+                : heavily(System.nanoTime(), ticket, work, liveScore));
   }
 
   private <T> CompletableFuture<T> patiently(
-      FairPool threads, Ticket ticket, Function<Evaluator, T> work) {
-    return workers.lightOrHeavy(
-        threads, ticket, () -> work.apply(patient.get()), () -> work.apply(heavy(ticket)));
+      FairPool threads, Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
+    long beganAt = System.nanoTime();
+    return threads
+        .run(ticket, () -> work.apply(patient.get()))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof HeavyWork
+                    ? heavily(beganAt, ticket, work, liveScore)
+                    : CompletableFuture.failedFuture(failure));
   }
 
-  /** Used once, so that its buffers go with its request. */
-  private static Evaluator heavy(Ticket ticket) {
-    return new Evaluator(Reader.waiting(), ticket::check, ticket::check);
+  /**
+   * @param liveScore if the work is one, what it is about
+   */
+  private <T> CompletableFuture<T> heavily(
+      long beganAt, Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
+    // The evaluator is used once, so that its buffers go with its request.
+    Function<Runnable, T> checked = check -> work.apply(new Evaluator(Reader.waiting(), check, check));
+    return liveScore == null
+        ? workers.heavy().run(ticket, () -> checked.apply(ticket::check))
+        : heavyScores.run(liveScore.get(), beganAt, workers.heavy(), ticket, checked);
   }
 
   private static void tooLong() {
