@@ -1,18 +1,18 @@
 package dev.furrow.features;
 
-import dev.furrow.features.fold.FoldPlan;
-import dev.furrow.store.read.EntityEvents;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Effort;
 import dev.furrow.features.fold.Fold;
+import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryRecord;
+import dev.furrow.store.read.EntityEvents;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sets the values that a read folds from sources. It belongs to one thread. */
 final class Aggregates {
@@ -29,7 +29,13 @@ final class Aggregates {
   private final Scans scans = new Scans();
   private boolean metARow;
 
-  Aggregates(StoreReader reader, Values values, Modes modes, Effort effort, Runnable onHeavyWork, BusyKeys busyKeys) {
+  Aggregates(
+      StoreReader reader,
+      Values values,
+      Modes modes,
+      Effort effort,
+      Runnable onHeavyWork,
+      BusyKeys busyKeys) {
     this.reader = reader;
     this.values = values;
     this.modes = modes;
@@ -68,7 +74,8 @@ final class Aggregates {
       Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
       Summary summary = mode == Modes.AS_SERVED ? scans.summaries()[index] : null;
       if (modes.count(scan.indexes(), mode) > 0) {
-        if (!foldLive(stretch, read, sight) && (summary == null || !foldSummary(summary, stretch, read, sight))) {
+        if (!foldLive(stretch, read, sight)
+            && (summary == null || !foldSummary(summary, stretch, read, sight))) {
           foldRows(stretch, read, sight);
         }
         markMoved(stretch, read, sight);
@@ -115,7 +122,8 @@ final class Aggregates {
 
   private int findRows(Stretch of, Read read, Sight sight) {
     Sight needed = values.hasTimes() ? sight : sight.withoutEchoes();
-    return reader.events(read.store(), of.scan.tableId(), read.entity(), of.start, of.end + 1, needed);
+    return reader.events(
+        read.store(), of.scan.tableId(), read.entity(), of.start, of.end + 1, needed);
   }
 
   /** Returns false, having set no value, if the entity's rows must be read after all. */

@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.ChangeLog;
@@ -18,7 +19,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.github.benmanes.caffeine.cache.Scheduler;
 
 /**
  * The keys whose reads have proved costly, and the {@link LiveFold}s of the plans that keep reading
@@ -108,7 +108,11 @@ public final class BusyKeys {
       looseRows += slice.block().ordinal() < 0 ? slice.to() - slice.from() : 0;
     }
     if ((slices >= limits.slices || looseRows >= limits.looseRows) && isRecent(read, sight)) {
-      var _ = enter(tableId, read.entity(), reader.follow(read.store(), tableId, read.entity(), sight).era());
+      var _ =
+          enter(
+              tableId,
+              read.entity(),
+              reader.follow(read.store(), tableId, read.entity(), sight).era());
     }
   }
 
@@ -146,7 +150,13 @@ public final class BusyKeys {
    * Returns false if the rows must be read after all.
    */
   boolean finish(
-      Fold fold, FoldPlan plan, long end, int tableId, EntityEvents events, Read read, Sight sight) {
+      Fold fold,
+      FoldPlan plan,
+      long end,
+      int tableId,
+      EntityEvents events,
+      Read read,
+      Sight sight) {
     if (!(useOf(plan, events, read, sight) instanceof Use use)) {
       return false;
     }

@@ -1,7 +1,7 @@
 package dev.furrow.features;
 
-import dev.furrow.catalog.views.View;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.views.View;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Summary;

@@ -196,7 +196,11 @@ class AggregatesTest {
     AtomicInteger longWork = new AtomicInteger();
     AtomicInteger heavyWork = new AtomicInteger();
     Evaluator watched =
-        new Evaluator(Reader.waiting(), longWork::incrementAndGet, heavyWork::incrementAndGet);
+        new Evaluator(
+            Reader.waiting(),
+            longWork::incrementAndGet,
+            heavyWork::incrementAndGet,
+            Shard.busyFrom(Integer.MAX_VALUE, 0));
 
     assertThat(read(watched, quick)).containsExactly("606943", "150528", "3", "1");
     assertThat(longWork).hasValue(0);

@@ -163,7 +163,7 @@ class CheckpointsTest {
   }
 
   @Test
-  void whatIsRememberedOfAWindowEndsAsItsStartPassesARow() {
+  void aWindowThatIsReadOftenLosesARowAsItsStartPasses() {
     shard.define(
         view(
             "recent", "n: {agg: count, window: 2d}, oldest: {agg: first, of: amount, window: 2d}"));
@@ -193,7 +193,7 @@ class CheckpointsTest {
   }
 
   @Test
-  void whatIsRememberedOfBlocksInMemoryYieldsToNewRowsAndRetractions() {
+  void blocksInMemoryThatAreReadOftenYieldToNewRowsAndRetractions() {
     streamDays(4);
     shard.flush();
     String event = "{\"borrower\": 4, \"id\": %d, \"time\": \"%s\", %s}";
@@ -239,7 +239,7 @@ class CheckpointsTest {
             .collect(joining("\n")));
   }
 
-  /** With a new plan, of which nothing is remembered, so that it needs the checkpoints. */
+  /** With a new plan, which has no live fold, so that it needs the checkpoints. */
   private List<String> read() {
     Plan fresh = Plan.compile(shard.catalog(), plan.refs());
     return Shard.shown(shard.read(fresh, 1, shard.now(), shard.now()));

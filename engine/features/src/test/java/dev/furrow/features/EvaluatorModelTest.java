@@ -1,12 +1,9 @@
 package dev.furrow.features;
 
-import dev.furrow.core.EntityKey;
-import dev.furrow.features.fold.LiveFold;
-import dev.furrow.store.engine.Reader;
-import java.util.concurrent.CancellationException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Json;
 import dev.furrow.core.LoadState;
@@ -14,7 +11,9 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.features.NaiveAggregate.Event;
+import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
+import dev.furrow.store.engine.Reader;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,7 +199,8 @@ class EvaluatorModelTest {
     lending = seed % 2 == 0 ? new RandomLending(random) : new RandomLending(random).mostlyNarrow();
     busy = seed % 3 == 0;
     BusyKeys keys =
-        new BusyKeys(new BusyKeys.Limits(0, 0, 365 * Times.DAY, 1 << 28, new LiveFold.Sizes(8, 8, 1 << 26)));
+        new BusyKeys(
+            new BusyKeys.Limits(0, 0, 365 * Times.DAY, 1 << 28, new LiveFold.Sizes(8, 8, 1 << 26)));
     Evaluator live = new Evaluator(Reader.waiting(), this::endSomeReads, () -> {}, keys);
     try (Shard opened = new Shard(folder)) {
       shard = opened;
@@ -228,7 +229,8 @@ class EvaluatorModelTest {
   private List<Event> lively(long from) {
     List<Event> events = fresh(random.nextInt(150), from);
     events.addAll(fresh(random.nextInt(40), from - 3 * Times.DAY));
-    events.add(new Event(0, shard.now() + random.nextLong(2 * Times.SECOND), 0L, 0, lending.fields()));
+    events.add(
+        new Event(0, shard.now() + random.nextLong(2 * Times.SECOND), 0L, 0, lending.fields()));
     List<Event> known = visible(0, shard.now());
     for (int i = random.nextInt(80); i > 0; i--) {
       int back = random.nextInt(random.nextBoolean() ? 10 : known.size());
@@ -250,7 +252,9 @@ class EvaluatorModelTest {
     chancesToEnd = 0;
     Values values;
     try {
-      values = live.read(plan, shard.catalog(), shard.store, EntityKey.of(entity), asOf, asOf, Inputs.NONE);
+      values =
+          live.read(
+              plan, shard.catalog(), shard.store, EntityKey.of(entity), asOf, asOf, Inputs.NONE);
     } catch (CancellationException _) {
       checkLive(live, plan, entity, asOf);
       return;

@@ -87,7 +87,7 @@ class ManyTextsTest {
   }
 
   @Test
-  void aGiantsLargeSetsAreRememberedOnDiskAndInMemory() {
+  void aGiantsLargeSetsAreKeptLiveFromDiskAndMemory() {
     for (int day = 0; day < 19; day++) {
       streamDay(6000);
       if (day % 4 == 0) {
@@ -102,11 +102,70 @@ class ManyTextsTest {
   }
 
   @Test
+  void aLiveTextAndItsLaterCodeCountOnce() {
+    BusyKeys keys = Shard.busyFrom(0, 1 << 24);
+    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, () -> {}, keys);
+    for (int day = 0; day < 6; day++) {
+      streamDay(1200 * (1 + day / 2));
+      for (int again = 0; again < 3; again++) {
+        assertThat(readNow(live)).isEqualTo(Shard.shown(shard.readWaiting(plan, 1)));
+      }
+      shard.flush();
+    }
+    assertThat(keys.scans()).isGreaterThan(30);
+  }
+
+  @Test
+  void aBusyKeyIsFoundAndItsReadsAreThenShort() {
+    AtomicInteger warnings = new AtomicInteger();
+    Evaluator watched = new Evaluator(Reader.waiting(), warnings::incrementAndGet, () -> {});
+    for (int day = 0; day < 18; day++) {
+      streamDay(4000);
+      readNow(watched);
+    }
+    assertThat(warnings.getAndSet(0)).isPositive();
+
+    streamDay(4000);
+    readNow(watched);
+    assertThat(warnings).hasValue(0);
+    check();
+  }
+
+  @Test
+  void aLiveFoldThatOutgrowsItsMemoryIsDropped() {
+    BusyKeys keys = Shard.busyFrom(0, 200_000);
+    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, () -> {}, keys);
+    for (int day = 0; day < 3; day++) {
+      streamDay(1200);
+      readNow(live);
+    }
+    long scans = keys.scans();
+    assertThat(scans).isPositive();
+    assertThat(keys.bytes()).isGreaterThan(30_000);
+
+    streamDay(20_000);
+    assertThat(readNow(live)).isEqualTo(Shard.shown(shard.readWaiting(plan, 1)));
+    assertThat(keys.scans()).isEqualTo(scans);
+    assertThat(keys.bytes()).isLessThan(30_000);
+  }
+
+  private List<String> readNow(Evaluator evaluator) {
+    long now = shard.now();
+    return Shard.shown(
+        evaluator.read(plan, shard.catalog(), shard.store, EntityKey.of(1), now, now, Inputs.NONE));
+  }
+
+  @Test
   void aReadOfVeryManyRowsSaysThatItIsLongAndTheNextStartsAfresh() {
     // So many rows start a flush, whose checkpoints would spare the read most of them.
     shard.submit(new Command.StopView(ViewId.parse("shops@v1"), true, null));
     AtomicInteger warnings = new AtomicInteger();
-    Evaluator watched = new Evaluator(Reader.waiting(), warnings::incrementAndGet, () -> {});
+    Evaluator watched =
+        new Evaluator(
+            Reader.waiting(),
+            warnings::incrementAndGet,
+            () -> {},
+            Shard.busyFrom(Integer.MAX_VALUE, 0));
     LongConsumer readAt =
         asOf ->
             watched.read(

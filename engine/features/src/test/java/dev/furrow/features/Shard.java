@@ -27,6 +27,7 @@ import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.fold.KernelWarmUp;
+import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
@@ -232,6 +233,13 @@ final class Shard implements AutoCloseable {
 
   Plan plan(String... refs) {
     return Plan.compile(catalog, Arrays.stream(refs).map(FeatureRef::parse).toList());
+  }
+
+  /** For an evaluator of its own, to which a key is busy from so many rows or blocks on. */
+  static BusyKeys busyFrom(int rows, long bytesEach) {
+    return new BusyKeys(
+        new BusyKeys.Limits(
+            rows, rows, 0, 4 * bytesEach, new LiveFold.Sizes(64, 1 << 20, bytesEach)));
   }
 
   /** Reads as a server does: without waiting for the disk, if that is possible. */

@@ -1,8 +1,8 @@
 package dev.furrow.store;
 
-import dev.furrow.store.read.EntityEvents;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.rows.RejectMark;
+import dev.furrow.store.read.EntityEvents;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,9 @@ public interface StoreReader {
   @Nullable SummaryRecord summarised(
       ShardStore store, Summary summary, EntityKey entity, long from, long to, Sight sight);
 
-  /** An entity's events at any instant that a sight's loads know of. It reads through this reader. */
+  /**
+   * An entity's events at any instant that a sight's loads know of. It reads through this reader.
+   */
   EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight);
 
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */

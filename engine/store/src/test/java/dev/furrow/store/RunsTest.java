@@ -1,6 +1,5 @@
 package dev.furrow.store;
 
-import dev.furrow.store.block.BlockView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +8,7 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.store.block.BlockView;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.store.segment.SegmentFile;
@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -141,10 +142,30 @@ class RunsTest {
 
     List<Slice> slices = values();
     assertThat(slices)
-        .filteredOn(slice -> slice.block().ordinal() >= 0 || ((BlockView) slice.block()).hasOnlyFirstVersions())
+        .filteredOn(
+            slice ->
+                slice.block().ordinal() >= 0 || ((BlockView) slice.block()).hasOnlyFirstVersions())
         .hasSizeGreaterThan(20)
         .allMatch(Slice::isWhole);
     assertThat(Reads.events(reader, slices.size(), TYPES)).hasSize(10_000);
+  }
+
+  @Test
+  void aBusyBorrowersLateRowsLeaveFewBlocksAtAnyTime() {
+    Random random = new Random(1);
+    for (int batch = 0; batch < 100; batch++) {
+      List<Written> rows = new ArrayList<>();
+      for (long i = 1000L * batch; i < 1000L * (batch + 1); i++) {
+        long time = i % 10 == 0 ? random.nextLong(i + 1) : i;
+        rows.add(Written.row(1, Harness.START + time, i, i));
+      }
+      write(rows);
+    }
+
+    long early = Harness.START + 5_000;
+    assertThat(reader.events(harness.store, TABLE, BORROWER, early, early + 500, harness.sight()))
+        .isLessThan(20);
+    assertThat(Reads.events(reader, values().size(), TYPES)).hasSize(100_000);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.furrow.bench;
 
-import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Dataset;
+import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Outage;
 import dev.furrow.core.TimeRange;
@@ -48,7 +48,8 @@ final class EventFeed {
         }
         long id = data.id(borrower);
         Event event = stream.event(data, number);
-        topic.send(partition, id, stream.retracts(data, number) ? event.retraction(id) : event.json(id));
+        topic.send(
+            partition, id, stream.retracts(data, number) ? event.retraction(id) : event.json(id));
         measuredEvents.add(measured.contains(time) ? 1 : 0);
       }
     }

@@ -74,7 +74,9 @@ final class Freshness {
   /** Only such an event is sure to become its borrower's newest, and is sent at its own time. */
   private boolean isPunctual(long event) {
     long due = stream.time(event);
-    return stream.event(data, event).time() == due && !stream.retracts(data, event) && outage.sendTime(due) == due;
+    return stream.event(data, event).time() == due
+        && !stream.retracts(data, event)
+        && outage.sendTime(due) == due;
   }
 
   private int partitionOf(long event) {

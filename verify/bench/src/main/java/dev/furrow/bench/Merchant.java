@@ -4,7 +4,9 @@ import dev.furrow.bench.oracle.SalesOracle;
 import dev.furrow.bench.workload.Definitions;
 import dev.furrow.bench.workload.Sales;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Request;
 import dev.furrow.client.Score;
+import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
@@ -25,7 +27,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import dev.furrow.client.ScoreRequest;
 
 /**
  * A merchant with millions of sales, and more all the time. One model estimates its distinct cards,
@@ -42,6 +43,9 @@ final class Merchant {
   private static final long EXACT_GAP = 100 * Times.MILLISECOND;
   private static final long POST_GAP = 50 * Times.MILLISECOND;
   private static final int SALES_PER_POST = 10;
+
+  /** The Java client's default. */
+  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(5);
 
   private static final String DEFINITIONS =
       """
@@ -98,7 +102,8 @@ final class Merchant {
     Score now = client.score(ScoreRequest.of(modelOf("count"), KEY).withFeatures());
     confirmed = new Answer("count", Objects.requireNonNull(now.features()), 0, 0).count();
     if (confirmed < sales.history()) {
-      throw FurrowException.refused("the merchant has only " + confirmed + " sales; use a new cluster");
+      throw FurrowException.refused(
+          "the merchant has only " + confirmed + " sales; use a new cluster");
     }
     sent = confirmed;
   }
@@ -117,7 +122,10 @@ final class Merchant {
     post(sales.history(), Clock.now() - HISTORY, HISTORY / sales.history());
     for (String feature : features) {
       List<String> refs =
-          Stream.of("count", feature).distinct().map(name -> "'" + VIEW + "@v1:" + name + "'").toList();
+          Stream.of("count", feature)
+              .distinct()
+              .map(name -> "'" + VIEW + "@v1:" + name + "'")
+              .toList();
       String manifest = "features: %s\nmodel: {kind: external}\n".formatted(refs);
       NeighbourSetUp.promote(client, Definitions.TEAM, modelOf(feature), manifest, Map.of());
     }
@@ -166,18 +174,24 @@ final class Merchant {
     int least = confirmed - (int) (SALES_PER_POST * Times.SECOND / POST_GAP);
     boolean isExact = EXACT.contains(feature);
     return client
-        .scoreAsync(ScoreRequest.of(modelOf(feature), KEY).withFeatures())
+        .call(
+            Request.score(ScoreRequest.of(modelOf(feature), KEY).withFeatures())
+                .withTimeout(USUAL_PATIENCE),
+            Score.class)
         .handle(
             (score, failure) -> {
               long latency = Clock.now() - due;
               boolean isRefused =
-                  isExact && failure != null && FurrowException.of(failure).code() == ErrorCode.REFUSED;
+                  isExact
+                      && failure != null
+                      && FurrowException.of(failure).code() == ErrorCode.REFUSED;
               boolean isMissed = latency > timeout || (failure != null && !isRefused);
               (isExact ? exacts : estimates).record(Math.max(latency, isMissed ? timeout : 0));
               refusals.add(isRefused ? 1 : 0);
               misses.add(isMissed ? 1 : 0);
               if (failure == null) {
-                answers.add(new Answer(feature, Objects.requireNonNull(score.features()), least, sent));
+                answers.add(
+                    new Answer(feature, Objects.requireNonNull(score.features()), least, sent));
               }
               return null;
             });

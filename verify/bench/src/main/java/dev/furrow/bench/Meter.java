@@ -53,6 +53,8 @@ final class Meter {
   /** History that a node holds in memory of its own. One that has only the page cache omits it. */
   private static final String CACHE_GAUGE = "furrow_cache_bytes";
 
+  private static final String BUSY_GAUGE = "furrow_busy_bytes";
+
   private static final String MEMORY_TABLE_GAUGE = "furrow_memory_table_bytes";
 
   private final Testbed testbed;
@@ -145,6 +147,10 @@ final class Meter {
   /** What the nodes cached by themselves at the last reading. */
   double cacheBytes() {
     return gauge(CACHE_GAUGE);
+  }
+
+  double busyBytes() {
+    return gauge(BUSY_GAUGE);
   }
 
   double memoryTableBytes() {

@@ -117,7 +117,8 @@ final class NeighbourSetUp {
     out.flush();
   }
 
-  static void promote(FurrowClient client, String team, String model, String manifest, Map<String, ?> files) {
+  static void promote(
+      FurrowClient client, String team, String model, String manifest, Map<String, ?> files) {
     Map<String, Object> body = new HashMap<>(files);
     body.put("text", "name: %s\nteam: %s\n%s".formatted(model, team, manifest));
     int version = client.post("/v1/models", body).path("version").asInt();

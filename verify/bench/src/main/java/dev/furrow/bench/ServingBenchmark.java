@@ -1,7 +1,5 @@
 package dev.furrow.bench;
 
-import dev.furrow.bench.workload.Sales;
-import java.util.ArrayList;
 import dev.furrow.bench.Meter.Usage;
 import dev.furrow.bench.oracle.Answer;
 import dev.furrow.bench.workload.Dataset;
@@ -9,6 +7,7 @@ import dev.furrow.bench.workload.Definitions;
 import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Outage;
 import dev.furrow.bench.workload.Run;
+import dev.furrow.bench.workload.Sales;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Topology;
 import dev.furrow.core.FurrowException;
@@ -16,6 +15,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.Waiting;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +74,11 @@ final class ServingBenchmark {
             : null;
     Merchant merchant =
         options.driver == 0 && options.trouble.merchantSales > 0
-            ? new Merchant(client, new Sales(data.seed(), options.trouble.merchantSales), options.timeout, progress)
+            ? new Merchant(
+                client,
+                new Sales(data.seed(), options.trouble.merchantSales),
+                options.timeout,
+                progress)
             : null;
     if (data.shape().hasEvents() && options.drivers == 1) {
       awaitReaders();
@@ -88,7 +92,13 @@ final class ServingBenchmark {
     this.measured = new TimeRange(from, from + Times.of(options.duration));
     long events = (long) (Clock.seconds(measured.to() - start) * options.eventRate());
     this.stream =
-        new LiveStream(start, options.eventRate(), events, options.driver, options.drivers, options.trouble.busySpell(from));
+        new LiveStream(
+            start,
+            options.eventRate(),
+            events,
+            options.driver,
+            options.drivers,
+            options.trouble.busySpell(from));
     this.outage = options.outage(from);
     this.lag =
         options.lagAt == null ? null : new StreamLag(client, data, definitions, stream, outage);

@@ -38,6 +38,7 @@ final class SliceAudit {
   private double cachedPerBorrower = Double.NaN;
   private double dataOverCache = Double.NaN;
   private double memoryTableBytes;
+  private double busyBytes;
 
   SliceAudit(Options options, Testbed testbed, SetUpNote note) {
     this.options = options;
@@ -80,6 +81,7 @@ final class SliceAudit {
     wholeRun.read();
     double cached = caches.stream().mapToLong(Cache::cachedBytes).sum() + wholeRun.cacheBytes();
     memoryTableBytes = Math.max(memoryTableBytes, wholeRun.memoryTableBytes() / nodes.size());
+    busyBytes = Math.max(busyBytes, wholeRun.busyBytes() / nodes.size());
     double perBorrower = cached / data.borrowers() / copiesOn(nodes);
     if (Double.isNaN(cachedPerBorrower) || perBorrower > cachedPerBorrower) {
       cachedPerBorrower = perBorrower;
@@ -147,6 +149,7 @@ final class SliceAudit {
         .put("cached_bytes_per_borrower", cachedPerBorrower)
         .put("live_bytes_per_borrower", day.mostLiveBytes())
         .put("live_mb_per_node", memoryTableBytes / 1e6)
+        .put("busy_mb_per_node", busyBytes / 1e6)
         .put("live_gb_over_a_day", day.mostLiveBytes() * Harrow.BORROWERS / 1e9)
         .put("stored_bytes_per_event", storedBytesPerEvent)
         .put("caveats", caveats);
@@ -161,6 +164,10 @@ final class SliceAudit {
       caveats.add(
           "caches and recent events held %.0f bytes for each borrower and copy, over the %d allowed"
               .formatted(held, options.memoryPerBorrower()));
+    }
+    if (busyBytes > 0 && !data.hasHotBorrower() && !options.trouble.any()) {
+      caveats.add(
+          "nodes kept live folds of ordinary borrowers, which only a small slice has room for");
     }
     if (options.hotCacheMb > 0) {
       caveats.add("the hot borrower's extra cache also serves the others");

@@ -1,7 +1,7 @@
 package dev.furrow.bench;
 
-import dev.furrow.bench.workload.BusySpell;
 import dev.furrow.bench.oracle.Answer;
+import dev.furrow.bench.workload.BusySpell;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Definitions;
 import dev.furrow.bench.workload.Dice;
@@ -114,7 +114,10 @@ final class Traffic {
       if (measured.contains(due) && measuredSoFar++ % options.checkEvery == 0) {
         checksOwed.incrementAndGet();
       }
-      int busy = stream.spell() instanceof BusySpell spell ? spell.pick(data, due, random) : BusySpell.NOBODY;
+      int busy =
+          stream.spell() instanceof BusySpell spell
+              ? spell.pick(data, due, random)
+              : BusySpell.NOBODY;
       int borrower = busy != BusySpell.NOBODY ? busy : data.pickToScore(due - start, random);
       Model usual = definitions.pickModel(borrower, random);
       Model model = lag == null ? usual : lag.pickModel(usual, random);
@@ -189,7 +192,10 @@ final class Traffic {
       if (data.hasHotBorrower() && borrower == Dataset.HOT_BORROWER) {
         hotLatencies.record(latency);
       }
-      int busy = stream.spell() instanceof BusySpell spell ? spell.borrowerAt(data, due) : BusySpell.NOBODY;
+      int busy =
+          stream.spell() instanceof BusySpell spell
+              ? spell.borrowerAt(data, due)
+              : BusySpell.NOBODY;
       if (busy != BusySpell.NOBODY) {
         (borrower == busy ? busyLatencies : besideBusyLatencies).record(latency);
       }

@@ -5,7 +5,9 @@ import dev.furrow.local.LocalNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A burst of requests, a restart of all nodes, a bad neighbour or a busy key, in a part of the run. */
+/**
+ * A burst of requests, a restart of all nodes, a bad neighbour or a busy key, in a part of the run.
+ */
 final class Trouble {
   final Phases phases;
 
@@ -16,7 +18,12 @@ final class Trouble {
   private final TimeRange range;
   private final OwnWrites writes;
 
-  Trouble(Options options, Testbed testbed, @Nullable Neighbour neighbour, @Nullable Merchant merchant, TimeRange measured) {
+  Trouble(
+      Options options,
+      Testbed testbed,
+      @Nullable Neighbour neighbour,
+      @Nullable Merchant merchant,
+      TimeRange measured) {
     this.options = options;
     this.testbed = testbed;
     this.neighbour = neighbour;

@@ -61,7 +61,9 @@ final class TroubleOptions {
   }
 
   private long count() {
-    return Stream.of(burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0).filter(is -> is).count();
+    return Stream.of(burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0)
+        .filter(is -> is)
+        .count();
   }
 
   TimeRange range(long measuredFrom) {

@@ -1,13 +1,13 @@
 package dev.furrow.features.fold;
 
-import java.util.Objects;
 import dev.furrow.core.Times;
 import dev.furrow.store.read.EntityEvents;
+import dev.furrow.store.read.EntityEvents.Change;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import dev.furrow.store.read.EntityEvents.Change;
 
 /**
  * The latest changes to a busy key's events, so that each is worked out once for all its {@link
@@ -36,7 +36,8 @@ public final class ChangeLog {
   @Nullable Change next(long from, long to, EntityEvents events, Effort effort) {
     long stop;
     synchronized (this) {
-      Map.Entry<Long, Change> near = from < to ? changes.ceilingEntry(from) : changes.lowerEntry(from);
+      Map.Entry<Long, Change> near =
+          from < to ? changes.ceilingEntry(from) : changes.lowerEntry(from);
       if (near != null && leads(near.getValue(), from, to)) {
         return near.getValue();
       }
@@ -44,7 +45,8 @@ public final class ChangeLog {
       stop = to < from || from >= end ? to : Math.min(to, nextKnown);
     }
     Change found =
-        events.change(Math.min(from, stop), Math.max(from, stop), Allowance.USUAL, effort::expectLong);
+        events.change(
+            Math.min(from, stop), Math.max(from, stop), Allowance.USUAL, effort::expectLong);
     if (found != null) {
       keep(found);
     }

@@ -15,14 +15,12 @@ final class Cover {
     void rows(int slice);
   }
 
-
   private Slice[] slices = {};
   private long[] minTimes = {};
   private long[] maxTimes = {};
 
   /** How many whole large blocks follow each other from a slice on, counting its own. */
   private int[] runLengths = {};
-
 
   private long rowCount;
   private int size;
@@ -139,8 +137,7 @@ final class Cover {
 
   /** During a walk: whether a window reaches a slice, and has not taken it from a checkpoint. */
   boolean needsRows(int window, int index) {
-    return uncovered[window] <= index
-        && starts[window] <= maxTimes[index];
+    return uncovered[window] <= index && starts[window] <= maxTimes[index];
   }
 
   long start(int window) {
@@ -162,5 +159,4 @@ final class Cover {
   int size() {
     return size;
   }
-
 }

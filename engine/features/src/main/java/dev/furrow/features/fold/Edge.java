@@ -7,6 +7,7 @@ import dev.furrow.store.block.RowCopier;
 import dev.furrow.store.block.RowCopy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Where windows of a {@link LiveFold} start or end. It looks ahead for the next row, so that most
  * of its moves read nothing.

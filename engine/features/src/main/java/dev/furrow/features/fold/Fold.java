@@ -119,10 +119,7 @@ public final class Fold {
    * false if the record can't give the results after all.
    */
   public boolean finishFrom(
-      Summary summary,
-      SummaryRecord record,
-      StoreReader reader,
-      Checkpoint.Source checkpoints) {
+      Summary summary, SummaryRecord record, StoreReader reader, Checkpoint.Source checkpoints) {
     for (int i = 0; i < record.blockCount(); i++) {
       cover.add(new WholeBlock(record.block(i)));
     }
@@ -174,7 +171,8 @@ public final class Fold {
   }
 
   /** Filters some rows for a sink, in place of the accumulators. The caller counts the effort. */
-  void feed(FoldPlan next, IntToLongFunction starts, List<? extends Slice> rows, BatchFolder.Sink to) {
+  void feed(
+      FoldPlan next, IntToLongFunction starts, List<? extends Slice> rows, BatchFolder.Sink to) {
     begin(next, starts);
     rows.forEach(this::add);
     sink = to;

@@ -1,6 +1,5 @@
 package dev.furrow.features.fold;
 
-import java.util.stream.Stream;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.Expr;
@@ -14,8 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one pass over an entity's events computes: measures, by window. */
@@ -150,7 +149,9 @@ public final class FoldPlan {
   }
 
   boolean has(Measure.Kind kind) {
-    return Stream.of(steps).flatMap(one -> one.slots().stream()).anyMatch(slot -> slot.kind() == kind);
+    return Stream.of(steps)
+        .flatMap(one -> one.slots().stream())
+        .anyMatch(slot -> slot.kind() == kind);
   }
 
   /** The cells of a fold over no rows. */

@@ -4,6 +4,7 @@ import dev.furrow.features.expr.Types;
 import dev.furrow.store.Slice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+
 /**
  * An {@link Extreme} or an {@link Acceptance}, as the greatest key in each stretch. One that has
  * lost its greatest keeps it as a bound, and is read again only once no other stretch is as high.

@@ -1,19 +1,19 @@
 package dev.furrow.features.fold;
 
+import static dev.furrow.features.fold.LiveMeasure.GAINED;
+import static dev.furrow.features.fold.LiveMeasure.LOST;
+
 import dev.furrow.core.Times;
 import dev.furrow.features.exact.Limbs;
 import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 import dev.furrow.store.block.RowCopy;
 import dev.furrow.store.read.EntityEvents;
+import dev.furrow.store.read.EntityEvents.Change;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
-import static dev.furrow.features.fold.LiveMeasure.GAINED;
-import static dev.furrow.features.fold.LiveMeasure.LOST;
-
-import dev.furrow.store.read.EntityEvents.Change;
 
 /**
  * One plan's measures of one busy key, which each read moves to its own two times, forward or back.
@@ -113,7 +113,8 @@ public final class LiveFold {
     }
 
     Result finish(ChangeLog log, long time, long acceptedBy) {
-      boolean isSound = move(end, time + 1, LiveFold.this::startOf, GAINED) && accept(log, acceptedBy);
+      boolean isSound =
+          move(end, time + 1, LiveFold.this::startOf, GAINED) && accept(log, acceptedBy);
       for (int i = 0; i < starts.length && isSound; i++) {
         int window = i;
         long start = plan.windows()[window].start(time);
@@ -179,7 +180,10 @@ public final class LiveFold {
     private List<RowCopy> beforeEnd(List<RowCopy> sorted) {
       return sorted.isEmpty() || sorted.getLast().block().maxTime() < end.at()
           ? sorted
-          : sorted.stream().map(rows -> rows.before(end.at())).filter(rows -> rows.to() > 0).toList();
+          : sorted.stream()
+              .map(rows -> rows.before(end.at()))
+              .filter(rows -> rows.to() > 0)
+              .toList();
     }
 
     /** Takes in some more of the past, and returns whether it now has all. */

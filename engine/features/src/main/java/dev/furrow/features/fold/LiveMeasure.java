@@ -1,6 +1,7 @@
 package dev.furrow.features.fold;
 
 import org.jspecify.annotations.Nullable;
+
 /** A measure of a {@link LiveFold} whose cells do not simply add up. It can also lose rows. */
 abstract sealed class LiveMeasure
     permits LiveExtreme, LiveHistogram, LiveRows, LiveSketch, LiveValues {
@@ -25,7 +26,9 @@ abstract sealed class LiveMeasure
     };
   }
 
-  /** Gains or loses those of some rows that pass a step's filter. It loses only rows that it has. */
+  /**
+   * Gains or loses those of some rows that pass a step's filter. It loses only rows that it has.
+   */
   abstract void take(BatchFolder batch, Steps steps, int run, int step, Selection rows, int sign);
 
   /** Makes up for what it has lost, or returns false if only all its rows could. */

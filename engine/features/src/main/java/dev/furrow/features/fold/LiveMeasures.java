@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
+
 /** All the measures of a plan over a set of rows that grows and shrinks. */
 final class LiveMeasures {
   private record Member(LiveMeasure measure, int window, int cell) {}
@@ -101,7 +102,10 @@ final class LiveMeasures {
         });
   }
 
-  /** Finishes a fold that has just begun, or throws {@link Allowance.Exceeded}. It gets a slice only if some window has a row. */
+  /**
+   * Finishes a fold that has just begun, or throws {@link Allowance.Exceeded}. It gets a slice only
+   * if some window has a row.
+   */
   void writeTo(Fold fold) {
     System.arraycopy(cells, 0, fold.cells(), 0, cells.length);
     if (sample != null && rowsCounted > 0) {

@@ -6,6 +6,7 @@ import dev.furrow.store.block.RowCopy;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A {@link Pick} or {@link NewestRows}, as copies of the best rows: the oldest or the newest. After
  * losing one, it reads on from the worst that it knew.
@@ -104,7 +105,9 @@ final class LiveRows extends LiveMeasure {
       long from = stretches.from(stretch);
       long to = stretches.to(stretch);
       rows.feed(
-          again, wantsOldest ? Math.max(from, time) : from, wantsOldest ? to : Math.min(to, time + 1));
+          again,
+          wantsOldest ? Math.max(from, time) : from,
+          wantsOldest ? to : Math.min(to, time + 1));
     }
     kept = again.kept;
     cutoff = again.cutoff;

@@ -1,7 +1,7 @@
 package dev.furrow.features.fold;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link DistinctSketch}, as how many rows have each hash, or once those are many, each bit. */
 final class LiveSketch extends LiveMeasure {

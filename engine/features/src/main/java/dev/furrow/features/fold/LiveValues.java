@@ -1,10 +1,10 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.expr.Expr;
-import org.jspecify.annotations.Nullable;
 import dev.furrow.store.Dictionary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** {@link DistinctValues} or {@link Frequencies}, as how many rows have each value. */
 final class LiveValues extends LiveMeasure {
@@ -95,8 +95,12 @@ final class LiveValues extends LiveMeasure {
     }
     fold.partials().effort().addValues(size);
     Frequencies frequencies = fold.partials().frequencies(cell);
-    numbers.long2IntEntrySet().fastForEach(one -> frequencies.add(one.getLongKey(), one.getIntValue()));
-    uncoded.object2IntEntrySet().fastForEach(one -> frequencies.add(one.getKey(), one.getIntValue()));
+    numbers
+        .long2IntEntrySet()
+        .fastForEach(one -> frequencies.add(one.getLongKey(), one.getIntValue()));
+    uncoded
+        .object2IntEntrySet()
+        .fastForEach(one -> frequencies.add(one.getKey(), one.getIntValue()));
   }
 
   @Override

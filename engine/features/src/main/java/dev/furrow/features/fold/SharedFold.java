@@ -5,6 +5,7 @@ import dev.furrow.store.read.EntityEvents;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Has threads take turns at a {@link LiveFold}, which it starts at a plan's third read, and anew
  * when one is of no more use.

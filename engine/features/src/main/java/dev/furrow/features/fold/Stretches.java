@@ -3,6 +3,7 @@ package dev.furrow.features.fold;
 import dev.furrow.core.Times;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+
 /** Divides all event time into stretches, numbered from 0, with about as many rows each. */
 final class Stretches {
   /** Past so many, stretches grow with the rows. */
@@ -17,7 +18,9 @@ final class Stretches {
     this.leastRows = leastRows;
   }
 
-  /** Counts more rows. If the last stretch is then full, another starts at a time after them all. */
+  /**
+   * Counts more rows. If the last stretch is then full, another starts at a time after them all.
+   */
   void extend(long moreRows, long end) {
     rows += moreRows;
     if (rows - rowsBeforeLast >= Math.max(leastRows, rows / MANY) && end > from(size() - 1)) {

@@ -5,6 +5,7 @@ import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
+
 /** Collects rows of one entity, in any order, for {@link RowCopy}s. It is used once. */
 public final class RowCopier {
   private Rows rows = new Rows();

@@ -1,6 +1,7 @@
 package dev.furrow.store.block;
 
 import dev.furrow.store.Slice;
+
 /** Visible rows that outlast the read that found them. They never change, so threads share them. */
 public record RowCopy(BlockView block, int to) implements Slice {
   /** The objects around the rows. */

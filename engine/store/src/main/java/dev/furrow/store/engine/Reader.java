@@ -1,7 +1,5 @@
 package dev.furrow.store.engine;
 
-import dev.furrow.store.read.ChangeFinder;
-import dev.furrow.store.read.EntityEvents;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -17,6 +15,8 @@ import dev.furrow.store.SummaryRecord;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.EntityCache;
+import dev.furrow.store.read.ChangeFinder;
+import dev.furrow.store.read.EntityEvents;
 import dev.furrow.store.read.EventFinder;
 import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.read.MovedRows;
@@ -139,7 +139,11 @@ public final class Reader implements StoreReader {
     if (hasJudged) {
       hasJudged = false;
       judgesHold =
-          oldDeletions.release() + moved.release() + oldDoubles.release() + rejectMarks.release() + changes.release();
+          oldDeletions.release()
+              + moved.release()
+              + oldDoubles.release()
+              + rejectMarks.release()
+              + changes.release();
     }
     boolean isLarge = held + judgesHold > KEPT_BYTES;
     if (isLarge) {

@@ -1,7 +1,6 @@
 package dev.furrow.store.memory;
 
 import dev.furrow.store.block.BlockSet;
-import dev.furrow.store.block.BlockView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,5 +31,4 @@ record Chain(
     SealedBlock.addAll(late, owner, blocks);
     SealedBlock.addAll(main, owner, blocks);
   }
-
 }

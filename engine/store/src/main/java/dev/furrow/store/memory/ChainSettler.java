@@ -1,13 +1,12 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.core.TimeRange;
 import static dev.furrow.store.block.BlockHeader.CONTINUES;
 import static dev.furrow.store.block.BlockHeader.CORRECTION;
 import static dev.furrow.store.block.BlockHeader.ECHO;
 import static dev.furrow.store.block.BlockHeader.SETTLED;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.store.block.BlockHeader;
+import dev.furrow.core.TimeRange;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Predecessors;
@@ -48,7 +47,8 @@ final class ChainSettler {
     for (Rows scratch : scratches) {
       scratch.reset(batch.width(), batch.dictionaries());
     }
-    lookUp(entity, new Chain(null, chain.corrections(), null, chain.late(), chain.main(), 0), batch);
+    lookUp(
+        entity, new Chain(null, chain.corrections(), null, chain.late(), chain.main(), 0), batch);
     divide(batch);
     return new Chain(
         null,

@@ -288,9 +288,13 @@ public final class MemTable implements Part {
     return tail == null ? otherBytes() : unsaved == null ? 0 : unsaved.bytes();
   }
 
-  /** Whether it is running out of addresses, or one entity's reads would gain from a flush. Those of a busy key's events would not, since they take only what is new. */
+  /**
+   * Whether it is running out of addresses, or one entity's reads would gain from a flush. Those of
+   * a busy key's events would not, since they take only what is new.
+   */
   public boolean wantsFlush() {
-    return slabs.isNearlyFull() || (readOften && !settles && sealed.longestChain() >= (isTail() ? 4096 : 256));
+    return slabs.isNearlyFull()
+        || (readOften && !settles && sealed.longestChain() >= (isTail() ? 4096 : 256));
   }
 
   /**

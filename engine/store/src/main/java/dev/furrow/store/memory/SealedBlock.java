@@ -1,9 +1,9 @@
 package dev.furrow.store.memory;
 
 import dev.furrow.core.LoadState;
+import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
-import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.bytes.Buffer;
 import org.jspecify.annotations.Nullable;
 

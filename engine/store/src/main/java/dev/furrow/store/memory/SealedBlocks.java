@@ -1,6 +1,5 @@
 package dev.furrow.store.memory;
 
-import java.util.Objects;
 import dev.furrow.core.EntityKey;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.Dictionaries;
@@ -9,6 +8,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.store.block.Dictionaries;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockPacker;
+import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.PackedColumns;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Buffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,14 +7,14 @@ import dev.furrow.store.Sight;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
-import dev.furrow.store.block.RowCopier;
-import dev.furrow.store.block.RowCopy;
-import dev.furrow.store.table.Visibility;
-import org.jspecify.annotations.Nullable;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.block.RowCopier;
+import dev.furrow.store.block.RowCopy;
 import dev.furrow.store.read.EntityEvents.Change;
 import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Visibility;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a {@link Change}: the rows that were streamed between two instants, and those that they

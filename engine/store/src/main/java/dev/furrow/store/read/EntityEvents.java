@@ -1,16 +1,16 @@
 package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.RowCopy;
+import dev.furrow.store.table.Table;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.furrow.store.Loads;
-import dev.furrow.store.table.Table;
 
 /** One entity's events as serving sees them, for a reader that follows them through time. */
 public final class EntityEvents {
@@ -50,13 +50,18 @@ public final class EntityEvents {
     return new Era(table.uid(), table.loads(loads).lastChange());
   }
 
-  /** Exactly the visible rows of {@code [from, to)}. They are valid until the reader's next read. */
+  /**
+   * Exactly the visible rows of {@code [from, to)}. They are valid until the reader's next read.
+   */
   public List<Slice> between(long from, long to, long asOf, boolean seesEchoes) {
     TimeSet times = new TimeSet();
     times.add(from, to);
     Sight sight = seesEchoes ? Sight.at(asOf, loads) : Sight.at(asOf, loads).withoutEchoes();
     int winners = events.findWinners(table, entity, from, to, sight, EventFinder.NEVER, times);
-    return IntStream.range(0, events.keepVisible(winners)).mapToObj(events::slice).toList().reversed();
+    return IntStream.range(0, events.keepVisible(winners))
+        .mapToObj(events::slice)
+        .toList()
+        .reversed();
   }
 
   /**

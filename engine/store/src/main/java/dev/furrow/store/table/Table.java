@@ -1,11 +1,11 @@
 package dev.furrow.store.table;
 
-import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.core.LoadState;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.segment.Run;

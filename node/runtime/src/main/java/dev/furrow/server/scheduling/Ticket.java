@@ -122,7 +122,7 @@ public final class Ticket {
   }
 
   /** How much longer the caller said that it would wait, or 0 if it did not say. */
-  long statedTimeoutAt(long nanos) {
+  public long statedTimeoutAt(long nanos) {
     long left = deadline - nanos;
     return left > FOREVER.toNanos() / 2 ? 0 : left;
   }

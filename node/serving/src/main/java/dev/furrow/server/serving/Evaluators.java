@@ -1,11 +1,8 @@
 package dev.furrow.server.serving;
 
-import dev.furrow.features.BusyKeys;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
-import java.util.function.Supplier;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.features.BusyKeys;
 import dev.furrow.features.Evaluator;
 import dev.furrow.net.Crew;
 import dev.furrow.server.node.HeavyWork;
@@ -19,6 +16,8 @@ import dev.furrow.store.bytes.ExtentCache;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.read.Fetch;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An evaluator for each thread that needs one. */
@@ -127,14 +127,15 @@ public final class Evaluators {
     }
     Supplier<Object> subject = () -> subjectOf(assessment);
     Supplier<Object> ifLive = assessment.question().request().isReplay() ? null : subject;
-    if (ifLive != null && heavyScores.isRefused(subject)) {
+    if (ifLive != null
+        && heavyScores.isRefused(subject)
+        && !HeavyScores.isPatient(ticket, System.nanoTime())) {
       return Futures.refusal(HeavyScores.refusal());
     }
     if (assessment.model().threads() instanceof FairPool own) {
       return patiently(own, ticket, assessment::make, ifLive);
     }
-    if (slowRequests.foreseenRefusal(ticket, subject)
-        instanceof FurrowException refusal) {
+    if (slowRequests.foreseenRefusal(ticket, subject) instanceof FurrowException refusal) {
       return Futures.refusal(refusal);
     }
     return new OnLoop<>(evaluator -> make(assessment, evaluator), ticket, ifLive)
@@ -271,7 +272,8 @@ public final class Evaluators {
     return onWorker(ticket, work, null);
   }
 
-  private <T> CompletableFuture<T> onWorker(Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
+  private <T> CompletableFuture<T> onWorker(
+      Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
     return workers
         .interactive()
         .run(ticket, () -> work.apply(light.get()))
@@ -283,7 +285,10 @@ public final class Evaluators {
   }
 
   private <T> CompletableFuture<T> startOver(
-      Throwable kind, Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
+      Throwable kind,
+      Ticket ticket,
+      Function<Evaluator, T> work,
+      @Nullable Supplier<Object> liveScore) {
     return slowRequests.admit(
         ticket,
         () ->
@@ -293,7 +298,10 @@ public final class Evaluators {
   }
 
   private <T> CompletableFuture<T> patiently(
-      FairPool threads, Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
+      FairPool threads,
+      Ticket ticket,
+      Function<Evaluator, T> work,
+      @Nullable Supplier<Object> liveScore) {
     long beganAt = System.nanoTime();
     return threads
         .run(ticket, () -> work.apply(patient.get()))
@@ -308,10 +316,14 @@ public final class Evaluators {
    * @param liveScore if the work is one, what it is about
    */
   private <T> CompletableFuture<T> heavily(
-      long beganAt, Ticket ticket, Function<Evaluator, T> work, @Nullable Supplier<Object> liveScore) {
+      long beganAt,
+      Ticket ticket,
+      Function<Evaluator, T> work,
+      @Nullable Supplier<Object> liveScore) {
     // The evaluator is used once, so that its buffers go with its request.
-    Function<Runnable, T> checked = check -> work.apply(new Evaluator(Reader.waiting(), check, check));
-    return liveScore == null
+    Function<Runnable, T> checked =
+        check -> work.apply(new Evaluator(Reader.waiting(), check, check));
+    return liveScore == null || HeavyScores.isPatient(ticket, beganAt)
         ? workers.heavy().run(ticket, () -> checked.apply(ticket::check))
         : heavyScores.run(liveScore.get(), beganAt, workers.heavy(), ticket, checked);
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+
 /**
  * Has a live score that counts very many values exactly be answered or refused within a second. One
  * that has had its turn and proved too slow is refused untried for a while.
@@ -20,12 +21,19 @@ final class HeavyScores {
   private static final Duration FAIR_TURN = LIMIT.dividedBy(3);
   private static final Duration STAYS_REFUSED = Duration.ofMinutes(1);
 
+  /** Above the clients' default. A caller that says it waits longer gets its answer. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
   private final Cache<Object, Boolean> tooSlow =
       Caffeine.newBuilder()
           .maximumSize(1_000)
           .expireAfterWrite(STAYS_REFUSED)
           .scheduler(Scheduler.systemScheduler())
           .build();
+
+  static boolean isPatient(Ticket ticket, long nanoTime) {
+    return ticket.statedTimeoutAt(nanoTime) > PATIENCE.toNanos();
+  }
 
   boolean isRefused(Supplier<Object> subject) {
     return tooSlow.estimatedSize() > 0 && tooSlow.getIfPresent(subject.get()) != null;
@@ -34,7 +42,8 @@ final class HeavyScores {
   static FurrowException refusal() {
     return FurrowException.refused(
         "this entity has too many different values for an exact count_distinct, mode or percentile"
-            + " in a live score; use approx_distinct or approx_percentile, or a shorter window");
+            + " in a live score; use approx_distinct or approx_percentile, "
+            + "or give a Furrow-Timeout of over 5 s");
   }
 
   /**

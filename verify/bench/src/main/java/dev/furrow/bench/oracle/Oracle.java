@@ -1,6 +1,5 @@
 package dev.furrow.bench.oracle;
 
-import java.util.function.Supplier;
 import static java.util.Comparator.comparingLong;
 
 import dev.furrow.bench.workload.Dataset;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,8 @@ public final class Oracle {
     // retracted in between.
     for (List<Sent> deliveries : streamed.values()) {
       Set<Event> seen = new HashSet<>();
-      deliveries.removeIf(sent -> sent.retracts() ? !seen.remove(sent.event()) : !seen.add(sent.event()));
+      deliveries.removeIf(
+          sent -> sent.retracts() ? !seen.remove(sent.event()) : !seen.add(sent.event()));
     }
   }
 
@@ -73,7 +74,10 @@ public final class Oracle {
         .mapToObj(
             number ->
                 new Sent(
-                    stream.borrower(data, number), stream.time(number), stream.event(data, number), stream.retracts(data, number)))
+                    stream.borrower(data, number),
+                    stream.time(number),
+                    stream.event(data, number),
+                    stream.retracts(data, number)))
         .toList();
   }
 
@@ -115,7 +119,9 @@ public final class Oracle {
     int borrower = answer.borrower();
     long asOf = answer.score().asOf();
     Supplier<Expectation> blank =
-        () -> new Expectation(answer.model(), forests, asOf, column -> stored(borrower, column, asOf));
+        () ->
+            new Expectation(
+                answer.model(), forests, asOf, column -> stored(borrower, column, asOf));
     Expectation lasting = blank.get();
     data.history(borrower).forEach(lasting::add);
 

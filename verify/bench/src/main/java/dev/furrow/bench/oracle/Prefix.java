@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a borrower's deliveries so far add up to. A tally cannot forget, so the events that are ever
  * retracted are kept apart, and added again after each retraction.

@@ -3,6 +3,7 @@ package dev.furrow.bench.oracle;
 import dev.furrow.bench.workload.Sales;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+
 /**
  * Judges a merchant's features from the generator alone. Its sales are posted in order, so their
  * count says which of them an answer is about. Ask in the order of those counts.
@@ -28,7 +29,8 @@ public final class SalesOracle {
       commonest = lead > 0 || (lead == 0 && card < commonest) ? card : commonest;
     }
     return switch (feature) {
-      case "approx_distinct" -> Math.abs(served.asLong() - cards) <= Tally.MAX_ESTIMATE_ERROR * cards;
+      case "approx_distinct" ->
+          Math.abs(served.asLong() - cards) <= Tally.MAX_ESTIMATE_ERROR * cards;
       case "count_distinct" -> served.asLong() == cards;
       case "mode" -> served.asString().equals(Sales.nameOf(commonest));
       case "percentile" -> isMedian(served.asLong());

@@ -2,6 +2,7 @@ package dev.furrow.bench.workload;
 
 import dev.furrow.core.Micros;
 import java.util.random.RandomGenerator;
+
 /**
  * A stretch of a run in whose first half one ordinary borrower has a quarter of all requests and
  * events, and in whose second half another does.

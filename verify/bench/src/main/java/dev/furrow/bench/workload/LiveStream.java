@@ -1,11 +1,11 @@
 package dev.furrow.bench.workload;
 
+import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import dev.furrow.core.Times;
-import java.util.SplittableRandom;
-import dev.furrow.core.Micros;
 
 /**
  * The events of one run, evenly spaced and numbered from 0. Every driver computes them all and
@@ -17,7 +17,12 @@ import dev.furrow.core.Micros;
  *     retracts an earlier one
  */
 public record LiveStream(
-    @Micros long start, double rate, long count, int driver, int drivers, @Nullable BusySpell spell) {
+    @Micros long start,
+    double rate,
+    long count,
+    int driver,
+    int drivers,
+    @Nullable BusySpell spell) {
   private static final int REPEAT_REACH_SECONDS = 60;
   private static final int RETRACTING_PERCENT = 1;
 

@@ -3,6 +3,7 @@ package dev.furrow.bench.oracle;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.bench.workload.BusySpell;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature.Aggregate;
@@ -19,6 +20,7 @@ import dev.furrow.core.Times;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +42,8 @@ class DisorderedOracleTest {
       new Aggregate("v", "n", Kind.COUNT, ALL, 7 * Times.DAY, false);
   private static final Model MODEL = new Model("m", List.of(COUNT), List.of(1.0));
 
-  private final Oracle oracle =
+  private int borrower = BORROWER;
+  private Oracle oracle =
       new Oracle(DATA, List.of(new Run(STREAM, List.of(), true)), Set.of(BORROWER));
 
   private final List<Event> delivered =
@@ -51,7 +54,7 @@ class DisorderedOracleTest {
 
   private Optional<String> judge(Stream<Event> counted) {
     List<Event> events = new ArrayList<>(counted.toList());
-    DATA.history(BORROWER).forEach(events::add);
+    DATA.history(borrower).forEach(events::add);
     Score score =
         Json.MAPPER.convertValue(
             Map.of(
@@ -64,7 +67,7 @@ class DisorderedOracleTest {
                 "features",
                 Map.of(COUNT.ref(), events.size())),
             Score.class);
-    return oracle.judge(new Answer(BORROWER, MODEL, score, AS_OF), score);
+    return oracle.judge(new Answer(borrower, MODEL, score, AS_OF), score);
   }
 
   @Test
@@ -73,6 +76,27 @@ class DisorderedOracleTest {
     assertThat(judge(delivered.stream())).isPresent();
     assertThat(judge(delivered.stream().distinct().filter(event -> event.time() >= START)))
         .isPresent();
+  }
+
+  @Test
+  void aBusyBorrowersRetractionsCountUntilTheEventComesAgain() {
+    BusySpell spell = new BusySpell(START, START + 8 * Times.SECOND);
+    LiveStream stream = new LiveStream(START, 5_000, 20_000, 0, 1, spell);
+    borrower = spell.borrowerAt(DATA, START);
+    oracle = new Oracle(DATA, List.of(new Run(stream, List.of(), true)), Set.of(borrower));
+    Set<Event> sent = new HashSet<>();
+    Set<Event> left = new HashSet<>();
+    for (long number = 0; number < stream.count(); number++) {
+      if (stream.borrower(DATA, number) == borrower) {
+        Event event = stream.event(DATA, number);
+        sent.add(event);
+        var _ = stream.retracts(DATA, number) ? left.remove(event) : left.add(event);
+      }
+    }
+
+    assertThat(sent).hasSizeBetween(4_700, 5_200);
+    assertThat(judge(left.stream())).isEmpty();
+    assertThat(judge(sent.stream())).isPresent();
   }
 
   @Test
