@@ -61,3 +61,13 @@ build_if_stale() {
   fi
   lib=$builds/$(readlink "$builds/current")
 }
+
+# Sets $clients to a folder with the Python wheel and the Spark jar.
+build_clients() {
+  clients=$home/target/clients
+  rm -rf "$clients" "$home"/clients/spark/target/*-all.jar
+  python3 -m pip wheel --quiet --no-deps --ignore-requires-python --wheel-dir "$clients" "$home/python" >&2 ||
+    fail "could not build the Python wheel, which needs Python 3 with pip"
+  maven --quiet --projects clients/spark --also-make -DskipTests package >&2
+  cp "$home"/clients/spark/target/*-all.jar "$clients"
+}

@@ -14,6 +14,7 @@ from lightgbm import LGBMClassifier
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostingRegressor, VotingClassifier
+from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LinearRegression, LogisticRegression
 from sklearn.neighbors import KNeighborsClassifier
@@ -29,7 +30,7 @@ from sklearn.preprocessing import (
     TargetEncoder,
 )
 from sklearn.tree import DecisionTreeClassifier
-from xgboost import XGBClassifier
+from xgboost import XGBClassifier, XGBRegressor
 
 import furrow
 from furrow._export import export
@@ -283,18 +284,54 @@ def test_a_part_that_converts_to_other_scores_is_refused(client: furrow.Client, 
         register(client, model.fit(SAMPLE, LABELS))
 
 
+def boosted(library: str) -> Any:
+    if library == "xgboost":
+        return XGBClassifier(n_estimators=5, n_jobs=1)
+    return LGBMClassifier(n_estimators=5, min_child_samples=2, n_jobs=1, verbose=-1)
+
+
+def scaled_by_name() -> Any:
+    scaled = make_pipeline(SimpleImputer(), StandardScaler())
+    return make_column_transformer((scaled, ["debt"]), remainder="passthrough")
+
+
+WRAPPERS = {
+    "imputer": lambda trees: make_pipeline(SimpleImputer(), trees),
+    "frames": lambda trees: make_pipeline(scaled_by_name().set_output(transform="pandas"), trees),
+    "categories": lambda trees: make_pipeline(
+        make_column_transformer(
+            (OneHotEncoder(handle_unknown="ignore"), ["months"]), remainder="passthrough", sparse_threshold=0
+        ),
+        trees,
+    ),
+    "sigmoid": lambda trees: CalibratedClassifierCV(trees, cv=2),
+    "calibrated pipeline": lambda trees: CalibratedClassifierCV(make_pipeline(scaled_by_name(), trees), cv=2),
+    "calibrated last": lambda trees: make_pipeline(StandardScaler(), CalibratedClassifierCV(trees, cv=2)),
+    "frozen": lambda trees: CalibratedClassifierCV(FrozenEstimator(trees.fit(SAMPLE, LABELS))),
+}
+
+
+@pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_a_wrapped_boosted_model_is_served(client: furrow.Client, library: str, wrapper: str) -> None:
+    assert_served_as_its_own(client, WRAPPERS[wrapper](boosted(library)), SAMPLE)
+
+
+@pytest.mark.parametrize(
+    "last", [LogisticRegression(), XGBRegressor(n_estimators=3)], ids=["linear", "trees"]
+)
+def test_columns_may_be_picked_by_name(client: furrow.Client, last: Any) -> None:
+    assert_served_as_its_own(client, make_pipeline(scaled_by_name(), last), SAMPLE)
+
+
 @pytest.mark.parametrize(
     ("model", "advice"),
     [
-        (CalibratedClassifierCV(XGBClassifier(n_estimators=2), cv=2), "by itself"),
-        (CalibratedClassifierCV(XGBClassifier(n_estimators=2), method="isotonic", cv=2), "by itself"),
-        (make_pipeline(SimpleImputer(), LGBMClassifier(n_estimators=2, n_jobs=1, verbose=-1)), "by itself"),
-        (
-            make_pipeline(make_column_transformer((StandardScaler(), ["debt"])), LogisticRegression()),
-            "by position",
-        ),
+        (CalibratedClassifierCV(boosted("xgboost"), method="isotonic", cv=2), "sigmoid"),
+        (VotingClassifier([("trees", boosted("lightgbm"))], voting="soft"), "last step"),
+        (make_pipeline(OneHotEncoder(), boosted("xgboost")), "sparse_output=False"),
     ],
-    ids=["sigmoid", "isotonic", "pipeline", "named columns"],
+    ids=["isotonic", "ensemble", "sparse"],
 )
 def test_what_has_no_converter_is_refused_with_advice(client: furrow.Client, model: Any, advice: str) -> None:
     with pytest.raises(ValueError, match=advice):

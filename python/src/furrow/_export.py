@@ -11,11 +11,15 @@ import numpy as np
 import pandas as pd
 
 from furrow._cuts import converters, encode_targets, shape_targets
+from furrow._joins import OPSETS, calibrated, chained
 from furrow._nulls import refuse_nulls, route_nulls, try_nulls
 from furrow._parts import (
+    by_position,
     cuts_into_bins,
     has_fine_categories,
-    require_convertible,
+    has_boosting,
+    libraries,
+    require_dense,
     require_doubles,
     require_faithful,
 )
@@ -29,7 +33,7 @@ from furrow._precision import (
     truncate_categories,
 )
 
-_OPSET = 15
+_OPSET = OPSETS[""]
 _CLASSIFIER_OUTPUT = {"output": "probabilities", "index": 1}
 
 
@@ -63,9 +67,8 @@ class Exported:
 def export(model: object, columns: list[str]) -> Exported:
     if isinstance(model, str | os.PathLike):
         return _mlflow(os.fspath(model), columns)
-    libraries = {kind.__module__.partition(".")[0] for kind in type(model).__mro__}
     for library, convert in [("xgboost", _xgboost), ("lightgbm", _lightgbm), ("sklearn", _sklearn)]:
-        if library in libraries:
+        if library in libraries(model):
             return convert(model, columns)
     raise TypeError(f"a {type(model).__name__} is no scikit-learn, XGBoost or LightGBM model")
 
@@ -90,8 +93,9 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
 
     _require_order(getattr(model, "feature_names_in_", None), columns)
     *before, last = _steps(model)
-    require_convertible(model)
     require_faithful(model, last)
+    if has_boosting(model):
+        return _exported(_around_boosting(model, len(columns)), lambda rows: _estimate(model, rows))
     if has_fine_categories(last):
         raise ValueError(
             f"a {type(last).__name__} that encodes large categories itself would be served with other scores;"
@@ -118,7 +122,36 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
     return _exported(graph, lambda rows: _estimate(model, rows))
 
 
+def _around_boosting(model: Any, width: int) -> Any:
+    from skl2onnx.sklapi import CastTransformer
+    from sklearn.pipeline import make_pipeline
+
+    *before, last = _steps(model)
+    folds = getattr(last, "calibrated_classifiers_", None)
+    if has_boosting(before) or not (
+        last.method == "sigmoid" if folds else libraries(last) & {"xgboost", "lightgbm"}
+    ):
+        raise ValueError(
+            "XGBoost and LightGBM are exported only by themselves, as a Pipeline's last step,"
+            ' or calibrated with method="sigmoid"'
+        )
+    inner = last.n_features_in_
+    if folds:
+        graph = calibrated(folds, [_around_boosting(fold.estimator, inner) for fold in folds], inner)
+    else:
+        graph = export(last, list(getattr(last, "feature_names_in_", [""] * inner))).graph
+    if not before:
+        return graph
+    require_doubles(before)
+    require_dense(before, last)
+    transformers = _convert(make_pipeline(*before, CastTransformer(dtype=np.float64)), width, np.float64)
+    refuse_fractions(transformers)
+    return chained(transformers, graph, width)
+
+
 def _steps(model: Any) -> list[Any]:
+    if type(model).__name__ == "FrozenEstimator":
+        return _steps(model.estimator)
     if hasattr(model, "best_estimator_"):
         return _steps(model.best_estimator_)
     return (
@@ -139,10 +172,10 @@ def _convert(model: Any, width: int, row_type: type) -> Any:
     doubles = row_type is np.float64
     for_doubles = {SimpleImputer: impute_doubles, TargetEncoder: encode_targets}
     return convert_sklearn(
-        model,
+        by_position(model),
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
         options={"zipmap": False} if hasattr(model, "predict_proba") else None,
-        target_opset={"": _OPSET, "ai.onnx.ml": 3},
+        target_opset=dict(OPSETS),
         custom_conversion_functions=converters() | (for_doubles if doubles else {}),
         custom_shape_calculators={TargetEncoder: shape_targets},
     )

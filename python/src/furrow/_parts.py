@@ -1,5 +1,6 @@
 """Finds the parts of a scikit-learn model that need care, however deep they lie."""
 
+import copy
 from collections.abc import Iterator
 from typing import Any
 
@@ -43,18 +44,39 @@ def require_doubles(model: Any) -> None:
         )
 
 
-def require_convertible(model: Any) -> None:
-    """Refuses the parts that scikit-learn's converter does not know, or can't find in one row of numbers."""
-    for part in _parts(model):
-        name = type(part).__name__
-        if {kind.__module__.partition(".")[0] for kind in type(part).__mro__} & {"xgboost", "lightgbm"}:
-            raise ValueError(
-                f"a {name} can't be exported inside a Pipeline, a calibration or an ensemble;"
-                " register it by itself, and transform its values in derived features"
-            )
-        chosen = [columns for _, _, columns in getattr(part, "transformers_", ())]
-        if any(isinstance(column, str) for columns in chosen for column in np.ravel(columns).tolist()):
-            raise ValueError(f"this model's {name} picks its columns by name; pick them by position")
+def libraries(model: object) -> set[str]:
+    return {kind.__module__.partition(".")[0] for kind in type(model).__mro__}
+
+
+def has_boosting(model: Any) -> bool:
+    return any(libraries(part) & {"xgboost", "lightgbm"} for part in _parts(model))
+
+
+def require_dense(transformers: list[Any], last: Any) -> None:
+    """XGBoost takes the zeros that a sparse matrix leaves out for nulls."""
+    if any("xgboost" in libraries(part) for part in _parts(last)) and any(map(_is_sparse, transformers)):
+        raise ValueError(
+            "XGBoost was trained on a sparse matrix, and would be served with other scores; pass"
+            " sparse_output=False to the encoder, or sparse_threshold=0 to the ColumnTransformer"
+        )
+
+
+def _is_sparse(step: Any) -> bool:
+    if hasattr(step, "sparse_output_"):
+        return bool(step.sparse_output_)
+    return any(getattr(part, "sparse_output", False) for part in _parts(step))
+
+
+def by_position(model: Any) -> Any:
+    """A copy whose ColumnTransformers pick by position, since a served row has no names."""
+    placed = copy.deepcopy(model)
+    for part in _parts(placed):
+        if "transformers_" in vars(part):
+            part.transformers_ = [
+                (name, step, [int(place) for place in part._transformer_to_input_indices[name]])
+                for name, step, _ in part.transformers_
+            ]
+    return placed
 
 
 def require_faithful(model: Any, last: Any) -> None:
