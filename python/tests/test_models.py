@@ -145,7 +145,10 @@ def test_a_score_set_has_the_scores_and_reasons_of_serving(client: furrow.Client
     assert scored.table["score"].to_pylist() == [one.score for one in served]
     assert scored.table["reasons"].to_pylist() == [one.reasons for one in served]
     with_baseline = forest.predict_proba(SERVED[:1].assign(income=baseline["income"]))[0, 1]
-    assert served[0].reasons[0] == {"code": "INCOME", "weight": pytest.approx(served[0].score - with_baseline)}
+    assert served[0].reasons[0] == {
+        "code": "INCOME",
+        "weight": pytest.approx(served[0].score - with_baseline),
+    }
     everyone = client.score_set(all="means@v1", model="book")
     assert everyone.event_time == everyone.as_of > scored.as_of
     assert sorted(everyone.to_pandas()["applicant"]) == sorted(SERVED.index)

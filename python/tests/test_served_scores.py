@@ -358,3 +358,14 @@ def test_every_row_of_a_large_sample_is_verified_and_one_version_is_made(client:
     sample.loc[1] = [2.0**30 + 1, 2.0**30]  # 32-bit floats lose the difference.
     with pytest.raises(furrow.FurrowError, match="1 of"):
         register(client, model, sample)
+
+
+def test_a_feature_may_be_tried_before_it_is_applied(client: furrow.Client) -> None:
+    view = {"name": "tried", "version": 1, "team": "risk", "uses": FEATURES}
+    draft = {"views": [view | {"features": {"years": {"expr": "months / 12"}}}]}
+    now = client.post("/v1/training-sets", {"features": [FEATURES["months"]]})["snapshot"]
+    labels = pd.DataFrame({"applicant": [6, 24], "event_time": now})
+
+    tried = client.training_set(labels, {"years": "tried@v1:years"}, definitions=draft)
+
+    assert tried.table["years"].to_pylist() == [0.5, 2]

@@ -4,4 +4,15 @@ from furrow.client import Client
 from furrow.errors import FurrowError
 from furrow.results import Gap, GateRun, LoadReport, Move, Score, ScoreSet, TrainingSet, Value
 
-__all__ = ["Client", "FurrowError", "Gap", "GateRun", "LoadReport", "Move", "Score", "ScoreSet", "TrainingSet", "Value"]
+__all__ = [
+    "Client",
+    "FurrowError",
+    "Gap",
+    "GateRun",
+    "LoadReport",
+    "Move",
+    "Score",
+    "ScoreSet",
+    "TrainingSet",
+    "Value",
+]

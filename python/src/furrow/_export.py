@@ -16,8 +16,8 @@ from furrow._nulls import refuse_nulls, route_nulls, try_nulls
 from furrow._parts import (
     by_position,
     cuts_into_bins,
-    has_fine_categories,
     has_boosting,
+    has_fine_categories,
     libraries,
     require_dense,
     require_doubles,

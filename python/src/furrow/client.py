@@ -205,14 +205,18 @@ class Client:
         model: str | None = None,
         version: int | None = None,
         snapshot: Time | None = None,
+        definitions: os.PathLike[str] | str | Json | None = None,
     ) -> TrainingSet:
         """Adds to each label what serving saw, or would have seen, at its `event_time`.
 
         Name the features, or a model version. An earlier set's `snapshot` rebuilds that set.
+        `definitions` is a file, folder or dict of views to try, as if they were applied.
         """
         order: Json = {"model": model, "version": version, "snapshot": snapshot}
         if features is not None:
             order["features"] = [f"{name}={_spelled(one)}" for name, one in _by_name(features).items()]
+        if definitions is not None:
+            order["definitions"] = _definition_files(definitions)
         outline = self.post(path("training-sets"), order)
         order["snapshot"] = outline["snapshot"]
         table = to_arrow(labels)
@@ -275,7 +279,9 @@ class Client:
         cursor = None
         with tqdm(total=100, desc="Score set", unit="%", disable=None, leave=False) as bar:
             while True:
-                page = self._cluster.post(path("score-sets", "keys"), order | {"cursor": cursor}, wait=_LONG_WAIT)
+                page = self._cluster.post(
+                    path("score-sets", "keys"), order | {"cursor": cursor}, wait=_LONG_WAIT
+                )
                 yield from ((0, {"encoded_keys": piece}) for piece in page["pieces"])
                 bar.update(int(100 * page["progress"]) - bar.n)
                 if not (cursor := page.get("next")):

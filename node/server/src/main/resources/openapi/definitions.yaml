@@ -15,12 +15,7 @@ paths:
               type: object
               required: [files]
               properties:
-                files:
-                  type: array
-                  items:
-                    type: object
-                    required: [name, text]
-                    properties: {name: {type: string}, text: {type: string, description: YAML or JSON.}}
+                files: {$ref: '#/components/schemas/DefinitionFiles'}
                 dry_run: {type: boolean}
                 reason: {type: string}
       responses:
@@ -159,6 +154,12 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
 components:
   schemas:
+    DefinitionFiles:
+      type: array
+      items:
+        type: object
+        required: [name, text]
+        properties: {name: {type: string}, text: {type: string, description: YAML or JSON.}}
     TableSchema:
       type: object
       required: [id, name, entity_column, time_column, fields, time_rules, max_future]

@@ -157,6 +157,7 @@ paths:
                   type: array
                   items: {$ref: '#/components/schemas/FeatureRef'}
                   description: In place of model and version.
+                definitions: {$ref: '#/components/schemas/DefinitionFiles', description: Views to try as if they were applied.}
                 snapshot: {$ref: '#/components/schemas/Time', description: Rebuilds an earlier set.}
       responses:
         '200':
@@ -201,6 +202,7 @@ paths:
                   type: array
                   items: {$ref: '#/components/schemas/FeatureRef'}
                   description: In place of model and version.
+                definitions: {$ref: '#/components/schemas/DefinitionFiles', description: Views to try as if they were applied.}
                 snapshot: {$ref: '#/components/schemas/Time'}
                 labels:
                   type: array

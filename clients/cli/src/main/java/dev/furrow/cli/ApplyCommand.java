@@ -29,16 +29,19 @@ final class ApplyCommand extends Subcommand implements Runnable {
   @Option(names = "--reason", description = WHY)
   @Nullable String reason;
 
+  static List<ObjectNode> files(List<Path> paths) {
+    return paths.stream()
+        .flatMap(path -> TextFiles.definitionsIn(path).stream())
+        .distinct()
+        .map(file -> object("name", file.toString(), "text", TextFiles.read(file)))
+        .toList();
+  }
+
   @Override
   public void run() {
-    List<ObjectNode> files =
-        paths.stream()
-            .flatMap(path -> TextFiles.definitionsIn(path).stream())
-            .distinct()
-            .map(file -> object("name", file.toString(), "text", TextFiles.read(file)))
-            .toList();
     JsonNode answer =
-        client().post("/v1/apply", object("files", files, "dry_run", dryRun, "reason", reason));
+        client()
+            .post("/v1/apply", object("files", files(paths), "dry_run", dryRun, "reason", reason));
     if (!dryRun && !noWait) {
       Backfills.await(client(), output(), answer);
     }

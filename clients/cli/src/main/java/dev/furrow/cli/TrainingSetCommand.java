@@ -60,6 +60,12 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
   @Nullable List<String> features;
 
   @Option(
+      names = "--definitions",
+      paramLabel = "PATH",
+      description = "Views to try, as if they were applied. Nothing is stored.")
+  @Nullable List<Path> definitions;
+
+  @Option(
       names = "--out",
       required = true,
       paramLabel = "FILE",
@@ -78,6 +84,9 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
   public void run() {
     ObjectNode order =
         object("model", model, "version", version, "features", features, "snapshot", snapshot);
+    if (definitions != null) {
+      order.putArray("definitions").addAll(ApplyCommand.files(definitions));
+    }
     Outline outline = client().post("/v1/training-sets", order, Outline.class);
     order.put("snapshot", outline.snapshot());
     LabelFile labelFile =

@@ -28,6 +28,7 @@ import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.DraftViews;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Others;
@@ -192,8 +193,8 @@ public final class ShadowReplay {
   private List<Asked> gather(
       Plan plan, List<Decision> requests, List<Integer> some, long snapshot, Ticket ticket) {
     List<Gatherer.Ask> asks = some.stream().map(requests::get).map(ShadowReplay::askOf).toList();
-    List<Others> first = gatherer.forTraining(plan, asks, snapshot, ticket);
-    List<Others> second = gatherer.forTraining(plan, asks, snapshot, ticket);
+    List<Others> first = gatherer.forTraining(plan, asks, snapshot, DraftViews.NONE, ticket);
+    List<Others> second = gatherer.forTraining(plan, asks, snapshot, DraftViews.NONE, ticket);
     List<Asked> gathered = new ArrayList<>();
     for (int i = 0; i < some.size(); i++) {
       Decision request = requests.get(some.get(i));

@@ -9,7 +9,6 @@ import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.Policy;
-import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
@@ -24,6 +23,7 @@ import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Changes;
+import dev.furrow.server.http.DefinitionFiles;
 import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
@@ -122,12 +122,8 @@ public final class DefinitionRoutes implements RouteGroup {
 
   private static Order parse(Request request) {
     Apply body = request.json(Apply.class);
-    List<SourceFile> files = required(body.files(), "files");
-    for (SourceFile file : files) {
-      required(required(file, "files").name(), "files.name");
-      required(file.text(), "files.text");
-    }
-    Definitions definitions = DefinitionParser.parse(files, request.memory()::coverDefined);
+    Definitions definitions =
+        DefinitionFiles.parse(request, "files", required(body.files(), "files"));
     return new Order(new Command.Apply(definitions, body.reason()), body.dryRun());
   }
 

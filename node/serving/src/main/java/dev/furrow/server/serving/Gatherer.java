@@ -97,14 +97,14 @@ public final class Gatherer {
    * talks to peers, where its future may complete.
    */
   public CompletableFuture<Others> gather(Plan plan, Ask ask, boolean isReplay, Ticket ticket) {
-    Order order = new Order(isReplay ? Kind.REPLAY : Kind.LIVE, ask.asOf(), 0);
+    Order order = new Order(isReplay ? Kind.REPLAY : Kind.LIVE, ask.asOf());
     return Futures.attempt(() -> gatherAll(plan, List.of(ask), order, ticket, true))
         .thenApply(List::getFirst);
   }
 
   /** The same for a replay, from a thread that has no evaluator of its own. */
   public CompletableFuture<Others> gatherElsewhere(Plan plan, Ask ask, Ticket ticket) {
-    return gatherAll(plan, List.of(ask), new Order(Kind.REPLAY, ask.asOf(), 0), ticket, false)
+    return gatherAll(plan, List.of(ask), new Order(Kind.REPLAY, ask.asOf()), ticket, false)
         .thenApply(List::getFirst);
   }
 
@@ -116,21 +116,23 @@ public final class Gatherer {
   }
 
   /** Waits for each row's parts, as serving saw them or would have. */
-  public List<Others> forTraining(Plan plan, List<Ask> rows, long snapshot, Ticket ticket) {
-    return inBulk(Kind.TRAINING, plan, rows, snapshot, ticket);
+  public List<Others> forTraining(
+      Plan plan, List<Ask> rows, long snapshot, DraftViews draft, Ticket ticket) {
+    return inBulk(Kind.TRAINING, plan, rows, snapshot, draft, ticket);
   }
 
   /** Waits for each row's parts, as a read has them. */
   public List<Others> forScoreSet(Plan plan, List<Ask> rows, long asOf, Ticket ticket) {
-    return inBulk(Kind.SCORE_SET, plan, rows, asOf, ticket);
+    return inBulk(Kind.SCORE_SET, plan, rows, asOf, DraftViews.NONE, ticket);
   }
 
-  private List<Others> inBulk(Kind kind, Plan plan, List<Ask> rows, long snapshot, Ticket ticket) {
+  private List<Others> inBulk(
+      Kind kind, Plan plan, List<Ask> rows, long snapshot, DraftViews draft, Ticket ticket) {
     long values = Math.max(1, (long) rows.size() * plan.gatheredCount());
     Ticket call = ticket.forAttempt();
     try {
       return Futures.await(
-          gatherAll(plan, rows, new Order(kind, snapshot, MAX_BYTES / values), call, false));
+          gatherAll(plan, rows, new Order(kind, snapshot, MAX_BYTES / values, draft), call, false));
     } finally {
       call.cancel(); // Once one shard has refused, the others work for nobody.
     }

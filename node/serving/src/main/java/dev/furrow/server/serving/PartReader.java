@@ -46,7 +46,11 @@ final class PartReader {
    * @param instant what a copy must have: the acceptance time, or the snapshot of training
    * @param bytesPerValue the most that training's values may take on average
    */
-  record Order(Kind kind, long instant, long bytesPerValue) {}
+  record Order(Kind kind, long instant, long bytesPerValue, DraftViews draft) {
+    Order(Kind kind, long instant) {
+      this(kind, instant, 0, DraftViews.NONE);
+    }
+  }
 
   record Lookup(EntityKey key, long eventTime, long asOf) {}
 
@@ -98,11 +102,14 @@ final class PartReader {
         && plans.getIfPresent(part.spec()) instanceof Compiled compiled) {
       return evaluators.hereIfQuick(
           ticket,
-          evaluator -> List.of(evaluate(evaluator, compiled, store, order, lookups.getFirst())));
+          evaluator ->
+              List.of(
+                  evaluate(
+                      evaluator, timeline.catalog(), compiled, store, order, lookups.getFirst())));
     }
     Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
     out.string(order.kind().name()).int64(order.instant()).varint(order.bytesPerValue());
-    out.varint(lookups.size());
+    out.sized(order.draft().encode()).varint(lookups.size());
     lookups.forEach(one -> out.sized(one.key().bytes()).int64(one.eventTime()).int64(one.asOf()));
     ShardCall<byte[], byte[]> call = order.kind().isBulk() ? inBackground : promptly;
     return ticket
@@ -120,10 +127,11 @@ final class PartReader {
 
   /** As if the key were in this shard, with the lag of the shard's slowest key. It may wait. */
   Answer probe(PlanPart part, ShardStore store, Lookup lookup) {
-    Compiled compiled = compile(part.spec());
-    Order order = new Order(Kind.LIVE, lookup.asOf(), 0);
+    Compiled compiled = compile(timeline.catalog(), part.spec(), DraftViews.NONE);
+    Order order = new Order(Kind.LIVE, lookup.asOf());
     return new Answer(
-        evaluate(evaluators.ofWorker(), compiled, store, order, lookup).values(),
+        evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup)
+            .values(),
         compiled.feeds().lag(timeline.catalog(), store, null, lookup.asOf()),
         0);
   }
@@ -159,21 +167,26 @@ final class PartReader {
     private final Bytes.Reader in;
     private final Compiled compiled;
     private final Order order;
+    private final Catalog catalog;
     private long valueBytes;
 
     Call(ShardStore store, byte[] body) {
       this.store = store;
       in = new Bytes.Reader(body);
-      compiled = compile(in.string());
-      order = new Order(Kind.valueOf(in.string()), in.int64(), in.varint());
+      String spec = in.string();
+      order =
+          new Order(
+              Kind.valueOf(in.string()), in.int64(), in.varint(), DraftViews.decode(in.sized()));
+      catalog = order.draft().over(timeline.catalog());
+      compiled = compile(catalog, spec, order.draft());
       count = in.count();
       // The node that asks may have seen the instant, and not yet heard that it was lost.
-      timeline.catalog().cluster().requireKnown(order.instant());
+      catalog.cluster().requireKnown(order.instant());
     }
 
     void answerNext(Evaluator evaluator) {
       Lookup lookup = new Lookup(EntityKey.ofCanonical(in.sized()), in.int64(), in.int64());
-      Answer answer = evaluate(evaluator, compiled, store, order, lookup);
+      Answer answer = evaluate(evaluator, catalog, compiled, store, order, lookup);
       answer.lag().writeTo(out.sized(answer.values()));
       out.varint(answer.nanos());
       valueBytes += answer.values().length;
@@ -186,19 +199,23 @@ final class PartReader {
     }
   }
 
-  private Compiled compile(String spec) {
+  private Compiled compile(Catalog catalog, String spec, DraftViews draft) {
     return plans.get(
-        spec,
+        draft.digest().isEmpty() ? spec : draft.digest() + spec,
         _ -> {
-          Plan plan = PlanPart.compile(timeline.catalog(), spec);
-          return new Compiled(plan, Feeds.of(timeline.catalog(), plan));
+          Plan plan = PlanPart.compile(catalog, spec);
+          return new Compiled(plan, Feeds.of(catalog, plan));
         });
   }
 
-  private Answer evaluate(
-      Evaluator evaluator, Compiled part, ShardStore store, Order order, Lookup lookup) {
+  private static Answer evaluate(
+      Evaluator evaluator,
+      Catalog catalog,
+      Compiled part,
+      ShardStore store,
+      Order order,
+      Lookup lookup) {
     long began = System.nanoTime();
-    Catalog catalog = timeline.catalog();
     EntityKey key = lookup.key();
     long asOf = lookup.asOf();
     Values values =

@@ -10,6 +10,7 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.server.serving.DraftViews;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,17 +22,19 @@ import org.jspecify.annotations.Nullable;
  * @param subject the entity type of a label's own key; null for that of the first column
  * @param model whose manifest the columns are, if they are one
  * @param snapshot nothing accepted or published after it counts
+ * @param draft views that are not applied
  */
 public record Recipe(
     List<ModelSpec.Input> columns,
     @Nullable String subject,
     @Nullable String model,
     int version,
-    @Micros long snapshot) {
+    @Micros long snapshot,
+    DraftViews draft) {
 
   public static Recipe ofModel(Catalog catalog, String model, int version, long snapshot) {
     ModelSpec spec = catalog.model(model).version(version).spec();
-    return new Recipe(spec.features(), spec.subject(), model, version, snapshot);
+    return new Recipe(spec.features(), spec.subject(), model, version, snapshot, DraftViews.NONE);
   }
 
   /** Each feature is written {@code REF} or {@code NAME=REF}. */
@@ -43,7 +46,11 @@ public record Recipe(
         throw FurrowException.badInput("two columns would be named " + column.label());
       }
     }
-    return new Recipe(columns, null, null, 0, snapshot);
+    return new Recipe(columns, null, null, 0, snapshot, DraftViews.NONE);
+  }
+
+  Recipe trying(DraftViews views) {
+    return new Recipe(columns, subject, model, version, snapshot, views);
   }
 
   public List<FeatureRef> refs() {

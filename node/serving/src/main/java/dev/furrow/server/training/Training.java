@@ -55,7 +55,7 @@ public final class Training {
   /** The room that a text is expected to take. */
   private static final int BYTES_PER_TEXT = 256;
 
-  private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject) {}
+  private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject, String draft) {}
 
   private record Compiled(Plan plan, Feeds feeds) {}
 
@@ -77,6 +77,11 @@ public final class Training {
     this.workers = workers;
     this.evaluators = evaluators;
     inShard = calls.cancellable("training-columns", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
+  }
+
+  /** The newest, with the recipe's draft. */
+  Catalog catalog(Recipe recipe) {
+    return recipe.draft().over(timeline.catalog());
   }
 
   public Plan plan(Recipe recipe) {
@@ -138,7 +143,11 @@ public final class Training {
     List<Others> found =
         plan.hasParts()
             ? gatherer.forTraining(
-                plan, Labels.asks(plan, labels), recipe.snapshot(), Ticket.current())
+                plan,
+                Labels.asks(plan, labels),
+                recipe.snapshot(),
+                recipe.draft(),
+                Ticket.current())
             : List.of();
     Map<Integer, Bytes.Writer> others = byShard(found, shardOfRow);
     List<CompletableFuture<byte[]>> answers = new ArrayList<>();
@@ -190,7 +199,7 @@ public final class Training {
 
   /** One shard's labels of a call, and their rows so far. */
   private final class Part {
-    private final Catalog catalog = timeline.catalog();
+    private final Catalog catalog;
     private final ShardStore store;
     private final boolean findUnknown;
     private final Recipe recipe;
@@ -205,6 +214,7 @@ public final class Training {
       int labelsInCall = head.count();
       findUnknown = head.count() != 0;
       recipe = Json.read(head.sized(), Recipe.class);
+      catalog = catalog(recipe);
       // The node that asks may have seen the snapshot, and not yet heard that it was lost.
       catalog.cluster().requireKnown(recipe.snapshot());
       labels = RowBatch.decode(request.sized());
@@ -264,10 +274,11 @@ public final class Training {
 
   private Compiled compile(Recipe recipe) {
     return compiled.get(
-        new Columns(recipe.columns(), recipe.subject()),
+        new Columns(recipe.columns(), recipe.subject(), recipe.draft().digest()),
         columns -> {
-          Plan plan = Plan.compile(timeline.catalog(), columns.inputs(), columns.subject());
-          return new Compiled(plan, Feeds.of(timeline.catalog(), plan));
+          Catalog catalog = catalog(recipe);
+          Plan plan = Plan.compile(catalog, columns.inputs(), columns.subject());
+          return new Compiled(plan, Feeds.of(catalog, plan));
         });
   }
 

@@ -2,8 +2,10 @@ package dev.furrow.server.training;
 
 import static dev.furrow.server.http.Bodies.required;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -16,6 +18,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
+import dev.furrow.server.http.DefinitionFiles;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
 import dev.furrow.server.http.Disclosures.Way;
@@ -28,6 +31,7 @@ import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.DraftViews;
 import dev.furrow.server.serving.PartGrants;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
@@ -55,6 +59,7 @@ public final class TrainingRoutes implements RouteGroup {
       @Nullable String model,
       @Nullable Integer version,
       @Nullable List<String> features,
+      @Nullable List<SourceFile> definitions,
       @Micros long snapshot,
       @Nullable JsonNode labels,
       byte @Nullable [] encodedLabels) {}
@@ -112,10 +117,11 @@ public final class TrainingRoutes implements RouteGroup {
     Order order = largeBodies.parse(request, Order.class);
     Recipe recipe =
         recipe(
+            request,
             order,
             order.snapshot() == Times.NEVER ? Futures.await(timeline.barrier()) : order.snapshot());
     Plan plan = training.plan(recipe);
-    Restrictions.on(timeline.catalog(), recipe.refs()).require(request.actor());
+    Restrictions.on(training.catalog(recipe), recipe.refs()).require(request.actor());
     List<Column> columns =
         IntStream.range(0, plan.size())
             .mapToObj(
@@ -127,7 +133,7 @@ public final class TrainingRoutes implements RouteGroup {
             .toList();
     return new Outline(
         recipe.snapshot(),
-        recipe.entityColumn(timeline.catalog()),
+        recipe.entityColumn(training.catalog(recipe)),
         plan.otherTypes(),
         plan.labelFields(),
         columns,
@@ -145,13 +151,13 @@ public final class TrainingRoutes implements RouteGroup {
         throw FurrowException.badInput(
             "field snapshot is required; POST /v1/training-sets pins one");
       }
-      Recipe recipe = recipe(order, order.snapshot());
+      Recipe recipe = recipe(request, order, order.snapshot());
       RowBatch labels = labels(order, recipe);
       Grant grant =
           new Grant(
               request.actor(),
               Way.TRAINING_SET,
-              Restrictions.on(timeline.catalog(), recipe.refs()),
+              Restrictions.on(training.catalog(recipe), recipe.refs()),
               recipe.snapshot());
       try (var _ = memory.take(bytesFor(recipe, labels.size()), Ticket.FOREVER)) {
         TrainingRows rows = training.evaluate(recipe, labels);
@@ -159,7 +165,7 @@ public final class TrainingRoutes implements RouteGroup {
             Futures.await(
                 workers.background().run(request.ticket(), () -> ArrowRows.encode(recipe, rows)));
         disclosures.recordAll(grant, IntStream.range(0, labels.size()).mapToObj(labels::entity));
-        new PartGrants(disclosures, grant, timeline.catalog(), training.plan(recipe))
+        new PartGrants(disclosures, grant, training.catalog(recipe), training.plan(recipe))
             .recordAll(rows.others());
         return Response.of(ArrowRows.MEDIA_TYPE, stream);
       }
@@ -179,6 +185,29 @@ public final class TrainingRoutes implements RouteGroup {
                         : BYTES_PER_CELL)
             .sum();
     return Math.min(BYTES_PER_CALL, labels * Math.max(16 * BYTES_PER_CELL, row));
+  }
+
+  private Recipe recipe(Request request, Order order, long snapshot) {
+    Recipe recipe = recipe(order, snapshot);
+    List<SourceFile> files = order.definitions();
+    if (files == null) {
+      return recipe;
+    }
+    if (order.model() != null) {
+      throw FurrowException.badInput(
+          "definitions go with features; a model pins only what is applied");
+    }
+    Catalog catalog = timeline.currentCatalog();
+    return recipe.trying(
+        largeBodies.compute(
+            request,
+            () ->
+                DraftViews.of(
+                    catalog,
+                    DefinitionFiles.parse(request, "definitions", files),
+                    recipe.refs(),
+                    timeline.now(),
+                    snapshot)));
   }
 
   private Recipe recipe(Order order, long snapshot) {
@@ -207,7 +236,7 @@ public final class TrainingRoutes implements RouteGroup {
         TableSchema.view(
             0,
             "labels",
-            recipe.entityColumn(timeline.catalog()),
+            recipe.entityColumn(training.catalog(recipe)),
             training.plan(recipe).labelFields());
     return Labels.read(
         schema, training.plan(recipe).otherTypes(), order.labels(), order.encodedLabels());

@@ -115,6 +115,60 @@ class GovernanceTest extends ModelFixture {
     assertThat(cli.with("FURROW_TOKEN", lasting).text("tokens", "whoami")).contains("lasting");
   }
 
+  @Test
+  void aDraftOpensNothingThatItsAuthorMayNotRead() {
+    String source =
+        "sources: [{name: wages, team: hr, entity: borrower, id: id, time: at, fields: {pay: long}, watermark: caught_up,"
+            + " complete_from: 2020-01-01T00:00:00Z, readers: [payroll]}]\n";
+    String view =
+        "views: [{name: %s, version: 1, team: %s, source: %s, readers: %s, features: {n: {agg: count, window: 1d}}}]";
+    owner.apply(source + view.formatted("private", "hr", "payments", "[]"));
+    String paid = view.formatted("paid", "hr", "wages", "'*'");
+    try (FurrowClient outsider = connect(token("drafter", "outsiders", "reader"));
+        FurrowClient insider = connect(token("clerk", "payroll", "reader"))) {
+      assertFails(
+          ErrorCode.FORBIDDEN,
+          "may not read wages",
+          () -> tryDraft(outsider, "paid", source.replace("[payroll]", "'*'") + paid));
+      assertFails(
+          ErrorCode.BAD_INPUT,
+          "can't add or change a source",
+          () -> tryDraft(outsider, "paid", (source + paid).replace("team: hr", "team: outsiders")));
+      assertFails(
+          ErrorCode.FORBIDDEN,
+          "may not read private@v1",
+          () -> tryDraft(outsider, "private", view.formatted("private", "hr", "payments", "'*'")));
+      assertFails(
+          ErrorCode.BAD_INPUT,
+          "can't change its team",
+          () ->
+              tryDraft(
+                  outsider, "private", view.formatted("private", "outsiders", "payments", "[]")));
+      tryDraft(insider, "paid", source + paid);
+    }
+    assertThat(
+            owner
+                .client()
+                .post("/v1/disclosures/search", Map.of("target", "wages"))
+                .findValuesAsString("caller"))
+        .containsExactly("clerk");
+  }
+
+  private static void tryDraft(FurrowClient client, String view, String draft) {
+    JsonNode now =
+        owner
+            .client()
+            .post("/v1/training-sets", Map.of("features", List.of("private@v1:n")))
+            .get("snapshot");
+    Object order =
+        Map.of(
+            "features", List.of(view + "@v1:n"),
+            "definitions", List.of(Map.of("name", "draft.yaml", "text", draft)),
+            "snapshot", now,
+            "labels", List.of(Map.of("borrower", 424_242, "event_time", now)));
+    client.send(Request.post("/v1/training-sets/rows", Body.json(order))).orThrow();
+  }
+
   private static JsonNode loadApplicants(FurrowClient client, String ssn) {
     Object range =
         Map.of(

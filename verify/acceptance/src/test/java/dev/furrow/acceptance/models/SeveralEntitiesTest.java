@@ -211,6 +211,43 @@ class SeveralEntitiesTest {
         .startsWith(expected(one).get(0), expected(one).get(1), (long) one.merchant());
   }
 
+  @Test
+  void aDraftGivesWhatApplyingItGivesAndStoresNothing() throws IOException {
+    CLUSTER.cli().text("decisions", "--model", "fraud", "--out", "tried.parquet");
+    String draft =
+        """
+        views:
+          - {name: shop, version: 1, team: cards, source: by_shop, features: {tried: {agg: sum, of: %1$s, window: 2d}}}
+          - {name: conduct, version: 2, team: cards, source: by_borrower, features: {tried: {agg: sum, of: %1$s, window: 2d}}}
+          - {name: own, version: 1, team: cards, source: by_card, features: {tried: {agg: sum, of: %1$s, window: 2d}}}
+          - {name: linked, version: 1, team: cards, uses: {x: {ref: "conduct@v2:tried", via: "cards@v1:owner_id"}}, features: {tried: {expr: x}}}
+        """;
+    String command =
+        "training-set tried.parquet --out tried.jsonl --features f0=own@v1:tried,f1=shop@v1:tried,f2=pair@v1:sum,f3=linked@v1:tried";
+    for (int factor : List.of(2, 3)) {
+      CLUSTER.cli().write("draft.yaml", draft.formatted("amount * " + factor));
+      CLUSTER.cli().text((Object[]) (command + " --definitions draft.yaml").split(" "));
+      Map<String, JsonNode> rows =
+          rowsOf("tried.jsonl").stream()
+              .collect(Collectors.toMap(row -> row.get("decision_id").asString(), row -> row));
+      for (Served one : SERVED) {
+        List<Long> applied = expected(one);
+        for (int column : List.of(0, 1, 3)) {
+          assertThat(featuresOf(rows.get(one.answer().decisionId())).get(column))
+              .isEqualTo(
+                  applied.get(column) == null ? null : (Long) (factor * applied.get(column)));
+        }
+      }
+    }
+    List<JsonNode> tried = rowsOf("tried.jsonl");
+    assertThat(client.get("/v1/catalog").toString()).doesNotContain("tried");
+    assertThat(CLUSTER.cli().refusal((Object[]) command.split(" "))).contains("own@v1");
+
+    owner.apply(draft.formatted("amount * 3"));
+    CLUSTER.cli().text((Object[]) command.split(" "));
+    assertThat(rowsOf("tried.jsonl")).isEqualTo(tried);
+  }
+
   private static List<JsonNode> train(String labels) throws IOException {
     CLUSTER
         .cli()
