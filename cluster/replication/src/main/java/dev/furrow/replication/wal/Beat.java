@@ -27,11 +27,15 @@ final class Beat {
   private volatile long cutAt;
   private volatile long syncAt;
 
+/** The last sync of several entries near a beat, which is the sign of a stream. */
+private long streamedAt;
+
   /** Takes the shortest time between two cuts, and {@link StreamBeat#beatAfter}. */
   Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
     this.beatAfter = beatAfter;
     tickNanos = tick.toNanos();
-    cutAt = syncAt = now - Math.max(QUIET_NANOS, 2 * tickNanos);
+    cutAt = syncAt = now - 2 * tickNanos;
+streamedAt = now - QUIET_NANOS;
   }
 
   /** Returns whether this moves the next sync. A tick's cuts come together, and count as one. */
@@ -43,8 +47,11 @@ final class Beat {
     return first;
   }
 
-  void onSync(long now) {
-    syncAt = now;
+  void onSync(long now, int entries) {
+syncAt = now;
+if (entries > 1 && beatAfter.applyAsLong(now - GATHER_NANOS) - now < GATHER_NANOS) {
+streamedAt = now;
+}
   }
 
   /** Not after {@code now} if the node has been quiet. */
@@ -52,6 +59,6 @@ final class Beat {
     long due = cutAt - syncAt > 0 ? cutAt + tickNanos - LEAD_NANOS : syncAt + tickNanos;
     long soonest = due - now > 0 ? due : now;
     long beat = beatAfter.applyAsLong(soonest);
-    return beat - soonest < GATHER_NANOS && now - syncAt < QUIET_NANOS ? beat : soonest;
+    return beat - soonest < GATHER_NANOS && now - streamedAt < QUIET_NANOS ? beat : soonest;
   }
 }

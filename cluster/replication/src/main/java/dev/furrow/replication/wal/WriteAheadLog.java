@@ -1,5 +1,6 @@
 package dev.furrow.replication.wal;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -68,7 +69,7 @@ public final class WriteAheadLog implements Journal, Closeable {
   private final Runnable afterSync;
   private final Thread writer = Thread.ofPlatform().name("wal").daemon().unstarted(this::run);
   private final Queue<Unwritten> queue = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean entryWaits = new AtomicBoolean();
+  private final AtomicInteger entriesWaiting = new AtomicInteger();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Deque<LogFile> finished = new ConcurrentLinkedDeque<>();
   private volatile long syncedThrough;
@@ -123,7 +124,7 @@ public final class WriteAheadLog implements Journal, Closeable {
     Payload payload = new Payload(++lastSequence, entry.payload().length, entry.payload());
     long backlog = backlogBytes.addAndGet(backlogOf(payload));
     queue.add(new UnwrittenEntry(shard, entry, payload));
-    if (!entryWaits.getAndSet(true) || backlog > HURRY_BYTES) {
+    if (entriesWaiting.getAndIncrement() == 0 || backlog > HURRY_BYTES) {
       LockSupport.unpark(writer);
     }
     return payload;
@@ -132,7 +133,7 @@ public final class WriteAheadLog implements Journal, Closeable {
   @Override
   public long append(Cut cut) {
     queue.add(new UnwrittenCut(++lastSequence, cut));
-    if (beat.onCut(System.nanoTime()) && entryWaits.get()) {
+    if (beat.onCut(System.nanoTime()) && entriesWaiting.get() > 0) {
       LockSupport.unpark(writer);
     }
     return lastSequence;
@@ -210,11 +211,11 @@ public final class WriteAheadLog implements Journal, Closeable {
   private void run() {
     List<Unwritten> batch = new ArrayList<>();
     while (!closed) {
-      if (!entryWaits.get() && batch.isEmpty()) {
+      if (entriesWaiting.get() == 0 && batch.isEmpty()) {
         LockSupport.parkNanos(CUT_DELAY_NANOS);
       }
       awaitBeat();
-      entryWaits.set(false);
+      entriesWaiting.set(0);
       for (Unwritten next; (next = queue.poll()) != null; ) {
         batch.add(next);
       }
@@ -225,7 +226,7 @@ public final class WriteAheadLog implements Journal, Closeable {
   }
 
   private void awaitBeat() {
-    if (!entryWaits.get()) {
+    if (entriesWaiting.get() == 0) {
       return;
     }
     for (long left;
@@ -234,7 +235,7 @@ public final class WriteAheadLog implements Journal, Closeable {
             && (left = beat.nextSync(System.nanoTime()) - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(left);
     }
-    beat.onSync(System.nanoTime());
+    beat.onSync(System.nanoTime(), entriesWaiting.get());
   }
 
   private void pauseUntil(long nanos) {

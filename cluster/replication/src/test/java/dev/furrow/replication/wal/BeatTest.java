@@ -14,21 +14,22 @@ class BeatTest {
   @Test
   void aQuietLogSyncsAtOnceAndThenOnceATick() {
     assertThat(beat.nextSync(0)).isLessThanOrEqualTo(0);
-    beat.onSync(0);
+    beat.onSync(0, 1);
     assertThat(beat.nextSync(0)).isEqualTo(20 * MS);
   }
 
   @Test
   void aLateSyncDoesNotMakeTheNextOneLate() {
-    beat.onSync(100 * MS);
+    beat.onSync(100 * MS, 1);
     beat.onCut(101 * MS);
     assertThat(beat.nextSync(101 * MS)).isEqualTo(113 * MS);
   }
 
   @Test
-  void onlyABusyLogWaitsForTheStreamsBeatAndOnlyIfThatIsNear() {
-    assertThat(beat.nextSync(70 * MS)).isEqualTo(70 * MS);
-    beat.onSync(80 * MS);
+  void onlyALogWithStreamsWaitsForTheirBeatAndOnlyIfThatIsNear() {
+beat.onSync(0, 1);
+assertThat(beat.nextSync(70 * MS)).isEqualTo(70 * MS);
+beat.onSync(80 * MS, 12);
     assertThat(beat.nextSync(130 * MS)).isEqualTo(130 * MS);
     assertThat(beat.nextSync(150 * MS)).isEqualTo(160 * MS);
     assertThat(beat.nextSync(161 * MS)).isEqualTo(161 * MS);
@@ -36,7 +37,7 @@ class BeatTest {
 
   @Test
   void aFloodOfFetchedCutsDoesNotPutTheSyncOff() {
-    beat.onSync(0);
+    beat.onSync(0, 1);
     for (long now = MS; now <= 13 * MS; now += MS) {
       beat.onCut(now);
     }

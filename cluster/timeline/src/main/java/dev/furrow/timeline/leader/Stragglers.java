@@ -7,8 +7,7 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * The shards that are likely to ask for a cut in a moment, and so are worth a tick's waiting: those
- * of a tick that has just been, and after the streams' {@link StreamBeat beat}, those of the beat
- * before. All times are {@code nanoTime}s.
+ * of a tick that has just been, and after the streams' {@link StreamBeat beat}, those of both beats before. All times are {@code nanoTime}s.
  */
 final class Stragglers {
   private static final long GRACE_NANOS = Duration.ofMillis(6).toNanos();
@@ -18,7 +17,8 @@ final class Stragglers {
 
   private final LongUnaryOperator beatAfter;
   private final BitSet ofLastTick = new BitSet();
-  private BitSet ofLastBeat = new BitSet();
+  private final BitSet regulars = new BitSet();
+private BitSet ofLastBeat = new BitSet();
   private BitSet ofThisBeat = new BitSet();
   private long beatAt;
 
@@ -30,8 +30,10 @@ final class Stragglers {
   void onRequest(int shard, long now) {
     followBeat(now);
     ofLastTick.clear(shard);
-    ofLastBeat.clear(shard);
-    ofThisBeat.set(shard);
+    regulars.clear(shard);
+if (now - beatAt < 2 * AFTER_BEAT_NANOS) {
+ofThisBeat.set(shard);
+}
   }
 
   void onTick(BitSet shardsWithCuts) {
@@ -44,14 +46,17 @@ final class Stragglers {
     followBeat(now);
     return Math.max(
         ofLastTick.isEmpty() ? 0 : allowedAt + GRACE_NANOS - now,
-        ofLastBeat.isEmpty() ? 0 : beatAt + AFTER_BEAT_NANOS - now);
+        regulars.isEmpty() ? 0 : beatAt + AFTER_BEAT_NANOS - now);
   }
 
   private void followBeat(long now) {
     long newest = beatAfter.applyAsLong(now) - StreamBeat.PERIOD_NANOS;
     long beats = Math.round((double) (newest - beatAt) / StreamBeat.PERIOD_NANOS);
     if (beats != 0) {
-      ofLastBeat = beats == 1 ? ofThisBeat : new BitSet();
+      regulars.clear();
+regulars.or(ofLastBeat);
+ofLastBeat = beats == 1 ? ofThisBeat : new BitSet();
+regulars.and(ofLastBeat);
       ofThisBeat = new BitSet();
       beatAt = newest;
     }

@@ -19,7 +19,8 @@ class StragglersTest {
   }
 
   @Test
-  void aBeatsTickWaitsBrieflyForTheShardsOfTheBeatBefore() {
+  void aBeatsTickWaitsBrieflyForTheShardsOfBothBeatsBefore() {
+cutTwoShardsAt(3 * MS);
     cutTwoShardsAt(BEAT + 3 * MS);
     stragglers.onRequest(0, 2 * BEAT + 2 * MS);
     assertThat(stragglers.waitLeft(BEAT + 23 * MS, 2 * BEAT + 2 * MS)).isEqualTo(14 * MS);
@@ -35,7 +36,15 @@ class StragglersTest {
   }
 
   @Test
-  void aWriteBetweenBeatsOrAfterASilenceWaitsForNobody() {
+  void aShardThatWasWrittenOnceIsNotWaitedFor() {
+cutTwoShardsAt(3 * MS);
+stragglers.onRequest(0, BEAT + 2 * MS);
+assertThat(stragglers.waitLeft(23 * MS, BEAT + 2 * MS)).isNotPositive();
+}
+
+@Test
+void aWriteBetweenBeatsOrAfterASilenceWaitsForNobody() {
+cutTwoShardsAt(3 * MS);
     cutTwoShardsAt(BEAT + 3 * MS);
     stragglers.onRequest(0, BEAT + 50 * MS);
     assertThat(stragglers.waitLeft(BEAT + 23 * MS, BEAT + 50 * MS)).isNotPositive();
