@@ -27,15 +27,15 @@ final class Beat {
   private volatile long cutAt;
   private volatile long syncAt;
 
-/** The last sync of several entries near a beat, which is the sign of a stream. */
-private long streamedAt;
+  /** The last sync of several entries near a beat, which is the sign of a stream. */
+  private long streamedAt;
 
   /** Takes the shortest time between two cuts, and {@link StreamBeat#beatAfter}. */
   Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
     this.beatAfter = beatAfter;
     tickNanos = tick.toNanos();
     cutAt = syncAt = now - 2 * tickNanos;
-streamedAt = now - QUIET_NANOS;
+    streamedAt = now - QUIET_NANOS;
   }
 
   /** Returns whether this moves the next sync. A tick's cuts come together, and count as one. */
@@ -48,10 +48,10 @@ streamedAt = now - QUIET_NANOS;
   }
 
   void onSync(long now, int entries) {
-syncAt = now;
-if (entries > 1 && beatAfter.applyAsLong(now - GATHER_NANOS) - now < GATHER_NANOS) {
-streamedAt = now;
-}
+    syncAt = now;
+    if (entries > 1 && beatAfter.applyAsLong(now - GATHER_NANOS) - now < GATHER_NANOS) {
+      streamedAt = now;
+    }
   }
 
   /** Not after {@code now} if the node has been quiet. */

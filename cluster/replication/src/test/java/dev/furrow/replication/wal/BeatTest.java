@@ -27,9 +27,9 @@ class BeatTest {
 
   @Test
   void onlyALogWithStreamsWaitsForTheirBeatAndOnlyIfThatIsNear() {
-beat.onSync(0, 1);
-assertThat(beat.nextSync(70 * MS)).isEqualTo(70 * MS);
-beat.onSync(80 * MS, 12);
+    beat.onSync(0, 1);
+    assertThat(beat.nextSync(70 * MS)).isEqualTo(70 * MS);
+    beat.onSync(80 * MS, 12);
     assertThat(beat.nextSync(130 * MS)).isEqualTo(130 * MS);
     assertThat(beat.nextSync(150 * MS)).isEqualTo(160 * MS);
     assertThat(beat.nextSync(161 * MS)).isEqualTo(161 * MS);

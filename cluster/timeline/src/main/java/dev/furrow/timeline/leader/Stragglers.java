@@ -7,7 +7,8 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * The shards that are likely to ask for a cut in a moment, and so are worth a tick's waiting: those
- * of a tick that has just been, and after the streams' {@link StreamBeat beat}, those of both beats before. All times are {@code nanoTime}s.
+ * of a tick that has just been, and after the streams' {@link StreamBeat beat}, those of both beats
+ * before. All times are {@code nanoTime}s.
  */
 final class Stragglers {
   private static final long GRACE_NANOS = Duration.ofMillis(6).toNanos();
@@ -18,7 +19,7 @@ final class Stragglers {
   private final LongUnaryOperator beatAfter;
   private final BitSet ofLastTick = new BitSet();
   private final BitSet regulars = new BitSet();
-private BitSet ofLastBeat = new BitSet();
+  private BitSet ofLastBeat = new BitSet();
   private BitSet ofThisBeat = new BitSet();
   private long beatAt;
 
@@ -31,9 +32,9 @@ private BitSet ofLastBeat = new BitSet();
     followBeat(now);
     ofLastTick.clear(shard);
     regulars.clear(shard);
-if (now - beatAt < 2 * AFTER_BEAT_NANOS) {
-ofThisBeat.set(shard);
-}
+    if (now - beatAt < 2 * AFTER_BEAT_NANOS) {
+      ofThisBeat.set(shard);
+    }
   }
 
   void onTick(BitSet shardsWithCuts) {
@@ -54,9 +55,9 @@ ofThisBeat.set(shard);
     long beats = Math.round((double) (newest - beatAt) / StreamBeat.PERIOD_NANOS);
     if (beats != 0) {
       regulars.clear();
-regulars.or(ofLastBeat);
-ofLastBeat = beats == 1 ? ofThisBeat : new BitSet();
-regulars.and(ofLastBeat);
+      regulars.or(ofLastBeat);
+      ofLastBeat = beats == 1 ? ofThisBeat : new BitSet();
+      regulars.and(ofLastBeat);
       ofThisBeat = new BitSet();
       beatAt = newest;
     }

@@ -20,7 +20,7 @@ class StragglersTest {
 
   @Test
   void aBeatsTickWaitsBrieflyForTheShardsOfBothBeatsBefore() {
-cutTwoShardsAt(3 * MS);
+    cutTwoShardsAt(3 * MS);
     cutTwoShardsAt(BEAT + 3 * MS);
     stragglers.onRequest(0, 2 * BEAT + 2 * MS);
     assertThat(stragglers.waitLeft(BEAT + 23 * MS, 2 * BEAT + 2 * MS)).isEqualTo(14 * MS);
@@ -37,14 +37,14 @@ cutTwoShardsAt(3 * MS);
 
   @Test
   void aShardThatWasWrittenOnceIsNotWaitedFor() {
-cutTwoShardsAt(3 * MS);
-stragglers.onRequest(0, BEAT + 2 * MS);
-assertThat(stragglers.waitLeft(23 * MS, BEAT + 2 * MS)).isNotPositive();
-}
+    cutTwoShardsAt(3 * MS);
+    stragglers.onRequest(0, BEAT + 2 * MS);
+    assertThat(stragglers.waitLeft(23 * MS, BEAT + 2 * MS)).isNotPositive();
+  }
 
-@Test
-void aWriteBetweenBeatsOrAfterASilenceWaitsForNobody() {
-cutTwoShardsAt(3 * MS);
+  @Test
+  void aWriteBetweenBeatsOrAfterASilenceWaitsForNobody() {
+    cutTwoShardsAt(3 * MS);
     cutTwoShardsAt(BEAT + 3 * MS);
     stragglers.onRequest(0, BEAT + 50 * MS);
     assertThat(stragglers.waitLeft(BEAT + 23 * MS, BEAT + 50 * MS)).isNotPositive();
