@@ -67,3 +67,21 @@ groups:
         expr: min(furrow_nightly_age_seconds) > 26 * 3600
         labels: {severity: ticket}
         annotations: {summary: "The nightly job has not finished for 26 hours"}
+      - alert: FurrowMonitorFailing
+        expr: max by (monitor, model, team) (furrow_monitor_failing) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.model }} fails the monitor {{ $labels.monitor }}; see furrow monitors"}
+      - alert: FurrowMonitorRolledBack
+        expr: max by (monitor, model, team) (furrow_monitor_rolled_back) > 0 unless max by (monitor, model, team) (furrow_monitor_rolled_back offset 1h) > 0
+        labels: {severity: page}
+        annotations: {summary: "The monitor {{ $labels.monitor }} has rolled {{ $labels.model }} back"}
+      - alert: FurrowMonitorBlind
+        expr: max by (monitor, model, team) (furrow_monitor_unmeasured) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "The monitor {{ $labels.monitor }} has lacked traffic or a holdout for a day"}
+      - alert: FurrowMonitorOverdue
+        expr: min by (monitor, model, team) (furrow_monitor_overdue_seconds) > 900
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The monitor {{ $labels.monitor }} is over 15 minutes late"}

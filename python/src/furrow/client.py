@@ -147,6 +147,11 @@ class Client:
             for gap in self.get(path("gaps") + query)["gaps"]
         ]
 
+    def monitors(self, model: str | None = None) -> list[Json]:
+        """Each monitor with its `status`, and its recent `results`, newest first."""
+        query = "" if model is None else "?" + urlencode({"model": model})
+        return list(self.get(path("monitors") + query)["monitors"])
+
     def accept_gap(self, gap: int, *, reason: str) -> None:
         """Does without a gap's rows. Answers across it are then `degraded`."""
         self.post(path("gaps", gap, "accept"), {"reason": reason})

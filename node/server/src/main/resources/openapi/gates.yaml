@@ -101,8 +101,52 @@ paths:
                 properties:
                   accepted_at: {$ref: '#/components/schemas/Time'}
                   results: {type: array, items: {$ref: '#/components/schemas/GateResult'}}
+  /v1/monitors:
+    get:
+      operationId: listMonitors
+      tags: [Gates]
+      summary: List the monitors and their recent results
+      parameters: [{name: model, in: query, schema: {type: string}}]
+      responses:
+        '200':
+          description: Each has up to 100 results, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [monitors]
+                properties: {monitors: {type: array, items: {$ref: '#/components/schemas/Monitor'}}}
 components:
   schemas:
+    Monitor:
+      type: object
+      required: [name, model, team, alias, every, window, checks, on_fail, status, rolled_back, results]
+      properties:
+        name: {type: string}
+        model: {type: string}
+        team: {type: string}
+        alias: {type: string}
+        every: {$ref: '#/components/schemas/Duration'}
+        window: {$ref: '#/components/schemas/Duration'}
+        checks: {type: array, items: {$ref: '#/components/schemas/Check'}}
+        on_fail: {enum: [alert, rollback]}
+        status: {enum: [passing, failing, unmeasured, idle], description: Of the versions that serve now.}
+        rolled_back: {type: boolean, description: The alias's last move is this monitor's.}
+        results:
+          type: array
+          items:
+            type: object
+            required: [check, version, requests, metrics, evidence, measured_at]
+            properties:
+              check: {type: string}
+              version: {type: integer}
+              passed: {type: boolean, description: Absent if it could not be measured.}
+              requests: {type: integer}
+              metrics: {type: object, additionalProperties: {type: number}}
+              evidence: {type: string, description: 'Before the last run, only the start of a failure''s.'}
+              holdout: {type: string, description: The digest of the rows that it compared with.}
+              measured_at: {$ref: '#/components/schemas/Time'}
+              action: {type: string, description: 'What on_fail rollback did, or why it did nothing.'}
     Gate:
       type: object
       required: [definition, version, changed_at]

@@ -10,6 +10,8 @@ import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.monitors.Baseline;
+import dev.furrow.catalog.monitors.Monitor;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
@@ -75,6 +77,8 @@ public final class Catalog {
   final Index<String, Model> models;
   final Index<String, Gate> gates;
   final Index<String, Policy> policies;
+  final Index<String, Monitor> monitors;
+  final Index<Map.Entry<String, Integer>, Baseline> baselines;
   final Index<String, Token> tokens;
   final AuditLog audit;
   private final @Nullable NightlyRun nightlyRun;
@@ -96,6 +100,8 @@ public final class Catalog {
     models = new Index<>();
     gates = new Index<>();
     policies = new Index<>();
+    monitors = new Index<>();
+    baselines = new Index<>();
     tokens = new Index<>();
     audit = AuditLog.EMPTY;
     nightlyRun = null;
@@ -118,6 +124,8 @@ public final class Catalog {
     models = draft.models.finish();
     gates = draft.gates.finish();
     policies = draft.policies.finish();
+    monitors = draft.monitors.finish();
+    baselines = draft.baselines.finish();
     tokens = draft.tokens.finish();
     audit = draft.audit;
     nightlyRun = draft.nightlyRun;
@@ -150,6 +158,8 @@ public final class Catalog {
     gaps().forEach(gap -> all.add(new Change.PutGap(gap)));
     gates().forEach(gate -> all.add(new Change.PutGate(gate)));
     policies().forEach(policy -> all.add(new Change.PutPolicy(policy)));
+    monitors().forEach(monitor -> all.add(new Change.PutMonitor(monitor)));
+    baselines.values().forEach(baseline -> all.add(new Change.PutBaseline(baseline)));
     for (Model model : models()) {
       model.versions().forEach(version -> all.add(new Change.AddModelVersion(version)));
       model.moves().forEach(move -> all.add(new Change.AddAliasMove(move)));
@@ -516,6 +526,18 @@ public final class Catalog {
   }
 
   /** Revoked ones too. */
+  public List<Monitor> monitors() {
+    return monitors.values();
+  }
+
+  public @Nullable Monitor findMonitor(String name) {
+    return monitors.get(name);
+  }
+
+  public @Nullable Baseline findBaseline(String model, int version) {
+    return baselines.get(Map.entry(model, version));
+  }
+
   public List<Token> tokens() {
     return tokens.values();
   }

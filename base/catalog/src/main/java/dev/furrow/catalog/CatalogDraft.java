@@ -10,6 +10,8 @@ import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.catalog.monitors.Baseline;
+import dev.furrow.catalog.monitors.Monitor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -61,6 +63,8 @@ final class CatalogDraft {
   final Index.Draft<String, Model> models;
   final Index.Draft<String, Gate> gates;
   final Index.Draft<String, Policy> policies;
+  final Index.Draft<String, Monitor> monitors;
+  final Index.Draft<Map.Entry<String, Integer>, Baseline> baselines;
   final Index.Draft<String, Token> tokens;
   final CatalogSize.Draft size;
 
@@ -88,6 +92,8 @@ final class CatalogDraft {
     models = base.models.edit();
     gates = base.gates.edit();
     policies = base.policies.edit();
+    monitors = base.monitors.edit();
+    baselines = base.baselines.edit();
     tokens = base.tokens.edit();
     size = new CatalogSize.Draft(base.size());
   }
@@ -115,6 +121,12 @@ final class CatalogDraft {
       case Change.AddAliasMove(var move) -> model(move.model()).moves().add(move);
       case Change.AddGateResult(var result) -> model(result.model()).results().add(result);
       case Change.AddOverride(var override) -> model(override.model()).overrides().add(override);
+      case Change.PutMonitor(var monitor) -> replace(monitor.definition().name(), monitor);
+      case Change.RemoveMonitor(var name) -> replace(name, null);
+      case Change.AddMonitorRun(var name, var run) ->
+          replace(name, Objects.requireNonNull(monitors.get(name)).plus(run));
+      case Change.PutBaseline(var kept) ->
+          baselines.put(Map.entry(kept.model(), kept.version()), kept);
       case Change.PutToken(var token) -> tokens.put(token.hash(), token);
       case Change.PutReaders(var all) -> readers = all;
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
@@ -225,6 +237,18 @@ final class CatalogDraft {
     for (int i = 0; i < names.size(); i++) {
       FeatureRef ref = new FeatureRef(view.id(), names.get(i));
       features.put(ref, new Feature(ref, view, i));
+    }
+  }
+
+  private void replace(String name, @Nullable Monitor monitor) {
+    if (monitors.get(name) instanceof Monitor before) {
+      size.replace(before.definition().team(), before, null);
+    }
+    if (monitor == null) {
+      monitors.remove(name);
+    } else {
+      monitors.put(name, monitor);
+      size.add(monitor.definition().team(), monitor);
     }
   }
 

@@ -10,6 +10,9 @@ import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.catalog.monitors.Baseline;
+import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -46,6 +49,14 @@ public sealed interface Change {
   record PutGate(Gate gate) implements Change {}
 
   record PutPolicy(Policy policy) implements Change {}
+
+  record PutMonitor(Monitor monitor) implements Change {}
+
+  record RemoveMonitor(String name) implements Change {}
+
+  record AddMonitorRun(String name, List<MonitorResult> results) implements Change {}
+
+  record PutBaseline(Baseline baseline) implements Change {}
 
   record AddModelVersion(ModelVersion version) implements Change {}
 

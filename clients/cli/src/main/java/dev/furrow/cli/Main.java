@@ -62,6 +62,7 @@ public final class Main {
           ScoreSetCommand.class,
           ModelCommand.class,
           GateCommand.class,
+          MonitorsCommand.class,
           PromoteCommand.class,
           RollbackCommand.class,
           WithdrawCommand.class,

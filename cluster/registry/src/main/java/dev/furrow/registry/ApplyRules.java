@@ -37,6 +37,7 @@ final class ApplyRules {
           "policy " + policy.name(),
           Stream.ofNullable(GateRules.define(decision, policy)).toList());
     }
+    definitions.monitors().forEach(monitor -> MonitorRules.define(plan, monitor));
     List<String> changes = plan.finish();
     Catalog after = decision.catalog.with(decision.changes());
     if (decision.since(Level.V0_2_LATE)) {

@@ -15,6 +15,8 @@ import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ScoreSet;
+import dev.furrow.catalog.monitors.Baseline;
+import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.UsualFields;
@@ -518,6 +520,25 @@ public sealed interface Command {
       return new Rollback(model, alias, to, expect, reason, force, null, null);
     }
   }
+
+  /** Says where the distributions of a passing gate run's holdout are stored. */
+  record KeepBaseline(Baseline baseline) implements Internal {}
+
+  /**
+   * Records a monitor's run, and makes the rollback that it calls for.
+   *
+   * @param touchedAt the monitor's, when the run began
+   * @param moves how many its alias had then
+   * @param artifact like the rehearsal, as for a {@link Rollback}
+   */
+  record RecordMonitorRun(
+      String name,
+      @Micros long touchedAt,
+      int moves,
+      List<MonitorResult> results,
+      ArtifactCheck artifact,
+      @Nullable Rehearsal rehearsal)
+      implements Internal {}
 
   /** Leaves an alias without a holder. Yields {@link Result.Moved}. */
   record Withdraw(String model, String alias, @Nullable Integer expect, @Nullable String reason)

@@ -118,6 +118,8 @@ final class Rules {
       case Command.Promote promote -> AliasRules.promote(decision, promote);
       case Command.Rollback rollback -> AliasRules.rollback(decision, rollback);
       case Command.Withdraw withdraw -> AliasRules.withdraw(decision, withdraw);
+      case Command.KeepBaseline keep -> MonitorRules.keep(decision, keep.baseline());
+      case Command.RecordMonitorRun run -> MonitorRules.record(decision, run);
       case Command.CreateToken create -> AccessRules.create(decision, create);
       case Command.RevokeToken revoke -> AccessRules.revoke(decision, revoke);
       case Command.Recall recall ->

@@ -18,6 +18,7 @@ import dev.furrow.server.audit.DisclosureRoutes;
 import dev.furrow.server.audit.Explainer;
 import dev.furrow.server.decisions.DisclosureLog;
 import dev.furrow.server.decisions.RequestLogs;
+import dev.furrow.server.gates.Baselines;
 import dev.furrow.server.gates.GateRoutes;
 import dev.furrow.server.gates.HoldoutScorer;
 import dev.furrow.server.gates.ShadowReplay;
@@ -46,6 +47,8 @@ import dev.furrow.server.loads.GapRoutes;
 import dev.furrow.server.loads.LoadRoutes;
 import dev.furrow.server.loads.TableRoutes;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.monitors.MonitorRoutes;
+import dev.furrow.server.monitors.Monitors;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ChangeRate;
 import dev.furrow.server.node.NotFoundCheck;
@@ -251,7 +254,10 @@ final class Node implements AutoCloseable {
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
     ShadowReplay shadow =
         new ShadowReplay(timeline, calls, workers, models, evaluators, gatherer, decisions);
-    serve(new GateRoutes(timeline, changes, largeBodies, holdouts, shadow));
+    Baselines baselines = new Baselines(timeline, shards, calls, workers);
+    serve(new GateRoutes(timeline, changes, largeBodies, holdouts, shadow, baselines));
+    own(new Monitors(timeline, shadow, baselines, models, rehearsals));
+    serve(new MonitorRoutes(timeline, metrics));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
     addAdministration(rehearsals, own(new WarmUp(timeline, shards, models, evaluators)));

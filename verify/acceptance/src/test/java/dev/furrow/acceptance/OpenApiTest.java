@@ -293,6 +293,10 @@ class OpenApiTest {
                 begun.get("event_time")));
     set.put("encoded_keys", api.call("POST /v1/score-sets/keys", set).at("/pieces/0"));
     api.call("POST /v1/score-sets/rows", set);
+    String monitor =
+        "monitors: [{name: watch, model: risk, team: cards, checks: {drift: {max_psi: 1}}}]";
+    api.call("POST /v1/apply", Map.of("files", List.of(Map.of("name", "m.yaml", "text", monitor))));
+    poll("GET /v1/monitors", answer -> !answer.at("/monitors/0/results").isEmpty());
     poll("POST /v1/disclosures/search", answer -> !answer.get("disclosures").isEmpty());
     api.expectFailure(413, "POST " + MODEL + "/score", Map.of("entity", "x".repeat(32 << 10)));
   }

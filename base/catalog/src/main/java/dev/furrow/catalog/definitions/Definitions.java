@@ -3,6 +3,7 @@ package dev.furrow.catalog.definitions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.PolicyDefinition;
+import dev.furrow.catalog.monitors.MonitorDefinition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,15 @@ import java.util.TreeMap;
  *     fingerprints
  * @param readers of the sources and views that declare them; written likewise
  * @param locations file and line by subject: a source's name, {@code source.field}, {@code
- *     view@vN}, {@code view@vN:feature}, {@code gate MODEL} or {@code policy NAME}
+ *     view@vN}, {@code view@vN:feature}, {@code gate MODEL} , {@code policy NAME} or {@code monitor
+ *     NAME}
  */
 public record Definitions(
     List<SourceDefinition> sources,
     List<ViewDefinition> views,
     List<GateDefinition> gates,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PolicyDefinition> policies,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MonitorDefinition> monitors,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> readers,
     Map<String, String> locations) {
   public Definitions {
@@ -29,6 +32,7 @@ public record Definitions(
     views = List.copyOf(views);
     gates = List.copyOf(gates);
     policies = policies == null ? List.of() : List.copyOf(policies);
+    monitors = monitors == null ? List.of() : List.copyOf(monitors);
     readers = readers == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(readers));
     locations = Collections.unmodifiableMap(new TreeMap<>(locations));
   }
@@ -38,7 +42,7 @@ public record Definitions(
       List<ViewDefinition> views,
       List<GateDefinition> gates,
       Map<String, String> locations) {
-    this(sources, views, gates, List.of(), Map.of(), locations);
+    this(sources, views, gates, List.of(), List.of(), Map.of(), locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

@@ -85,7 +85,18 @@ public final class Alias {
     return version() == NONE ? List.of() : List.of(version());
   }
 
-  /** Those, and the version that a rollback of the holder would bring back. */
+  /** When one of those last began to answer. */
+  public long servingSince(int version) {
+    return version == version()
+        ? turns.getLast().acceptedAt()
+        : moves.reversed().stream()
+            .takeWhile(move -> move.canary() != null)
+            .toList()
+            .getLast()
+            .acceptedAt();
+  }
+
+  /** The serving versions, and the one that a rollback of the holder would bring back. */
   public Stream<Integer> inService() {
     return Stream.concat(serving().stream(), rollbackTargets().stream().limit(1));
   }

@@ -10,6 +10,7 @@ import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.PolicyDefinition;
+import dev.furrow.catalog.monitors.MonitorDefinition;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -45,6 +46,7 @@ public final class DefinitionParser {
   private final List<ViewDefinition> views = new ArrayList<>();
   private final List<GateDefinition> gates = new ArrayList<>();
   private final List<PolicyDefinition> policies = new ArrayList<>();
+  private final List<MonitorDefinition> monitors = new ArrayList<>();
   private final Map<String, List<String>> readers = new HashMap<>();
   private final Map<String, String> locations = new HashMap<>();
 
@@ -66,6 +68,7 @@ public final class DefinitionParser {
         parser.views,
         parser.gates,
         parser.policies,
+        parser.monitors,
         parser.readers,
         parser.locations);
   }
@@ -74,7 +77,7 @@ public final class DefinitionParser {
     if (document.optional("model").isPresent() && document.optional("features").isPresent()) {
       throw document.error("this is a model, not a definition; use `furrow model register`");
     }
-    document.allowing("sources", "views", "gates", "policies");
+    document.allowing("sources", "views", "gates", "policies", "monitors");
     document.itemsOf("sources").forEach(source -> sources.add(source(source)));
     document.itemsOf("views").forEach(view -> views.add(view(view)));
     for (Element element : document.itemsOf("gates")) {
@@ -87,7 +90,13 @@ public final class DefinitionParser {
       declare("policy " + policy.name(), element);
       policies.add(policy);
     }
-    if (sources.size() + views.size() + gates.size() + policies.size() > MAX_DEFINITIONS) {
+    for (Element element : document.itemsOf("monitors")) {
+      MonitorDefinition monitor = MonitorParser.parse(element);
+      declare("monitor " + monitor.name(), element);
+      monitors.add(monitor);
+    }
+    if (sources.size() + views.size() + gates.size() + policies.size() + monitors.size()
+        > MAX_DEFINITIONS) {
       throw document.error(
           "one apply takes at most " + MAX_DEFINITIONS + " sources, views and gates");
     }

@@ -104,7 +104,7 @@ final class GateParser {
     return digest.text();
   }
 
-  private static Check check(String kind, Element check) {
+  static Check check(String kind, Element check) {
     return switch (kind) {
       case "drift" ->
           new Check.Drift(

@@ -54,6 +54,7 @@ public record TableSchema(
   public static final int ANNEX_ID = 8;
   public static final int LOAD_EXAMPLES_ID = 9;
   public static final int DISCLOSURES_ID = 10;
+  public static final int BASELINES_ID = 11;
 
   public TableSchema {
     fields = List.copyOf(fields);

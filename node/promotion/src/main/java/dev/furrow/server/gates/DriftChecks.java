@@ -22,7 +22,7 @@ final class DriftChecks {
 
   private DriftChecks() {}
 
-  static void judge(Check.Drift check, Evidence evidence, Report report) {
+  static void judge(Check.Drift check, LiveEvidence evidence, Report report) {
     Contest contest = evidence.contest();
     Observations trained = evidence.onHoldout();
     Observations live = evidence.live();
@@ -75,7 +75,7 @@ final class DriftChecks {
                             names.get(i), "holdout", trained.feature(i), "live", live.feature(i))));
   }
 
-  static void judge(Check.NewTexts check, Evidence evidence, Report report) {
+  static void judge(Check.NewTexts check, LiveEvidence evidence, Report report) {
     List<String> names = names(evidence.contest());
     Observations trained = evidence.onHoldout();
     Observations live = evidence.live();
@@ -129,7 +129,7 @@ final class DriftChecks {
     return rises;
   }
 
-  static void judge(Check.NullRate check, Evidence evidence, Report report) {
+  static void judge(Check.NullRate check, LiveEvidence evidence, Report report) {
     List<String> names = names(evidence.contest());
     Observations live = evidence.live();
     double[] rates = nullRates(live, names.size());

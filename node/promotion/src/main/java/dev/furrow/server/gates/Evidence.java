@@ -3,13 +3,10 @@ package dev.furrow.server.gates;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
-import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.Durations;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.gates.ShadowReplay.Trial;
 import dev.furrow.server.scheduling.Ticket;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The data of one gate run as one check sees it, and which of it that check drew on. */
-final class Evidence {
-  /** Under this, chance alone gives ten bins a PSI of about 0.1. */
-  private static final int LEAST_LIVE_REQUESTS = 100;
+final class Evidence implements LiveEvidence {
 
   /** Shared by a run's checks. Each part is gathered when the first of them asks for it. */
   static final class Gathered {
@@ -98,7 +93,8 @@ final class Evidence {
     return callers;
   }
 
-  Contest contest() {
+  @Override
+  public Contest contest() {
     return contest;
   }
 
@@ -114,7 +110,8 @@ final class Evidence {
   }
 
   /** What the new version made of the {@link #rows}. */
-  Observations onHoldout() {
+  @Override
+  public Observations onHoldout() {
     HoldoutScorer.Scored scored = scored(contest.candidate());
     return knownOnly ? scored.knownRows() : scored.everyRow();
   }
@@ -151,8 +148,8 @@ final class Evidence {
     new HoldoutSize(rows, unknown).require(contest.gate().definition().holdout(), check);
   }
 
-  /** Every version is tried on the same requests, of which there must be this many. */
-  List<Trial> trials(ModelVersion version, int atLeast) {
+  @Override
+  public List<Trial> trials(ModelVersion version, int atLeast) {
     List<Decision> recent = run.requests();
     if (recent.size() < atLeast) {
       List<String> named = contest.gate().definition().callers();
@@ -176,35 +173,9 @@ final class Evidence {
                 () -> run.shadow.replay(version, recent, contest.snapshot(), run.ticket)));
   }
 
-  /** The new version on live traffic, without the requests that it could not answer. */
-  Observations live() {
-    List<Trial> all = trials(contest.candidate(), LEAST_LIVE_REQUESTS);
-    List<Trial> answered = new ArrayList<>();
-    List<double[]> sample = new ArrayList<>();
-    for (int i = 0; i < all.size(); i++) {
-      Trial trial = all.get(i);
-      if (trial.error() == null && (trial.known() || !knownOnly)) {
-        answered.add(trial);
-        if (trial.features() instanceof double[] features) {
-          double[] row = Arrays.copyOf(features, features.length + 1);
-          row[features.length] = (double) run.requests().get(i).entity().hash();
-          sample.add(row);
-        }
-      }
-    }
-    if (sample.size() < LEAST_LIVE_REQUESTS) {
-      throw new Unmeasurable(
-          "it could answer only %d of %d recent requests%s: %s"
-              .formatted(
-                  answered.size(),
-                  all.size(),
-                  knownOnly ? " for keys that a table knows" : "",
-                  Trial.commonestError(all)));
-    }
-    boolean external = contest.candidate().spec().model() instanceof Predictor.External;
-    return new Observations(
-        external ? null : answered.stream().mapToDouble(Trial::score).toArray(),
-        sample,
-        answered.size() + " recent requests");
+  @Override
+  public Observations live() {
+    List<Trial> all = trials(contest.candidate(), LEAST_REQUESTS);
+    return Observations.ofLive(contest.candidate().spec(), run.requests(), all, knownOnly);
   }
 }

@@ -65,6 +65,7 @@ public final class GateRoutes implements RouteGroup {
   private final LargeBodies largeBodies;
   private final HoldoutScorer scorer;
   private final ShadowReplay shadow;
+  private final Baselines baselines;
 
   private final RunTurns turns = new RunTurns();
 
@@ -73,12 +74,14 @@ public final class GateRoutes implements RouteGroup {
       Changes changes,
       LargeBodies largeBodies,
       HoldoutScorer scorer,
-      ShadowReplay shadow) {
+      ShadowReplay shadow,
+      Baselines baselines) {
     this.timeline = timeline;
     this.changes = changes;
     this.largeBodies = largeBodies;
     this.scorer = scorer;
     this.shadow = shadow;
+    this.baselines = baselines;
   }
 
   @Override
@@ -109,30 +112,44 @@ public final class GateRoutes implements RouteGroup {
     TableSchema schema = Contest.holdoutSchema(contests);
     RowBatch rows =
         rows(largeBodies.parse(request, Order.class), schema, Contest.holdoutKeys(contests));
-    Command command = command(contests, one -> findings(one, schema, rows, request.ticket()));
+    Evidence.Gathered first = gather(contest, schema, rows, request.ticket());
+    Command command =
+        command(
+            contests,
+            one ->
+                findings(
+                    one,
+                    one.equals(contest) ? first : gather(one, schema, rows, request.ticket())));
     // No idempotency key: a retry measures again, and latencies never repeat.
     Result.Recorded recorded =
         Futures.await(timeline.submit(request.actor(), null, command))
             .result(Result.Recorded.class);
     GateVerdict verdict =
         GateVerdict.of(timeline.catalog(), contest.candidate(), recorded.acceptedAt());
+    boolean passed = verdict.passed().containsAll(recorded.results());
+    if (passed && contest.gate().policy() == null) {
+      baselines.keep(new Evidence(first, new Check.Drift(null, null)));
+    }
     return new Run(
         contest.model(),
         contest.candidate().version(),
         contest.champion() == null ? null : contest.championVersion(),
         contest.snapshot(),
-        verdict.passed().containsAll(recorded.results()),
+        passed,
         GateResult.shownTo(request.actor(), timeline.catalog(), recorded.results()),
         verdict.objections());
   }
 
-  private List<Finding> findings(
+  private Evidence.Gathered gather(
       Contest contest, TableSchema schema, @Nullable RowBatch rows, Ticket ticket) {
     Holdout holdout =
         rows == null
             ? null
             : new Holdout(schema, rows, Contest.holdoutSchema(List.of(contest)).fields());
-    var gathered = new Evidence.Gathered(contest, holdout, scorer, shadow, ticket);
+    return new Evidence.Gathered(contest, holdout, scorer, shadow, ticket);
+  }
+
+  private static List<Finding> findings(Contest contest, Evidence.Gathered gathered) {
     return contest.checks().stream()
         .map(check -> judge(check, new Evidence(gathered, check)))
         .toList();

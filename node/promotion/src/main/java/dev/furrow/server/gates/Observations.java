@@ -1,6 +1,11 @@
 package dev.furrow.server.gates;
 
+import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.EntityKey;
+import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.gates.ShadowReplay.Trial;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,38 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
   /** Stands for a string in a sample: as much of its hash as a double holds exactly. */
   static double code(byte[] utf8) {
     return (double) (EntityKey.hash(utf8, 0, utf8.length) >>> 11);
+  }
+
+  /** Of the requests that a version answered in its trials. */
+  static Observations ofLive(
+      ModelSpec spec, List<Decision> requests, List<Trial> all, boolean knownOnly) {
+    List<Trial> answered = new ArrayList<>();
+    List<double[]> sample = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      Trial trial = all.get(i);
+      if (trial.error() == null && (trial.known() || !knownOnly)) {
+        answered.add(trial);
+        if (trial.features() instanceof double[] features) {
+          double[] row = Arrays.copyOf(features, features.length + 1);
+          row[features.length] = (double) requests.get(i).entity().hash();
+          sample.add(row);
+        }
+      }
+    }
+    if (sample.size() < LiveEvidence.LEAST_REQUESTS) {
+      throw new Unmeasurable(
+          "it could answer only %d of %d recent requests%s: %s"
+              .formatted(
+                  answered.size(),
+                  all.size(),
+                  knownOnly ? " for keys that a table knows" : "",
+                  Trial.commonestError(all)));
+    }
+    boolean external = spec.model() instanceof Predictor.External;
+    return new Observations(
+        external ? null : answered.stream().mapToDouble(Trial::score).toArray(),
+        sample,
+        answered.size() + " recent requests");
   }
 
   static double[] pick(double[] values, int[] rows) {

@@ -14,7 +14,7 @@ final class ShadowCheck {
 
   private ShadowCheck() {}
 
-  static void judge(Check.Shadow check, Evidence evidence, Report report) {
+  static void judge(Check.Shadow check, LiveEvidence evidence, Report report) {
     Contest contest = evidence.contest();
     List<Trial> all = evidence.trials(contest.candidate(), check.minRequests());
     List<Trial> answered = all.stream().filter(trial -> trial.error() == null).toList();

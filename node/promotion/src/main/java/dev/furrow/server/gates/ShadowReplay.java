@@ -140,20 +140,22 @@ public final class ShadowReplay {
    * tried; but not those that were malformed.
    */
   List<Decision> recentRequests(String model, Set<String> callers, int atLeast, long snapshot) {
+    long first = timeline.catalog().model(model).versions().getFirst().registeredAt();
+    TimeRange times = new TimeRange(Math.max(snapshot - Times.of(RECENT), first), snapshot + 1);
+    return requests(model, callers, null, times, atLeast);
+  }
+
+  /** The same within any times, and if {@code served} is given, only those of one version. */
+  List<Decision> requests(
+      String model,
+      Set<String> callers,
+      DecisionFilter.@Nullable Served served,
+      TimeRange times,
+      int atLeast) {
     int wanted = Math.clamp(atLeast, Observations.SAMPLE_ROWS, MAX_REQUESTS);
     DecisionFilter live =
         new DecisionFilter(
-            model,
-            null,
-            null,
-            null,
-            EnumSet.allOf(Decision.Outcome.class),
-            new TimeRange(
-                Math.max(
-                    snapshot - Times.of(RECENT),
-                    timeline.catalog().model(model).version(1).registeredAt()),
-                snapshot + 1),
-            callers);
+            model, null, null, null, EnumSet.allOf(Decision.Outcome.class), times, callers, served);
     List<Decision> requests = new ArrayList<>();
     DecisionId cursor = null;
     do {

@@ -1,6 +1,7 @@
 package dev.furrow.server.audit;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.server.decisions.Decision;
@@ -22,13 +23,25 @@ public record DecisionFilter(
     @Nullable String reference,
     Set<Decision.Outcome> outcomes,
     TimeRange times,
-    @Nullable Set<String> liveCallers)
+    @Nullable Set<String> liveCallers,
+    @Nullable Served served)
     implements LogSearch.Filter<Decision> {
+
+  /** The requests that an alias gave to one version, whether or not it answered them. */
+  public record Served(String alias, int version) {
+    boolean includes(Decision decision, Catalog catalog) {
+      return decision.alias().equals(alias)
+          && catalog.model(decision.model()).alias(alias).moveAt(decision.asOf())
+              instanceof AliasMove move
+          && move.versionFor(decision.entity()) == version;
+    }
+  }
 
   @Override
   public Predicate<Decision> matcher(Catalog catalog) {
     Subjects subjects = new Subjects(catalog);
-    return decision -> matches(decision, subjects);
+    return decision ->
+        matches(decision, subjects) && (served == null || served.includes(decision, catalog));
   }
 
   private boolean matches(Decision decision, Subjects subjects) {

@@ -57,6 +57,7 @@ public final class DecisionRoutes implements RouteGroup {
           reference,
           outcomes == null || outcomes.isEmpty() ? EnumSet.allOf(Decision.Outcome.class) : outcomes,
           LogSearch.times(from, to),
+          null,
           null);
     }
   }

@@ -23,7 +23,14 @@ class ShardSearchTest {
   private static final long NOW = Times.parse("2027-01-01T00:00:00Z");
   private static final DecisionFilter WANTED =
       new DecisionFilter(
-          "wanted", null, null, null, EnumSet.allOf(Decision.Outcome.class), TimeRange.ALL, null);
+          "wanted",
+          null,
+          null,
+          null,
+          EnumSet.allOf(Decision.Outcome.class),
+          TimeRange.ALL,
+          null,
+          null);
 
   private final Random random = new Random(3);
   private long visited;

@@ -1,0 +1,165 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.gates.Check;
+import dev.furrow.catalog.models.Alias;
+import dev.furrow.catalog.models.AliasMove;
+import dev.furrow.catalog.models.Canary;
+import dev.furrow.catalog.monitors.Baseline;
+import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorDefinition;
+import dev.furrow.catalog.monitors.MonitorResult;
+import dev.furrow.core.FurrowException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may define a monitor, and when one moves an alias. Invariants:
+ *
+ * <ul>
+ *   <li>A run and its rollback are one entry, which counts only if neither the monitor nor the
+ *       alias has changed since the run began. So a run that two leaders make, or one sends twice,
+ *       counts once.
+ *   <li>Between two promotions, all of an alias's monitors together move it at most once.
+ *   <li>Only the version that failed is taken away, never one that a rollback brought back, and
+ *       never by force.
+ * </ul>
+ */
+final class MonitorRules {
+  private MonitorRules() {}
+
+  static void define(ApplyPlan plan, MonitorDefinition declared) {
+    Decision decision = plan.decision;
+    String subject = "monitor " + declared.name();
+    Monitor before = decision.catalog.findMonitor(declared.name());
+    boolean retired = declared.checks().isEmpty();
+    if (before == null ? retired : before.definition().equals(declared)) {
+      return;
+    }
+    decision.actor.require(
+        Role.MODEL_OWNER, (before == null ? declared : before.definition()).team(), subject);
+    if (retired) {
+      decision.change(new Change.RemoveMonitor(declared.name()));
+      plan.record(subject, List.of("retired"));
+      return;
+    }
+    if (declared.onFail() == MonitorDefinition.OnFail.ROLLBACK) {
+      // It acts with its team's rights, which nobody else may lend it.
+      decision.actor.require(Role.MODEL_OWNER, declared.team(), subject);
+      if (decision.catalog.findModel(declared.model()) != null) {
+        ModelRules.owned(decision, declared.model());
+      }
+    }
+    List<MonitorResult> results =
+        before == null || !before.definition().model().equals(declared.model())
+            ? List.of()
+            : before.results();
+    decision.change(
+        new Change.PutMonitor(
+            new Monitor(declared, decision.time, decision.actor.administrator(), results)));
+    plan.record(
+        subject,
+        List.of(
+            "%s with the checks %s, and on_fail %s"
+                .formatted(
+                    before == null ? "created" : "changed,",
+                    declared.checks().stream().map(Check::name).collect(Collectors.joining(", ")),
+                    declared.onFail().name().toLowerCase(Locale.ROOT))));
+  }
+
+  static Result keep(Decision decision, Baseline baseline) {
+    decision.change(new Change.PutBaseline(baseline));
+    return decision.done();
+  }
+
+  static Result record(Decision decision, Command.RecordMonitorRun run) {
+    Monitor monitor = decision.catalog.findMonitor(run.name());
+    if (monitor == null || monitor.touchedAt() != run.touchedAt()) {
+      return decision.done();
+    }
+    MonitorDefinition definition = monitor.definition();
+    Alias alias = decision.catalog.model(definition.model()).alias(definition.alias());
+    if (alias.moves().size() != run.moves()) {
+      return decision.done();
+    }
+    Map<Integer, String> actions = new HashMap<>();
+    List<MonitorResult> results = new ArrayList<>();
+    for (MonitorResult result : run.results()) {
+      results.add(
+          result.failed() && definition.onFail() == MonitorDefinition.OnFail.ROLLBACK
+              ? result.with(
+                  actions.computeIfAbsent(
+                      result.version(), _ -> act(decision, monitor, alias, result, run)))
+              : result);
+    }
+    decision.change(new Change.AddMonitorRun(run.name(), results));
+    // Results age out, so the start of each spell of failures is audited.
+    if (monitor.status(decision.catalog) != Monitor.Status.FAILING) {
+      results.stream()
+          .filter(MonitorResult::failed)
+          .findFirst()
+          .ifPresent(
+              failure ->
+                  decision.audit(
+                      "monitor_failed", definition.model(), describe(monitor, failure), null));
+    }
+    return decision.done();
+  }
+
+  /** Rolls back if it may, and says what came of that. */
+  private static String act(
+      Decision decision,
+      Monitor monitor,
+      Alias alias,
+      MonitorResult failure,
+      Command.RecordMonitorRun run) {
+    if (objection(alias, failure.version()) instanceof String why) {
+      return "no rollback: " + why;
+    }
+    MonitorDefinition definition = monitor.definition();
+    Decision own = new Decision(decision.catalog, decision.time, monitor.actor(), decision.level());
+    var rollback =
+        new Command.Rollback(
+            definition.model(),
+            definition.alias(),
+            null,
+            null,
+            describe(monitor, failure),
+            false,
+            run.artifact(),
+            run.rehearsal());
+    try {
+      int target = AliasRules.rollback(own, rollback).as(Result.Moved.class).version();
+      own.changes().forEach(decision::change);
+      return alias.canary() != null ? "ended the canary" : "rolled back to version " + target;
+    } catch (FurrowException refusal) {
+      return "no rollback: %.1000s".formatted(refusal.getMessage());
+    }
+  }
+
+  private static @Nullable String objection(Alias alias, int failing) {
+    if (alias.canary() instanceof Canary canary) {
+      return canary.version() == failing ? null : "it would only end the canary";
+    }
+    if (alias.moves().reversed().stream()
+        .takeWhile(move -> move.kind() != AliasMove.Kind.PROMOTE)
+        .anyMatch(Monitor::made)) {
+      return "a monitor has moved the alias once already since its last full promotion";
+    }
+    return alias.turns().getLast().kind() == AliasMove.Kind.ROLLBACK
+        ? "a rollback brought this version back"
+        : null;
+  }
+
+  private static String describe(Monitor monitor, MonitorResult failure) {
+    return "version %d failed %s of monitor %s: %.300s"
+        .formatted(
+            failure.version(), failure.check(), monitor.definition().name(), failure.evidence());
+  }
+}
