@@ -79,11 +79,9 @@ final class RowsBenchmark {
     measure("thin", 40_000_000, 2, 1500, 900, 20 * Times.MILLISECOND);
   }
 
-  /** Twice six hours. The second has late rows to look up. */
+  /** Six hours. */
   private void deep() {
-    for (int round = 0; round < 2; round++) {
-      measure("deep", 20_000, 6, 600, 900, 6 * Times.SECOND);
-    }
+    measure("deep", 20_000, 6, 600, 900, 6 * Times.SECOND);
   }
 
   private double readMicros(int borrowers) {

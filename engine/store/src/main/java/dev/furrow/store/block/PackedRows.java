@@ -30,6 +30,9 @@ public final class PackedRows extends Columns {
   private int width;
   private int size;
 
+  /** That of the last row to arrive, or 0 for a part, whose rows have to be looked at. */
+  private long maxAccepted;
+
   /** Where each span of rows with one layout ends. It is empty until that is worked out. */
   private final IntArrayList spanEnds = new IntArrayList();
 
@@ -78,6 +81,11 @@ public final class PackedRows extends Columns {
 
   /** Call it once all rows are in place, in order of arrival. They are nearly sorted already. */
   public void sort() {
+    maxAccepted = cell(ACCEPTED, size - 1);
+    if (size == 1) {
+      times[0] = layoutOf(0).cell(array(), entries[0] >>> NUMBER_BITS, TIME);
+      return;
+    }
     unpack(TIME, 0, size, times, 0);
     if (spanEnds.size() > 1) {
       spanEnds.clear();
@@ -118,6 +126,7 @@ public final class PackedRows extends Columns {
 
   private void forgetRows() {
     size = 0;
+    maxAccepted = 0;
     presenceWord = -1;
     spanEnds.clear();
   }
@@ -135,8 +144,8 @@ public final class PackedRows extends Columns {
     header.rows = size;
     header.minTime = times[0];
     header.maxTime = times[size - 1];
-    header.maxAccepted = Long.MIN_VALUE;
-    for (int row = unpackDistinct(ACCEPTED) - 1; row >= 0; row--) {
+    header.maxAccepted = maxAccepted;
+    for (int row = maxAccepted == 0 ? unpackDistinct(ACCEPTED) - 1 : -1; row >= 0; row--) {
       header.maxAccepted = Math.max(header.maxAccepted, scratch[row]);
     }
     header.flags = BlockHeader.flagsOf(union(KIND), union(width));
@@ -150,6 +159,9 @@ public final class PackedRows extends Columns {
   }
 
   private long union(int column) {
+    if (size == 1) {
+      return cell(column, 0);
+    }
     long bits = 0;
     for (int row = unpackDistinct(column) - 1; row >= 0; row--) {
       bits |= scratch[row];

@@ -18,6 +18,8 @@ final class Chunks {
   private static final long USUAL_LATENESS = 5 * Times.DAY;
   private static final long USUAL_LIFE = 9 * Times.HOUR;
 
+  private static final int CACHE_LINE = 64;
+
   private final Slabs slabs;
   private final int width;
   private final Dictionaries dictionaries;
@@ -27,6 +29,9 @@ final class Chunks {
   final Buffer packed = new Buffer();
 
   private volatile RowLayout[] layouts = {};
+
+  @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
+  private long prefetched;
 
   Chunks(Slabs slabs, int width, Dictionaries dictionaries, boolean isTail) {
     this.slabs = slabs;
@@ -100,14 +105,7 @@ final class Chunks {
     return firstRowOf(head) + (Head.used(head) - 1L) * layouts[Head.layout(head)].rowBytes();
   }
 
-  /** Reads, only to bring them into the processor's cache, the bytes around a head's newest row. */
-  long touch(long head) {
-    long row = lastRowOf(head);
-    long end = row + layouts[Head.layout(head)].rowBytes() - 1;
-    return NativeMemory.word(row & -Long.BYTES) + NativeMemory.word(end & -Long.BYTES);
-  }
-
-  /** Likewise for where its next row will end, if its chunk has room. */
+  /** Reads, only to bring it into the processor's cache, where a head's next row will end. */
   long touchNext(long head) {
     RowLayout layout = newest();
     return Head.hasRoom(head, layout.number())
@@ -117,7 +115,7 @@ final class Chunks {
   }
 
   /** The head without its newest chunk. */
-  long before(long head) {
+  private long before(long head) {
     return NativeMemory.word(slabs.locate(Head.address(head)));
   }
 
@@ -133,10 +131,14 @@ final class Chunks {
   int gather(long head, PackedRows rows) {
     RowLayout[] known = layouts;
     rows.reset(known, width, Head.rows(head));
+    // The sum is used so that the loads are kept, but seldom stored, since readers share the field.
+    if (Head.rows(head) > Head.used(head) && touchAll(head, known) == Long.MIN_VALUE) {
+      prefetched = 0;
+    }
     long rest = head;
     while (Head.rows(rest) > 0) {
       long chunk = rest;
-      rest = before(chunk); // first, so that the next cache miss overlaps the copy
+      rest = before(chunk);
       int used = Head.used(chunk);
       int start = rows.place(Head.rows(chunk) - used, used, Head.layout(chunk));
       int length = used * known[Head.layout(chunk)].rowBytes();
@@ -147,6 +149,30 @@ final class Chunks {
     }
     rows.sort();
     return Head.address(rest);
+  }
+
+  /** Each link is a cache miss. The rest of its chunk comes meanwhile, which a copy would await. */
+  private long touchAll(long head, RowLayout[] known) {
+    long touched = 0;
+    for (long rest = head; Head.rows(rest) > 0; ) {
+      long chunk = slabs.locate(Head.address(rest));
+      int length = Head.used(rest) * known[Head.layout(rest)].rowBytes();
+      rest = NativeMemory.word(chunk);
+      for (int at = length & -Long.BYTES; at > 0; at -= CACHE_LINE) {
+        touched += NativeMemory.word(chunk + at);
+      }
+    }
+    return touched;
+  }
+
+  /** Replaces heads with those before them. The loops are short, so their cache misses overlap. */
+  void stepBack(long[] heads, int count) {
+    for (int i = 0; i < count; i++) {
+      heads[i] = slabs.locate(Head.address(heads[i]));
+    }
+    for (int i = 0; i < count; i++) {
+      heads[i] = NativeMemory.word(heads[i]);
+    }
   }
 
   /** Copies only the newest row of a head. */

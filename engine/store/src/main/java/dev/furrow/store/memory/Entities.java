@@ -18,6 +18,7 @@ final class Entities {
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int SHAPE = Long.BYTES;
   private static final int KEY = 2 * Long.BYTES;
+  private static final int LEAST_BYTES = KEY + Long.BYTES;
   private static final long HIGH_HALF = 0xFFFFFFFF00000000L;
 
   private final Slabs slabs;
@@ -58,7 +59,7 @@ final class Entities {
    * @param absence what {@link #find} has just returned for it
    */
   int add(int absence, long head, long hash, byte[] key, int keyOffset, int keyLength) {
-    int entity = slabs.allocate(KEY + keyLength);
+    int entity = slabs.allocate(Math.max(LEAST_BYTES, KEY + keyLength));
     long record = slabs.locate(entity);
     NativeMemory.setWord(record, head);
     NativeMemory.setWord(record + SHAPE, hash << Integer.SIZE | keyLength);
@@ -106,9 +107,20 @@ final class Entities {
     return table[home(hash, table)];
   }
 
-  /** Likewise for the end of an entity's key. */
-  long touchKey(int entity) {
-    return NativeMemory.word((slabs.locate(entity) + KEY + keyLength(entity) - 1) & -Long.BYTES);
+  /**
+   * Replaces entities with their heads. It also reads the start of each key, only to bring it into
+   * the processor's cache. The loops are short, so their cache misses overlap.
+   */
+  long toHeads(long[] entities, int count) {
+    for (int i = 0; i < count; i++) {
+      entities[i] = slabs.locate((int) entities[i]);
+    }
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += NativeMemory.word(entities[i] + LEAST_BYTES - Long.BYTES);
+      entities[i] = NativeMemory.publishedWord(entities[i]);
+    }
+    return touched;
   }
 
   /** For the writer: the entity that probably has a hash, or 0. */

@@ -149,10 +149,7 @@ public final class MemTable implements Part {
       found[known] = entities.likely(run.hashes[row]);
       known += (int) Math.min(1, found[known]);
     }
-    for (int i = 0; i < known; i++) {
-      touched += entities.touchKey((int) found[i]);
-      found[i] = entities.head((int) found[i]);
-    }
+    touched += entities.toHeads(found, known);
     for (int i = 0; i < known; i++) {
       touched += chunks.touchNext(found[i]);
     }

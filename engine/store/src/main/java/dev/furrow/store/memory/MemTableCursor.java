@@ -85,19 +85,19 @@ final class MemTableCursor implements Part.Cursor {
   /** Walks the next entities' chunks abreast, so that the processor waits for many at once. */
   private void prefetch(int count) {
     for (int i = 0; i < count; i++) {
-      upcoming[i] = entities.head((int) entries[index + i]);
+      upcoming[i] = (int) entries[index + i];
     }
-    long touched = 0;
+    prefetched = entities.toHeads(upcoming, count);
     for (int left = count; left > 0; ) {
+      chunks.stepBack(upcoming, left);
       int linked = 0;
       for (int i = 0; i < left; i++) {
-        touched += chunks.touch(upcoming[i]);
-        upcoming[linked] = chunks.before(upcoming[i]);
-        linked += Math.min(1, Head.rows(upcoming[linked]));
+        long head = upcoming[i];
+        upcoming[linked] = head;
+        linked += Math.min(1, Head.rows(head));
       }
       left = linked;
     }
-    prefetched = touched;
   }
 
   @Override
