@@ -1,5 +1,6 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.manifest.Spills;
 import dev.furrow.store.Loads;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
@@ -87,8 +88,10 @@ public final class Storage implements AutoCloseable {
    * @throws CorruptStoreException if it is damaged; the listener hears only of later damage
    */
   public ShardStore open(Path folder, Loads loads, StoreListener listener) {
-    // The stores before it may have brought back more than this node has room for.
-    budget.awaitRoomBriefly();
+    return budget.restoring(Spills.bytesIn(folder), () -> openNow(folder, loads, listener));
+  }
+
+  private ShardStore openNow(Path folder, Loads loads, StoreListener listener) {
     try {
       FolderStore store = new FolderStore(this, folder, loads, listener);
       stores.add(store);

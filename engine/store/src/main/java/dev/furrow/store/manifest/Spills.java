@@ -1,5 +1,7 @@
 package dev.furrow.store.manifest;
 
+import java.io.File;
+import java.util.Arrays;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.ByteSource;
@@ -29,6 +31,12 @@ public final class Spills {
     this.folder = folder;
     this.health = health;
     this.upkeep = upkeep;
+  }
+
+  /** The size of those in a store's folder, which may not exist. */
+  public static long bytesIn(Path folder) {
+    File[] files = folder.toFile().listFiles((_, name) -> name.endsWith(SpillFile.SUFFIX));
+    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   /** Writes a synced file that nothing refers to yet. Every earlier flush must have ended. */

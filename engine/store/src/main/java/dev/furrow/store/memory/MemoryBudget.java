@@ -1,5 +1,7 @@
 package dev.furrow.store.memory;
 
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Dictionary;
 import dev.furrow.store.block.StringDictionary;
@@ -12,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryBudget {
   private static final long RECHECK_MILLIS = 100;
   private static final long PATIENCE_MILLIS = 60_000;
+  private static final int RESTORING_TURNS = 64;
 
   /** The rows of tails, which only a flush frees. */
   public final Allowance tails;
@@ -19,6 +22,8 @@ public final class MemoryBudget {
   /** All other memory tables, and what tails keep on the heap. */
   public final Allowance others;
 
+  private final Semaphore restoring = new Semaphore(RESTORING_TURNS);
+  private final long bytesPerTurn;
   private final long dictionaryLimit;
   private final AtomicLong dictionaries = new AtomicLong();
 
@@ -26,6 +31,7 @@ public final class MemoryBudget {
   public MemoryBudget(long otherBytes, long tailBytes) {
     tails = new Allowance(tailBytes, tailBytes + tailBytes / 8);
     others = new Allowance(otherBytes / 4 * 3, otherBytes);
+    bytesPerTurn = 1 + tailBytes / 4 / RESTORING_TURNS;
     dictionaryLimit = otherBytes / 2;
   }
 
@@ -66,10 +72,22 @@ public final class MemoryBudget {
     }
   }
 
-  /** Gives up after about a minute, since the disk may be full. */
-  public void awaitRoomBriefly() {
-    for (long waited = 0; waited < PATIENCE_MILLIS && isExceeded(); waited += RECHECK_MILLIS) {
-      awaitFlush();
+  /**
+   * Lets a store bring its tails back. They may come from a node with more memory, so they take
+   * turns, and wait for those before to be flushed; but not for long, since the disk may be full.
+   */
+  public <T> T restoring(long spilledBytes, Supplier<T> opening) {
+    int turns = Math.clamp(Math.ceilDiv(spilledBytes, bytesPerTurn), 0, RESTORING_TURNS);
+    restoring.acquireUninterruptibly(turns);
+    try {
+      for (long waited = 0;
+          turns > 0 && waited < PATIENCE_MILLIS && isExceeded();
+          waited += RECHECK_MILLIS) {
+        awaitFlush();
+      }
+      return opening.get();
+    } finally {
+      restoring.release(turns);
     }
   }
 
