@@ -353,6 +353,8 @@ class EvaluatorModelTest {
       case 9 -> load();
       case 10 -> toggleFirstView();
       case 11 -> revertLastBatch();
+      case 12, 13 -> shard.store.save().join();
+      case 14 -> shard.saveAndRestart();
       default -> {}
     }
   }

@@ -225,6 +225,16 @@ final class Shard implements AutoCloseable {
 
   void restart(Runnable whileDown) {
     flush();
+    reopen(whileDown);
+  }
+
+  /** The tails come back from their spills. */
+  void saveAndRestart() {
+    store.save().join();
+    reopen(() -> {});
+  }
+
+  private void reopen(Runnable whileDown) {
     store.close();
     whileDown.run();
     open();

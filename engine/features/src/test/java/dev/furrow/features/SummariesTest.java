@@ -344,6 +344,9 @@ class SummariesTest {
   }
 
   private void change(Random random) {
+    if (random.nextInt(3) == 0) {
+      shard.saveAndRestart();
+    }
     switch (random.nextInt(16)) {
       case 0, 1 -> shard.summarise();
       case 2, 3 -> shard.flush();

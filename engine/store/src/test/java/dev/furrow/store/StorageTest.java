@@ -36,7 +36,7 @@ class StorageTest {
   @TempDir private Path folder;
 
   @Test
-  void readersSeeEveryRowExactlyOnceThroughFlushesAndMerges() {
+  void readersSeeEveryRowExactlyOnceThroughSavesFlushesAndMerges() {
     int rowsPerInstant = 400;
     try (Harness harness = new Harness(folder, 1 << 20, SegmentHook.NONE)) {
       AtomicBoolean writing = new AtomicBoolean(true);
@@ -60,6 +60,9 @@ class StorageTest {
             0,
             rowsPerInstant,
             i -> Written.row(i % 20, first + i * 7919 % 5000, first + i, i));
+        if (instant % 7 == 0) {
+          var _ = harness.store.save();
+        }
       }
       writing.set(false);
 

@@ -69,7 +69,7 @@ final class Entities {
     }
     long[] table = slots;
     SLOTS.setRelease(table, ~absence, (hash & HIGH_HALF) | entity);
-    if (3L * ++count > 2L * table.length) {
+    if (2 * ++count > table.length) {
       slots = doubled(table);
     }
     return entity;
@@ -105,6 +105,17 @@ final class Entities {
   long touchSlot(long hash) {
     long[] table = slots;
     return table[home(hash, table)];
+  }
+
+  /** The same for several, and for the slots that a probe may go on to. */
+  long touchSlots(long[] hashes, int hashCount) {
+    long[] table = slots;
+    long touched = 0;
+    for (int i = 0; i < hashCount; i++) {
+      int slot = home(hashes[i], table);
+      touched += table[slot] + table[(slot + 2) & (table.length - 1)];
+    }
+    return touched;
   }
 
   /**
@@ -149,7 +160,7 @@ final class Entities {
   /** The slots in use, in no order. */
   long[] entries() {
     long[] table = slots;
-    long[] entries = new long[table.length / 3 * 2 + 2];
+    long[] entries = new long[table.length / 2 + 1];
     int found = 0;
     for (int slot = 0; slot < table.length; slot++) {
       long entry = (long) SLOTS.getAcquire(table, slot);

@@ -140,14 +140,18 @@ public final class MemTable implements Part {
   /** Cache misses are most of an append's cost. In these short loops, many overlap. */
   private void prefetch(RowRun run) {
     long[] found = run.heads;
-    long touched = 0;
+    int distinct = 0;
     for (int row = 0; row < run.size(); row++) {
-      touched += entities.touchSlot(run.hashes[row]);
+      found[distinct] = run.hashes[row];
+      // A file often has an entity's rows together.
+      distinct += row > 0 && run.hashes[row - 1] == run.hashes[row] ? 0 : 1;
     }
+    long touched = entities.touchSlots(found, distinct);
     int known = 0;
-    for (int row = 0; row < run.size(); row++) {
-      found[known] = entities.likely(run.hashes[row]);
-      known += (int) Math.min(1, found[known]);
+    for (int i = 0; i < distinct; i++) {
+      int entity = entities.likely(found[i]);
+      found[known] = entity;
+      known += Math.min(1, entity);
     }
     touched += entities.toHeads(found, known);
     for (int i = 0; i < known; i++) {

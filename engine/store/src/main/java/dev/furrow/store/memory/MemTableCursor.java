@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import java.util.Arrays;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
@@ -28,7 +29,7 @@ final class MemTableCursor implements Part.Cursor {
     this.chunks = chunks;
     entries = entities.entries();
     flipSigns(); // so that a signed sort gives the unsigned order
-    LongArrays.radixSort(entries);
+    Arrays.sort(entries);
     flipSigns();
     orderTies();
   }
