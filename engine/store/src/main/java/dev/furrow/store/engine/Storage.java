@@ -1,6 +1,5 @@
 package dev.furrow.store.engine;
 
-import dev.furrow.store.manifest.Spills;
 import dev.furrow.store.Loads;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
@@ -8,6 +7,7 @@ import dev.furrow.store.StoreListener;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.compaction.Merge;
 import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.manifest.Spills;
 import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.table.LoadCache;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package dev.furrow.store.manifest;
 
-import java.io.File;
-import java.util.Arrays;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.ByteSource;
@@ -9,10 +7,12 @@ import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.memory.UnsavedRows;
 import dev.furrow.store.table.Table;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;

@@ -1,11 +1,11 @@
 package dev.furrow.store.memory;
 
-import java.util.Arrays;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** Visits the entities that a memory table had when the cursor was made. */
 final class MemTableCursor implements Part.Cursor {

@@ -1,12 +1,12 @@
 package dev.furrow.store.memory;
 
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Dictionary;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Health;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Counts the memory that a node's stores have for rows that are in no run, and for dictionaries.
