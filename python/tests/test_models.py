@@ -153,3 +153,13 @@ def test_a_score_set_has_the_scores_and_reasons_of_serving(client: furrow.Client
     assert everyone.event_time == everyone.as_of > scored.as_of
     assert sorted(everyone.to_pandas()["applicant"]) == sorted(SERVED.index)
     assert client.score_set(keys[:0], model="book").table.num_rows == 0
+
+
+def test_a_monitor_is_planned_and_then_listed(client: furrow.Client) -> None:
+    monitor = {"name": "watch", "model": "later", "team": "risk", "checks": {"null_rate": {"max": 0.5}}}
+    client.apply({"monitors": [monitor]})
+
+    planned = client.diff({"monitors": [monitor | {"every": "5m"}]})
+
+    assert planned == [{"object": "monitor watch", "key": "every", "old": "1h", "new": "5m"}]
+    assert [(one["every"], one["status"]) for one in client.monitors("later")] == [("1h", "idle")]

@@ -84,6 +84,11 @@ class Client:
                 bar.update(len(done))
         return list(plan["changes"])
 
+    def diff(self, *definitions: os.PathLike[str] | str | Json) -> list[Json]:
+        """What applying them would change, as `object`, `key`, `old` and `new`. Any reader may ask."""
+        files = [file for given in definitions for file in _definition_files(given)]
+        return list(self.post(path("apply"), {"files": files, "dry_run": True})["diff"])
+
     def ingest(self, target: str, rows: Table) -> datetime | None:
         """Streams rows into a source or "view@vN", and returns when the last was accepted.
 
@@ -320,6 +325,7 @@ class Client:
         tolerate_lag: str | None = None,
         unknown_entity: Literal["score", "refuse"] | None = None,
         reasons: Json | None = None,
+        description: str | None = None,
         tags: Mapping[str, str] | None = None,
     ) -> int:
         """Registers the next version of a model, and returns its number.
@@ -341,6 +347,7 @@ class Client:
             "model": {"kind": "onnx", "file": "model.onnx", **exported.selection},
             "tolerate_lag": tolerate_lag,
             "unknown_entity": unknown_entity,
+            "description": description,
             "reasons": reasons and {**reasons, "baseline": without_nan(dict(reasons.get("baseline", {})))},
             "tags": tags and dict(tags),
             "mlflow_run": exported.mlflow_run,

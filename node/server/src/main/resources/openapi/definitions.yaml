@@ -4,8 +4,8 @@ paths:
       operationId: apply
       tags: [Definitions]
       summary: Apply definitions
-      description: Needs rights only for what it changes.
-      security: [{token: [writer]}, {token: [model_owner]}]
+      description: Needs rights only for what it changes. A reader may make any dry run.
+      security: [{token: [writer]}, {token: [model_owner]}, {token: [reader]}]
       parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
       requestBody:
         required: true
@@ -29,6 +29,18 @@ paths:
                 properties:
                   accepted_at: {$ref: '#/components/schemas/TimeOrNull'}
                   changes: {type: array, items: {type: string}}
+                  diff:
+                    type: array
+                    description: Only in a dry run. A value that is not set is null.
+                    items:
+                      type: object
+                      required: [object, key, old, new]
+                      properties:
+                        object: {type: string}
+                        key: {type: string}
+                        old: {additionalProperties: true}
+                        new: {additionalProperties: true}
+                  forbidden: {type: string, description: Why the token of a dry run could not apply it.}
                   backfilling: {type: array, items: {$ref: '#/components/schemas/ViewId'}}
   /v1/catalog:
     get:
@@ -48,6 +60,11 @@ paths:
                   views: {type: array, items: {$ref: '#/components/schemas/View'}}
                   gates: {type: array, items: {$ref: '#/components/schemas/Gate'}}
                   policies: {type: array, items: {$ref: '#/components/schemas/Policy'}}
+                  retired: {type: array, items: {type: string}}
+                  descriptions:
+                    type: object
+                    description: By SOURCE, SOURCE:FIELD, VIEW@vN, VIEW@vN:FEATURE or "model NAME".
+                    additionalProperties: {type: string}
                   readers:
                     type: object
                     description: By restricted source or view, the teams that may read it besides its own.
@@ -69,6 +86,8 @@ paths:
                 properties:
                   schema: {$ref: '#/components/schemas/TableSchema'}
                   team: {type: string}
+                  description: {type: string}
+                  retired: {type: boolean}
                   omissible:
                     type: object
                     description: The fields that streamed rows may leave out.

@@ -53,6 +53,7 @@ paths:
                       properties:
                         name: {type: string}
                         team: {type: string}
+                        description: {type: string}
                         versions: {type: integer}
                         aliases: {type: object, additionalProperties: {type: integer}}
                         canaries: {type: object, additionalProperties: {$ref: '#/components/schemas/Canary'}}
@@ -75,6 +76,7 @@ paths:
                   team: {type: string}
                   aliases: {type: object, additionalProperties: {type: integer}}
                   canaries: {type: object, additionalProperties: {$ref: '#/components/schemas/Canary'}}
+                  description: {type: string}
                   versions: {type: array, items: {$ref: '#/components/schemas/ModelVersion'}}
                   gate: {$ref: '#/components/schemas/Gate'}
                   results: {type: array, items: {$ref: '#/components/schemas/GateResult'}}

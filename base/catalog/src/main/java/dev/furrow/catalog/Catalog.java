@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.AggregatedView;
+import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.Policy;
@@ -77,6 +78,7 @@ public final class Catalog {
   final Index<String, Model> models;
   final Index<String, Gate> gates;
   final Index<String, Policy> policies;
+  final Index<String, Annotation> annotations;
   final Index<String, Monitor> monitors;
   final Index<Map.Entry<String, Integer>, Baseline> baselines;
   final Index<String, Token> tokens;
@@ -100,6 +102,7 @@ public final class Catalog {
     models = new Index<>();
     gates = new Index<>();
     policies = new Index<>();
+    annotations = new Index<>();
     monitors = new Index<>();
     baselines = new Index<>();
     tokens = new Index<>();
@@ -124,6 +127,7 @@ public final class Catalog {
     models = draft.models.finish();
     gates = draft.gates.finish();
     policies = draft.policies.finish();
+    annotations = draft.annotations.finish();
     monitors = draft.monitors.finish();
     baselines = draft.baselines.finish();
     tokens = draft.tokens.finish();
@@ -158,6 +162,7 @@ public final class Catalog {
     gaps().forEach(gap -> all.add(new Change.PutGap(gap)));
     gates().forEach(gate -> all.add(new Change.PutGate(gate)));
     policies().forEach(policy -> all.add(new Change.PutPolicy(policy)));
+    annotations().forEach(annotation -> all.add(new Change.PutAnnotation(annotation)));
     monitors().forEach(monitor -> all.add(new Change.PutMonitor(monitor)));
     baselines.values().forEach(baseline -> all.add(new Change.PutBaseline(baseline)));
     for (Model model : models()) {
@@ -526,6 +531,29 @@ public final class Catalog {
   }
 
   /** Revoked ones too. */
+  public List<Annotation> annotations() {
+    return annotations.values();
+  }
+
+  /** Empty if the {@link Annotation#subject} has none. */
+  public String description(String subject) {
+    return annotations.get(subject) instanceof Annotation said ? said.description() : "";
+  }
+
+  /** Of a source, or {@code view@vN}. */
+  public boolean isRetired(String target) {
+    return annotations.get(target) instanceof Annotation said && said.retired();
+  }
+
+  /** Throws REFUSED if the table's feed has been stopped. */
+  public void requireFed(Table table) {
+    if (isRetired(table.name())) {
+      throw FurrowException.refused(
+          table.name()
+              + " is retired, so it takes no rows; apply `retired: false` to feed it again");
+    }
+  }
+
   public List<Monitor> monitors() {
     return monitors.values();
   }

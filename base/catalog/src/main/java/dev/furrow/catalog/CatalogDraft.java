@@ -3,6 +3,7 @@ package dev.furrow.catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.gates.Policy;
@@ -63,6 +64,7 @@ final class CatalogDraft {
   final Index.Draft<String, Model> models;
   final Index.Draft<String, Gate> gates;
   final Index.Draft<String, Policy> policies;
+  final Index.Draft<String, Annotation> annotations;
   final Index.Draft<String, Monitor> monitors;
   final Index.Draft<Map.Entry<String, Integer>, Baseline> baselines;
   final Index.Draft<String, Token> tokens;
@@ -92,6 +94,7 @@ final class CatalogDraft {
     models = base.models.edit();
     gates = base.gates.edit();
     policies = base.policies.edit();
+    annotations = base.annotations.edit();
     monitors = base.monitors.edit();
     baselines = base.baselines.edit();
     tokens = base.tokens.edit();
@@ -121,6 +124,7 @@ final class CatalogDraft {
       case Change.AddAliasMove(var move) -> model(move.model()).moves().add(move);
       case Change.AddGateResult(var result) -> model(result.model()).results().add(result);
       case Change.AddOverride(var override) -> model(override.model()).overrides().add(override);
+      case Change.PutAnnotation(var annotation) -> put(annotation);
       case Change.PutMonitor(var monitor) -> replace(monitor.definition().name(), monitor);
       case Change.RemoveMonitor(var name) -> replace(name, null);
       case Change.AddMonitorRun(var name, var run) ->
@@ -250,6 +254,14 @@ final class CatalogDraft {
       monitors.put(name, monitor);
       size.add(monitor.definition().team(), monitor);
     }
+  }
+
+  private void put(Annotation annotation) {
+    if (annotations.get(annotation.subject()) instanceof Annotation before) {
+      size.replace(before.team(), before, null);
+    }
+    annotations.put(annotation.subject(), annotation);
+    size.add(annotation.team(), annotation);
   }
 
   private void put(Gap gap) {

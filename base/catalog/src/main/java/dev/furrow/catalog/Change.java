@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.gates.Policy;
@@ -49,6 +50,8 @@ public sealed interface Change {
   record PutGate(Gate gate) implements Change {}
 
   record PutPolicy(Policy policy) implements Change {}
+
+  record PutAnnotation(Annotation annotation) implements Change {}
 
   record PutMonitor(Monitor monitor) implements Change {}
 

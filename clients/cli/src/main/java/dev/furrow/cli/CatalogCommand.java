@@ -2,6 +2,7 @@ package dev.furrow.cli;
 
 import dev.furrow.core.FurrowException;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -20,7 +21,12 @@ final class CatalogCommand extends Subcommand implements Runnable {
   public void run() {
     JsonNode catalog = client().get("/v1/catalog");
     if (viewId != null) {
-      output().result(definition(catalog, viewId));
+      output()
+          .result(
+              annotated(
+                  definition(catalog, viewId).asObject(),
+                  catalog,
+                  subject -> (subject + ":").startsWith(viewId + ":")));
       return;
     }
     ObjectNode shown =
@@ -44,7 +50,24 @@ final class CatalogCommand extends Subcommand implements Runnable {
           .withArrayProperty("restricted")
           .add(object("target", rule.getKey(), "readers", rule.getValue()));
     }
-    output().result(catalog, Layout.of(shown));
+    output()
+        .result(catalog, Layout.of(annotated(shown, catalog, subject -> !subject.contains(":"))));
+  }
+
+  private static ObjectNode annotated(
+      ObjectNode shown, JsonNode catalog, Predicate<String> wanted) {
+    catalog
+        .path("retired")
+        .valueStream()
+        .filter(target -> wanted.test(target.asString()))
+        .forEach(target -> shown.withArrayProperty("retired").add(target));
+    catalog
+        .path("descriptions")
+        .propertyStream()
+        .filter(said -> wanted.test(said.getKey()))
+        .forEach(
+            said -> shown.withObjectProperty("descriptions").set(said.getKey(), said.getValue()));
+    return shown;
   }
 
   private static JsonNode definition(JsonNode catalog, String id) {

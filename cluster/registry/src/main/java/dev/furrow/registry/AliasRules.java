@@ -16,6 +16,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Promotions, rollbacks and withdrawals. {@link Alias} has the states and invariants. */
@@ -274,6 +275,13 @@ final class AliasRules {
         false,
         List.of(),
         canary);
+  }
+
+  /** The versions that serve an alias, or that a rollback may name. */
+  static Stream<Integer> inUse(Model model) {
+    return model.aliases().values().stream()
+        .flatMap(alias -> Stream.concat(alias.serving().stream(), fitTargets(alias).stream()))
+        .distinct();
   }
 
   static List<Integer> fitTargets(Alias alias) {

@@ -56,8 +56,12 @@ final class ApplyPlan {
     }
   }
 
-  List<String> finish() {
+  void requireValid() {
     Decision.failFor(code, "nothing was applied", problems);
+  }
+
+  List<String> finish() {
+    requireValid();
     return List.copyOf(changes);
   }
 

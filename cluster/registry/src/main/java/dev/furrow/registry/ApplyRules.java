@@ -38,12 +38,15 @@ final class ApplyRules {
           Stream.ofNullable(GateRules.define(decision, policy)).toList());
     }
     definitions.monitors().forEach(monitor -> MonitorRules.define(plan, monitor));
+    plan.requireValid();
+    AnnotationRules.define(plan);
     List<String> changes = plan.finish();
     Catalog after = decision.catalog.with(decision.changes());
     if (decision.since(Level.V0_2_LATE)) {
       requireKnownNames(decision, definitions, after);
     }
     ReaderRules.check(decision, after);
+    Retirement.check(decision, after);
     List<ViewId> backfilling =
         definitions.views().stream()
             .map(ViewDefinition::id)

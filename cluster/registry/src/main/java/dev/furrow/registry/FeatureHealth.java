@@ -42,7 +42,7 @@ final class FeatureHealth {
 
   /** Everything that keeps a version from being promoted, with what to do about each. */
   List<String> objections(ModelSpec spec, Map<Integer, Long> watermarks) {
-    Set<String> objections = new LinkedHashSet<>();
+    Set<String> objections = new LinkedHashSet<>(Retirement.objections(catalog, spec.refs()));
     Stream.ofNullable(catalog.restores().problemAt(time)).forEach(objections::add);
     for (Feature feature : catalog.pinned(spec.refs())) {
       Stream.of(

@@ -61,7 +61,7 @@ final class GapRules {
     return decision.done();
   }
 
-  private static long nextId(Decision decision) {
+  static long nextId(Decision decision) {
     return decision.catalog.cluster().numberAfter(decision.catalog.lastGapId());
   }
 

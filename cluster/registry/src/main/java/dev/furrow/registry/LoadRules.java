@@ -35,6 +35,7 @@ final class LoadRules {
   static Result begin(Decision decision, Command.BeginLoad command) {
     Table table = decision.catalog.table(command.target());
     decision.actor.require(Role.WRITER, table.team(), table.name());
+    decision.catalog.requireFed(table);
     TimeRange range =
         command.kind() == LoadState.Kind.PATCH
             ? TimeRange.ALL
@@ -155,6 +156,7 @@ final class LoadRules {
       return load.state().publishedAt();
     }
     require(load, load.status() == Load.Status.SEALED, "published");
+    decision.catalog.requireFed(decision.catalog.table(load.tableId()));
     String summary = "load " + load.id() + " was not published";
     if (!comparisonHolds(decision, load, command.comparedAt())) {
       Decision.failFor(ErrorCode.REFUSED, summary, List.of(Command.PublishLoad.COMPARE_AGAIN));

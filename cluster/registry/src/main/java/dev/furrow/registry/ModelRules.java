@@ -5,6 +5,7 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.LostNumbers;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
@@ -26,7 +27,8 @@ final class ModelRules {
 
   private ModelRules() {}
 
-  static Result register(Decision decision, ModelSpec spec) {
+  static Result register(Decision decision, ModelSpec given) {
+    ModelSpec spec = given.withoutDescription();
     Model model = decision.catalog.findModel(spec.name());
     decision.actor.require(
         Role.MODEL_OWNER, model == null ? spec.team() : model.team(), "model " + spec.name());
@@ -39,6 +41,21 @@ final class ModelRules {
         Restrictions.on(decision.catalog, spec.refs()),
         spec.team(),
         "model " + spec.name() + " was not registered");
+    String subject = Annotation.ofModel(spec.name());
+    if (given.description() instanceof String text
+        && !text.equals(decision.catalog.description(subject))) {
+      decision.change(new Change.PutAnnotation(new Annotation(subject, spec.team(), text, false)));
+      if (model != null
+          && model.latest().spec().equals(spec)
+          && model.latest().digest().equals(spec.digest())) {
+        decision.audit("describe_model", spec.name(), "description changed", null);
+        return new Result.Registered(spec.name(), model.latest().version(), spec.digest());
+      }
+    }
+    Decision.failFor(
+        ErrorCode.REFUSED,
+        "model " + spec.name() + " was not registered",
+        Retirement.objections(decision.catalog, spec.refs()));
     int number = nextNumber(decision.catalog, spec.name());
     ModelVersion version =
         new ModelVersion(spec, number, spec.digest(), decision.actor.name(), decision.time);

@@ -97,11 +97,7 @@ final class ReaderRules {
     }
     for (Change change : decision.changes()) {
       if (change instanceof Change.PutView(var view)) {
-        List<FeatureRef> added =
-            view.definition().featureNames().stream()
-                .map(name -> new FeatureRef(view.id(), name))
-                .filter(ref -> decision.catalog.findFeature(ref) == null)
-                .toList();
+        List<FeatureRef> added = ViewRules.newFeatures(decision, view);
         // Whoever hands a view over need not stay among its own readers.
         List<Restrictions.Rule> inherited =
             Restrictions.on(after, added).rules().stream()
@@ -120,10 +116,7 @@ final class ReaderRules {
   }
 
   private static Stream<String> cutOff(Catalog before, Catalog after, Model model) {
-    return model.aliases().values().stream()
-        .flatMap(
-            alias -> Stream.concat(alias.serving().stream(), AliasRules.fitTargets(alias).stream()))
-        .distinct()
+    return AliasRules.inUse(model)
         .flatMap(
             version -> {
               List<FeatureRef> refs = model.version(version).spec().refs();

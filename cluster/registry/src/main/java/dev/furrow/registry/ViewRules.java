@@ -10,6 +10,8 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.views.FeatureState;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.ViewId;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +60,9 @@ final class ViewRules {
   static Result resume(Decision decision, Command.ResumeView command) {
     View view = decision.catalog.view(command.view());
     requireOwner(decision.actor, view.definition().team(), view.id());
+    if (decision.catalog.isRetired(view.id().toString())) {
+      throw FurrowException.refused(view.id() + " is retired; apply `retired: false` to resume it");
+    }
     resume(decision, view, "", command.reason());
     return decision.done();
   }
@@ -67,6 +72,14 @@ final class ViewRules {
       decision.change(new Change.PutView(view.resumed(decision.time)));
       decision.audit("resume_view", view.id(), detail, reason);
     }
+  }
+
+  /** Those that the view did not have before this decision. */
+  static List<FeatureRef> newFeatures(Decision decision, View view) {
+    return view.definition().featureNames().stream()
+        .map(name -> new FeatureRef(view.id(), name))
+        .filter(ref -> decision.catalog.findFeature(ref) == null)
+        .toList();
   }
 
   /** Both those who feed views and those who build models on them define views. */

@@ -14,7 +14,8 @@ import java.util.TreeMap;
  *
  * @param policies written only if there are any, so that earlier releases' requests keep their
  *     fingerprints
- * @param readers of the sources and views that declare them; written likewise
+ * @param readers of the sources and views that declare them; written likewise, as are the next two
+ * @param descriptions by {@link Annotation#subject}; an empty one removes it
  * @param locations file and line by subject: a source's name, {@code source.field}, {@code
  *     view@vN}, {@code view@vN:feature}, {@code gate MODEL} , {@code policy NAME} or {@code monitor
  *     NAME}
@@ -26,6 +27,8 @@ public record Definitions(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PolicyDefinition> policies,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MonitorDefinition> monitors,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> readers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Boolean> retired,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> descriptions,
     Map<String, String> locations) {
   public Definitions {
     sources = List.copyOf(sources);
@@ -34,6 +37,9 @@ public record Definitions(
     policies = policies == null ? List.of() : List.copyOf(policies);
     monitors = monitors == null ? List.of() : List.copyOf(monitors);
     readers = readers == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(readers));
+    retired = retired == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(retired));
+    descriptions =
+        descriptions == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(descriptions));
     locations = Collections.unmodifiableMap(new TreeMap<>(locations));
   }
 
@@ -42,7 +48,7 @@ public record Definitions(
       List<ViewDefinition> views,
       List<GateDefinition> gates,
       Map<String, String> locations) {
-    this(sources, views, gates, List.of(), List.of(), Map.of(), locations);
+    this(sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     feature
  * @param tolerateLag how far its streams may lag before it refuses to answer
  * @param unknownEntity null for the default, so that it is no part of the digest
+ * @param description only on its way to the registry, which keeps it for the model and in no
+ *     version
  */
 public record ModelSpec(
     String name,
@@ -31,7 +33,8 @@ public record ModelSpec(
     @Nullable Reasons reasons,
     Map<String, String> tags,
     @Nullable String trainingSet,
-    @Nullable String mlflowRun) {
+    @Nullable String mlflowRun,
+    @Nullable String description) {
 
   /** The lag beyond which an answer is refused, or else marked as degraded. */
   public static final Duration STRICT_LAG = Duration.ofSeconds(5);
@@ -65,6 +68,22 @@ public record ModelSpec(
   public ModelSpec {
     features = Shared.of(features.stream().map(Shared::of).toList());
     tags = Collections.unmodifiableMap(new TreeMap<>(tags));
+  }
+
+  public ModelSpec withoutDescription() {
+    return new ModelSpec(
+        name,
+        team,
+        features,
+        subject,
+        tolerateLag,
+        unknownEntity,
+        model,
+        reasons,
+        tags,
+        trainingSet,
+        mlflowRun,
+        null);
   }
 
   public List<FeatureRef> refs() {

@@ -12,7 +12,7 @@ final class AggregateParser {
   private AggregateParser() {}
 
   static Aggregate parse(String name, Element feature) {
-    feature.allowing("agg", "of", "where", "window", "hop", "newest", "p");
+    feature.allowing("agg", "of", "where", "window", "hop", "newest", "p", "description");
     Agg agg = feature.required("agg").oneOf(Agg.class);
     if (agg != Agg.COUNT && agg != Agg.TIME_SINCE_LAST) {
       feature.required("of");

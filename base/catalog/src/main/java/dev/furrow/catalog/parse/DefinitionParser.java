@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads definitions. Whether they fit the catalog is for the registry to say. */
@@ -48,6 +49,8 @@ public final class DefinitionParser {
   private final List<PolicyDefinition> policies = new ArrayList<>();
   private final List<MonitorDefinition> monitors = new ArrayList<>();
   private final Map<String, List<String>> readers = new HashMap<>();
+  private final Map<String, Boolean> retired = new HashMap<>();
+  private final Map<String, String> descriptions = new HashMap<>();
   private final Map<String, String> locations = new HashMap<>();
 
   private DefinitionParser() {}
@@ -70,6 +73,8 @@ public final class DefinitionParser {
         parser.policies,
         parser.monitors,
         parser.readers,
+        parser.retired,
+        parser.descriptions,
         parser.locations);
   }
 
@@ -103,11 +108,11 @@ public final class DefinitionParser {
   }
 
   private SourceDefinition source(Element source) {
-    source.allowing(
-        TableParser.keys("name", "team", "readers", "id", "fields", "origin", "feed", "max_lag"));
+    source.allowing(keys(TableParser.keys("id", "fields", "origin", "feed", "max_lag")));
     String name = source.required("name").name();
     declare(name, source);
     declareReaders(name, source);
+    annotate(name, source, "fields");
     source
         .entriesOf("fields")
         .forEach((field, type) -> locations.putIfAbsent(name + "." + field, type.location()));
@@ -149,19 +154,17 @@ public final class DefinitionParser {
     Set<String> keys = view.entries().keySet();
     boolean stored = keys.contains("entity") || keys.contains("time");
     if (keys.contains("source")) {
-      view.allowing("name", "version", "team", "readers", "source", "features");
+      view.allowing(keys(List.of("version", "source", "features")));
     } else if (stored) {
-      view.allowing(
-          TableParser.keys(
-              "name", "version", "team", "readers", "features", "ttl", "feed", "max_lag"));
+      view.allowing(keys(TableParser.keys("version", "features", "ttl", "feed", "max_lag")));
     } else {
-      view.allowing(
-          "name", "version", "team", "readers", "features", "source", "entity", "uses", "inputs");
+      view.allowing(keys(List.of("version", "features", "source", "entity", "uses", "inputs")));
     }
     ViewId id = new ViewId(view.required("name").name(), view.required("version").integer(1));
     String team = view.required("team").name();
     declare(id.toString(), view);
     declareReaders(id.toString(), view);
+    annotate(id.toString(), view, "features");
     Map<String, Element> features = view.required("features").entries();
     if (features.isEmpty() || features.size() > MAX_COLUMNS) {
       throw view.required("features").error("a view has 1 to " + MAX_COLUMNS + " features");
@@ -214,7 +217,8 @@ public final class DefinitionParser {
             features,
             (name, feature) ->
                 new DerivedView.Derivation(
-                    name, feature.allowing("expr").required("expr").text(MAX_TEXT))));
+                    name,
+                    feature.allowing("expr", "description").required("expr").text(MAX_TEXT))));
   }
 
   private static boolean hasExpression(Element feature) {
@@ -232,6 +236,33 @@ public final class DefinitionParser {
       Element table, String name, @Nullable String idColumn, Map<String, Element> fields) {
     table.optional("max_future").ifPresent(limit -> declare(name + " max_future", limit));
     return TableParser.schema(table, name, idColumn, fields);
+  }
+
+  /** The given keys, and those that every source and view takes. */
+  private static List<String> keys(List<String> own) {
+    return Stream.of(List.of("name", "team"), own, List.of("readers", "description", "retired"))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private void annotate(String target, Element definition, String columnsKey) {
+    definition.optional("retired").ifPresent(flag -> retired.put(target, flag.flag()));
+    describe(target, definition);
+    definition
+        .entriesOf(columnsKey)
+        .forEach((name, column) -> describe(target + ":" + name, column));
+  }
+
+  private void describe(String subject, Element definition) {
+    if (TableParser.hasKeys(definition)) {
+      definition
+          .optional("description")
+          .ifPresent(text -> descriptions.put(subject, description(text)));
+    }
+  }
+
+  static String description(Element text) {
+    return text.text().isBlank() ? "" : text.text(MAX_TEXT).strip();
   }
 
   /** An empty key is refused: it may be a list whose last team was struck out. */

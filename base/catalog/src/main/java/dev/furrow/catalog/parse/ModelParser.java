@@ -65,7 +65,8 @@ public final class ModelParser {
                 "reasons",
                 "tags",
                 "training_set",
-                "mlflow_run");
+                "mlflow_run",
+                "description");
     List<ModelSpec.Input> manifest = manifest(model.required("features"));
     Predictor predictor = predictor(model.required("model"), manifest, artifact, catalog);
     return new ModelSpec(
@@ -86,7 +87,8 @@ public final class ModelParser {
         model.orNull("reasons", reasons -> ReasonsParser.parse(reasons, manifest, predictor)),
         model.optional("tags").map(ModelParser::tags).orElse(Map.of()),
         model.orNull("training_set", ModelParser::text),
-        model.orNull("mlflow_run", ModelParser::text));
+        model.orNull("mlflow_run", ModelParser::text),
+        model.orNull("description", DefinitionParser::description));
   }
 
   private static Duration tolerance(Element given) {

@@ -48,14 +48,15 @@ final class TableParser {
 
   /** The entity, id or time, written as its name or as {@code {name, path}}. */
   static String placedColumn(Element column) {
-    return column(besidePath(column, "name"));
+    return column(besidePath(column, "name", "path"));
   }
 
-  private static Element besidePath(Element column, String key) {
-    return hasKeys(column) ? column.allowing(key, "path").required(key) : column;
+  /** The column itself, or what it has under the first of the keys that it may have. */
+  private static Element besidePath(Element column, String... keys) {
+    return hasKeys(column) ? column.allowing(keys).required(keys[0]) : column;
   }
 
-  private static boolean hasKeys(Element column) {
+  static boolean hasKeys(Element column) {
     return !column.isText() && !column.isList() && !column.isNull();
   }
 
@@ -109,7 +110,9 @@ final class TableParser {
               || RESERVED_COLUMNS.contains(field)) {
             throw type.error("this column has another use, so it can't be a field");
           }
-          fields.add(new Field(field, besidePath(type, "type").as(FieldType::parse)));
+          fields.add(
+              new Field(
+                  field, besidePath(type, "type", "path", "description").as(FieldType::parse)));
         });
     // Each rule is tried alone, so that an error names its line.
     String zone =

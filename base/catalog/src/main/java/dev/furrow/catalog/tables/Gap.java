@@ -43,6 +43,7 @@ public record Gap(
     DELETION("deletions in the topic were not applied, or not undone"),
     RECOVERY(
         "the registry carried on from one disk, which may lack the last rows, loads and patches"),
+    RETIRED("it was retired"),
     UPGRADE("the records that an earlier release may have rejected are not marked yet");
 
     private final String words;

@@ -145,6 +145,7 @@ public final class IngestRoutes implements RouteGroup {
       long mostRows,
       RowReader reader,
       Supplier<RowBodies.Rows> body) {
+    timeline.catalog().requireFed(table);
     if (table.isBatchSource()) {
       throw FurrowException.refused(
           table.name()
@@ -242,6 +243,7 @@ public final class IngestRoutes implements RouteGroup {
 
   private HeartbeatReply heartbeat(Request request) {
     Table table = target(request);
+    timeline.catalog().requireFed(table);
     StreamSettings stream = table.stream();
     if (stream == null) {
       throw FurrowException.refused(

@@ -51,6 +51,9 @@ public final class LagGauges {
 
   /** A copy that stands still has the same lag at its own instant, so that instant's age counts. */
   private double lagSeconds(int tableId) {
+    if (timeline.catalog().isRetired(timeline.catalog().table(tableId).name())) {
+      return 0;
+    }
     double worst = 0;
     for (int shard = 0; shard < timeline.shardCount(); shard++) {
       ShardStore store = shards.local(shard);

@@ -40,7 +40,7 @@ public final class GapGauges {
     Catalog catalog = timeline.catalog();
     long end = catalog.history(tableId).at(time).windowEnd(time);
     return catalog.history(tableId).standings(time).stream()
-        .filter(gap -> gap.status() == status)
+        .filter(gap -> gap.status() == status && !catalog.isRetired(gap.target()))
         .filter(gap -> gap.touches(reach(catalog, tableId, end), Times.NEVER))
         .count();
   }

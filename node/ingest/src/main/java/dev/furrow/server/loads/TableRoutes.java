@@ -1,5 +1,6 @@
 package dev.furrow.server.loads;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.GapStanding;
@@ -41,6 +42,8 @@ public final class TableRoutes implements RouteGroup {
   private record Described(
       TableSchema schema,
       String team,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String description,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retired,
       Omissible omissible,
       List<String> problems,
       Coverage coverage,
@@ -90,6 +93,8 @@ public final class TableRoutes implements RouteGroup {
     return new Described(
         table.schema(),
         table.team(),
+        catalog.description(table.name()),
+        catalog.isRetired(table.name()),
         catalog.omissible(table),
         UnseenField.of(catalog, table).stream().map(UnseenField::problem).toList(),
         coverage,

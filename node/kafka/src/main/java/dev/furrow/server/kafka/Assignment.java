@@ -30,7 +30,7 @@ record Assignment(
     Catalog catalog = timeline.catalog();
     Table table = catalog.table(tableId);
     StreamSettings stream = table.stream();
-    if (stream == null || stream.kafka() == null) {
+    if (stream == null || stream.kafka() == null || catalog.isRetired(table.name())) {
       return null;
     }
     Partitions all = catalog.findPartitions(tableId);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
@@ -60,6 +61,7 @@ public final class ModelRoutes implements RouteGroup {
   private record Summary(
       String name,
       String team,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String description,
       int versions,
       Map<String, Integer> aliases,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Canary> canaries) {}
@@ -67,6 +69,7 @@ public final class ModelRoutes implements RouteGroup {
   private record Detail(
       String name,
       String team,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String description,
       Map<String, Integer> aliases,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Canary> canaries,
       List<ModelVersion> versions,
@@ -112,9 +115,7 @@ public final class ModelRoutes implements RouteGroup {
     routes.get(
         "/v1/models",
         Access.ANY_TOKEN,
-        _ ->
-            Map.of(
-                "models", timeline.catalog().models().stream().map(ModelRoutes::summary).toList()));
+        _ -> Map.of("models", timeline.catalog().models().stream().map(this::summary).toList()));
     routes.get("/v1/models/{name}", Access.ANY_TOKEN, this::detail);
     routes.get(
         "/v1/models/{name}/versions/{version}/gate-results", Access.ANY_TOKEN, this::verdict);
@@ -200,6 +201,7 @@ public final class ModelRoutes implements RouteGroup {
     return new Detail(
         model.name(),
         model.team(),
+        catalog.description(Annotation.ofModel(model.name())),
         holders(model),
         canaries(model),
         model.versions(),
@@ -212,9 +214,14 @@ public final class ModelRoutes implements RouteGroup {
                 .toList()));
   }
 
-  private static Summary summary(Model model) {
+  private Summary summary(Model model) {
     return new Summary(
-        model.name(), model.team(), model.versions().size(), holders(model), canaries(model));
+        model.name(),
+        model.team(),
+        timeline.catalog().description(Annotation.ofModel(model.name())),
+        model.versions().size(),
+        holders(model),
+        canaries(model));
   }
 
   private static Map<String, Integer> holders(Model model) {

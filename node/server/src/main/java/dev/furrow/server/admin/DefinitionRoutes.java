@@ -3,7 +3,10 @@ package dev.furrow.server.admin;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.DefinitionDiff;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
@@ -12,8 +15,10 @@ import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Micros;
 import dev.furrow.core.ViewId;
 import dev.furrow.features.Expressions;
 import dev.furrow.net.Transport;
@@ -37,6 +42,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applying and listing definitions, and stopping and resuming views. */
@@ -56,7 +62,19 @@ public final class DefinitionRoutes implements RouteGroup {
       List<View> views,
       List<Gate> gates,
       List<Policy> policies,
-      Map<String, List<String>> readers) {}
+      Map<String, List<String>> readers,
+      List<String> retired,
+      Map<String, String> descriptions) {}
+
+  /**
+   * @param forbidden why the caller could not apply it
+   */
+  private record DryRun(
+      @Micros long acceptedAt,
+      List<String> changes,
+      List<ViewId> backfilling,
+      List<DefinitionDiff.Difference> diff,
+      @Nullable String forbidden) {}
 
   private final Timeline timeline;
   private final Changes changes;
@@ -85,30 +103,34 @@ public final class DefinitionRoutes implements RouteGroup {
 
   @Override
   public void addTo(Routes routes) {
-    Access definers =
-        actor -> actor.require(actor.has(Role.MODEL_OWNER) ? Role.MODEL_OWNER : Role.WRITER);
-    routes.post("/v1/apply", definers, this::apply).bodyLimit(MAX_APPLY_BYTES);
+    Access planners =
+        actor -> actor.require(actor.has(Role.READER) ? Role.READER : definingRole(actor));
+    routes.post("/v1/apply", planners, this::apply).bodyLimit(MAX_APPLY_BYTES);
     routes.get("/v1/catalog", Access.ANY_TOKEN, _ -> list());
     routes.post("/v1/views/{view}/stop", Access.ANY_TOKEN, this::stop);
     routes.post("/v1/views/{view}/resume", Access.ANY_TOKEN, this::resume);
+  }
+
+  private static Role definingRole(Actor actor) {
+    return actor.has(Role.MODEL_OWNER) ? Role.MODEL_OWNER : Role.WRITER;
   }
 
   private Object apply(Request request) throws InterruptedException {
     Catalog catalog = timeline.currentCatalog();
     Order order = largeBodies.compute(request, () -> parse(request));
     Command.Apply asked = order.command();
+    if (order.dryRun()) {
+      return largeBodies.compute(request, () -> dryRun(request.actor(), catalog, asked));
+    }
+    request.actor().require(definingRole(request.actor()));
     Plan plan;
     try {
-      plan = largeBodies.compute(request, () -> plan(request, catalog, asked));
+      plan = largeBodies.compute(request, () -> plan(request.actor(), catalog, asked));
     } catch (FurrowException refusal) {
-      if (order.dryRun()) {
-        throw refusal;
-      }
+
       return changes.recall(request, asked, Result.Applied.class, refusal);
     }
-    if (order.dryRun()) {
-      return plan.preview();
-    }
+
     Map<Integer, Long> gainingFields = newestEvents(catalog, plan.after());
     Command command = new Command.Apply(asked.definitions(), asked.reason(), gainingFields);
     Result.Applied applied = changes.submit(request, command, Result.Applied.class);
@@ -127,9 +149,31 @@ public final class DefinitionRoutes implements RouteGroup {
     return new Order(new Command.Apply(definitions, body.reason()), body.dryRun());
   }
 
-  private Plan plan(Request request, Catalog catalog, Command.Apply command) {
+  /** A reader may plan anything, since the catalog is open to it. */
+  private DryRun dryRun(Actor actor, Catalog catalog, Command.Apply asked) {
+    Plan plan;
+    String forbidden = null;
+    try {
+      plan = plan(actor, catalog, asked);
+    } catch (FurrowException refusal) {
+      if (refusal.code() != ErrorCode.FORBIDDEN || !actor.has(Role.READER)) {
+        throw refusal;
+      }
+      plan = plan(Actor.CLUSTER, catalog, asked);
+      forbidden = refusal.getMessage();
+    }
+    Result.Applied preview = plan.preview();
+    return new DryRun(
+        preview.acceptedAt(),
+        preview.changes(),
+        preview.backfilling(),
+        DefinitionDiff.between(catalog, plan.after(), asked.definitions()),
+        forbidden);
+  }
+
+  private Plan plan(Actor actor, Catalog catalog, Command.Apply command) {
     Definitions definitions = command.definitions();
-    Outcome preview = Registry.preview(catalog, timeline.now(), request.actor(), command);
+    Outcome preview = Registry.preview(catalog, timeline.now(), actor, command);
     Result.Applied result = preview.result(Result.Applied.class);
     Catalog after = catalog.with(preview.changes());
     Expressions.check(catalog, after, definitions);
@@ -171,7 +215,15 @@ public final class DefinitionRoutes implements RouteGroup {
         catalog.views(),
         catalog.gates(),
         catalog.policies(),
-        catalog.readers().teams());
+        catalog.readers().teams(),
+        catalog.annotations().stream()
+            .filter(Annotation::retired)
+            .map(Annotation::subject)
+            .toList(),
+        new TreeMap<>(
+            catalog.annotations().stream()
+                .filter(one -> !one.description().isEmpty())
+                .collect(Collectors.toMap(Annotation::subject, Annotation::description))));
   }
 
   private Object stop(Request request) {

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -175,6 +177,41 @@ class HarmlessRecordsTest {
         eventually()
             .untilAsserted(() -> assertThat(accounts.score("strict", borrower).score()).isZero());
       }
+    }
+  }
+
+  @Test
+  void aRetiredSourceLeavesItsTopicAndLosesNothingIfItReturns() {
+    Owner owner = Owner.of(KAFKA.cluster);
+    try (TestTopic topic = KAFKA.topic("taps", 1);
+        FurrowClient client = owner.client()) {
+      String source =
+          "sources: [{name: %s, team: cards, entity: phone, id: id, time: at, retired: %s, "
+              + topic.stream("caught_up", "")
+              + "}]";
+      IntConsumer send =
+          id ->
+              topic.send(
+                  0,
+                  "{\"phone\":1,\"id\":%d,\"at\":\"%s\"}"
+                      .formatted(id, Times.format(Times.wallClock())));
+      ToIntFunction<String> rows =
+          target ->
+              client.post("/v1/history", Map.of("entity", 1, "target", target)).get("rows").size();
+      owner.apply(source.formatted("old", false));
+      send.accept(1);
+      await().atMost(Duration.ofMinutes(1)).until(() -> rows.applyAsInt("old") == 1);
+      owner.apply(source.formatted("old", true));
+      owner.apply(source.formatted("witness", false));
+      await().atMost(Duration.ofMinutes(1)).until(() -> rows.applyAsInt("witness") == 1);
+      send.accept(2);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .during(Duration.ofSeconds(1))
+          .until(() -> rows.applyAsInt("witness") == 2);
+      assertThat(rows.applyAsInt("old")).isOne();
+      owner.apply(source.formatted("old", false));
+      await().atMost(Duration.ofMinutes(1)).until(() -> rows.applyAsInt("old") == 2);
     }
   }
 }

@@ -1,0 +1,117 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.definitions.Annotation;
+import dev.furrow.catalog.models.Model;
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.views.View;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.ViewId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What it means for a source or view to be retired. No version that serves, or that a rollback
+ * could bring back, pins one, and nothing new does. Its stream has a gap for as long as it is
+ * retired, so that the silence never reads as a value.
+ */
+final class Retirement {
+  private Retirement() {}
+
+  /** For the sources and views that have just been retired, or brought back. */
+  static void carryOut(Decision decision, List<Annotation> turned) {
+    long gapId = GapRules.nextId(decision);
+    for (Annotation target : turned) {
+      if (target.subject().contains("@")) {
+        View view = decision.catalog.view(ViewId.parse(target.subject()));
+        if (view.computing() == target.retired()) {
+          decision.change(
+              new Change.PutView(
+                  target.retired() ? view.stopped(decision.time) : view.resumed(decision.time)));
+        }
+      }
+      if (!(decision.catalog.findTable(target.subject()) instanceof Table table)
+          || table.stream() == null) {
+        continue;
+      }
+      if (target.retired()) {
+        TimeRange silence = new TimeRange(decision.time, Times.NEVER);
+        GapRules.add(
+            decision,
+            gapId++,
+            table,
+            "retired " + decision.time,
+            Gap.Cause.RETIRED,
+            silence,
+            decision.time - 1,
+            "`retired: true` was applied");
+      } else {
+        endSilence(decision, table);
+      }
+    }
+  }
+
+  private static void endSilence(Decision decision, Table table) {
+    for (Gap gap : decision.catalog.history(table.id()).gaps()) {
+      if (gap.cause() == Gap.Cause.RETIRED && gap.latest().range().to() == Times.NEVER) {
+        GapRules.end(
+            decision, new Command.EndGap(table.id(), gap.key(), decision.time, "it is fed again"));
+      }
+    }
+  }
+
+  /** Why nothing new may pin these features. */
+  static List<String> objections(Catalog catalog, List<FeatureRef> refs) {
+    return retiredBehind(catalog, refs).map(target -> target + " is retired").toList();
+  }
+
+  private static Stream<String> retiredBehind(Catalog catalog, List<FeatureRef> refs) {
+    return Stream.concat(
+            catalog.pinned(refs).stream().map(feature -> feature.view().id().toString()),
+            catalog.tablesBehind(refs).stream().map(Table::name))
+        .distinct()
+        .filter(catalog::isRetired);
+  }
+
+  /** Throws if an apply retires what is in use, or builds on what was retired before it. */
+  static void check(Decision decision, Catalog after) {
+    if (after.annotations().stream().noneMatch(Annotation::retired)) {
+      return;
+    }
+    List<String> problems = new ArrayList<>();
+    boolean retiresAny = false;
+    for (Change change : decision.changes()) {
+      retiresAny |= change instanceof Change.PutAnnotation(var said) && said.retired();
+      if (change instanceof Change.PutView(var view)) {
+        retiredBehind(after, ViewRules.newFeatures(decision, view))
+            .filter(decision.catalog::isRetired)
+            .forEach(
+                target ->
+                    problems.add(
+                        "%s can't gain features, since %s is retired"
+                            .formatted(view.id(), target)));
+      }
+    }
+    if (retiresAny) {
+      after.models().stream().flatMap(model -> pins(after, model)).forEach(problems::add);
+    }
+    Decision.failFor(ErrorCode.REFUSED, "nothing was applied", problems);
+  }
+
+  private static Stream<String> pins(Catalog catalog, Model model) {
+    return AliasRules.inUse(model)
+        .flatMap(
+            version ->
+                retiredBehind(catalog, model.version(version).spec().refs())
+                    .map(
+                        target ->
+                            "%s can't be retired, since %s version %d pins it and is serving or a rollback target"
+                                .formatted(target, model.name(), version)));
+  }
+}
