@@ -45,7 +45,7 @@ class SickNodeTest {
   private static final String FRESH = "fresh";
   private static final String STALE = "stale";
   private static final Pattern SCORE = Pattern.compile("POST /v1/models/\\w+/score ");
-  private static final Pattern FORWARDED_SCORE = Pattern.compile("\"model\":\"\\w+\",\"caller\"");
+  private static final Pattern FORWARDED_SCORE = Pattern.compile("\\x05score");
   private static final Pattern TIMEOUT = Pattern.compile("furrow-timeout: (\\d+)");
   private static final int IDS = 400;
   private static final Duration NEVER = Duration.ofMinutes(1);
