@@ -26,12 +26,7 @@ class RollbackTargetTest {
     }
     facts.add(new Fact.Move(Model.MOVING, true, false, 2, 0, 2, 4, 5));
     facts.add(new Fact.Move(Model.MOVING, true, false, 0, 0, target, 2, 6));
-    List<Op<Fact>> ops = new ArrayList<>();
-    facts.forEach(fact -> ops.add(new Op<>(ops.size(), ops.size(), null, null, null, fact)));
-
-    var violations = Checker.check(new History(ops)).violations();
-
-    assertThat(violations.containsKey(Promise.P7_PROMPT_ROLLBACK)).isEqualTo(violation);
+    assertThat(breaksP7(facts)).isEqualTo(violation);
   }
 
   @ParameterizedTest
@@ -48,11 +43,29 @@ class RollbackTargetTest {
             new Fact.Move(Model.MOVING, false, false, 5, 0, 5, 4, 6),
             new Fact.Move(Model.MOVING, true, false, 2, 0, 2, 5, 7),
             new Fact.Move(Model.MOVING, true, false, 0, 0, target, 2, 8));
+    assertThat(breaksP7(facts)).isEqualTo(violation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void promotingTheHolderLeavesItsEarlierTurn(int target, boolean violation) {
+    List<Fact> facts =
+        List.of(
+            new Fact.Began(History.FORMAT, "run", 1, 0, false, false),
+            new Fact.Move(Model.MOVING, false, false, 3, 0, 3, 0, 1),
+            new Fact.Move(Model.MOVING, false, false, 1, 0, 1, 3, 2),
+            new Fact.Move(Model.MOVING, false, false, 5, 0, 5, 1, 3),
+            new Fact.Move(Model.MOVING, true, false, 3, 0, 3, 5, 4),
+            new Fact.Move(Model.MOVING, false, false, 3, 0, 3, 3, 5),
+            new Fact.Move(Model.MOVING, false, false, 4, 0, 4, 3, 6),
+            new Fact.Move(Model.MOVING, true, false, 1, 0, 1, 4, 7),
+            new Fact.Move(Model.MOVING, true, false, 0, 0, target, 1, 8));
+    assertThat(breaksP7(facts)).isEqualTo(violation);
+  }
+
+  private static boolean breaksP7(List<Fact> facts) {
     List<Op<Fact>> ops = new ArrayList<>();
     facts.forEach(fact -> ops.add(new Op<>(ops.size(), ops.size(), null, null, null, fact)));
-
-    var violations = Checker.check(new History(ops)).violations();
-
-    assertThat(violations.containsKey(Promise.P7_PROMPT_ROLLBACK)).isEqualTo(violation);
+    return Checker.check(new History(ops)).violations().containsKey(Promise.P7_PROMPT_ROLLBACK);
   }
 }

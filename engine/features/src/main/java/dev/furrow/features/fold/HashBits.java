@@ -51,7 +51,7 @@ final class HashBits {
 
   static int bitOf(long hash) {
     int level = Long.numberOfTrailingZeros(hash | (1L << (LEVELS - 1)));
-    return level * LEVEL_BITS + (int) ((hash >>> 32) * LEVEL_BITS >>> 32);
+    return level * LEVEL_BITS + (int) (((hash >>> 32) * LEVEL_BITS) >>> 32);
   }
 
   private void set(int bit) {

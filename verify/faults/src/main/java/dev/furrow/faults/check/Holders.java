@@ -20,6 +20,9 @@ record Holders(List<Spell> spells) {
   }
 
   Holders after(Fact.Move move) {
+    if (!move.rollback() && move.version() == holder()) {
+      return this; // Promoting the holder changes nothing.
+    }
     int forgotten = move.rollback() ? holder() : move.version();
     int jumpsFrom = move.rollback() ? versions().lastIndexOf(move.version()) + 1 : spells.size();
     List<Spell> next = new ArrayList<>();
