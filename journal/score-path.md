@@ -61,5 +61,6 @@ The serving loops allocate 9 KB a request, a sixth of what a node does.
 They took 47 µs a request in the measured time, 35 to 55 s after the load began. We suspected deoptimization. A log showed only about 15 of those in 10 s, and
 nine in ten optimized compilations were a method's first. They are mostly of code that runs a hundred times a second: Kafka's client, Ratis, replication, metrics. Their number
 fell from 398 in 10 s to 213, 172 and 123. So this is a cost of a node's first minutes, which a short run charges in full.
+Thresholds for optimizing that were 3 to 10 times higher left 42 µs at 10,000 requests/s. That was one run with no control, and no cure, so the options stayed as they were.
 
 The one Remark in that run's last 45 s (38 ms) was set off by the code cache's growth. `-XX:-ClassUnloadingWithConcurrentMark` shortens it, but that pause is also where old compiled code is freed, so we did not take it.
