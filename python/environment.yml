@@ -13,6 +13,7 @@ dependencies:
   - onnx
   - skl2onnx
   - onnxmltools
+  - kafka-python
   - pytest
   - ruff
   - mypy
