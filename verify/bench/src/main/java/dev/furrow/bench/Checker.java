@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Replays the kept answers once the traffic is over, and puts both to the oracle. */
@@ -22,24 +23,27 @@ final class Checker {
       FurrowClient client, Dataset data, List<Run> runs, List<Answer> answers) {
     Oracle oracle =
         new Oracle(data, runs, answers.stream().map(Answer::borrower).collect(Collectors.toSet()));
+    return faults(answers, answer -> oracle.judge(answer, client.score(replayOf(answer, data))));
+  }
+
+  static <T> List<String> faults(List<T> answers, Function<T, Optional<String>> judge) {
     Queue<String> faults = new ConcurrentLinkedQueue<>();
     Tasks.forEach(
         answers.size(),
         Runtime.getRuntime().availableProcessors(),
-        index -> judge(client, data, oracle, answers.get((int) index)).ifPresent(faults::add));
+        index -> {
+          try {
+            judge.apply(answers.get((int) index)).ifPresent(faults::add);
+          } catch (FurrowException e) {
+            faults.add("a replay failed: " + e.getMessage());
+          }
+        });
     return List.copyOf(faults);
   }
 
-  private static Optional<String> judge(
-      FurrowClient client, Dataset data, Oracle oracle, Answer answer) {
-    ScoreRequest replay =
-        ScoreRequest.of(answer.model().name(), data.key(answer.borrower()))
-            .replaying(answer.score().asOf())
-            .withFeatures();
-    try {
-      return oracle.judge(answer, client.score(replay));
-    } catch (FurrowException e) {
-      return Optional.of("a replay failed: " + e.getMessage());
-    }
+  private static ScoreRequest replayOf(Answer answer, Dataset data) {
+    return ScoreRequest.of(answer.model().name(), data.key(answer.borrower()))
+        .replaying(answer.score().asOf())
+        .withFeatures();
   }
 }

@@ -23,7 +23,8 @@ final class Options {
   @Option(
       names = "--shape",
       converter = ShapeName.class,
-      description = "standard (the default), harrow, stored, deep, cold, hot, load or crowd.")
+      description =
+          "standard (the default), harrow, fraud, stored, deep, cold, hot, load or crowd.")
   Shape shape = Shape.STANDARD;
 
   @Option(names = "--seed", description = "Decides all data and traffic. Default: 1.")
@@ -267,7 +268,7 @@ final class Options {
   /** The data to set up. */
   Dataset dataset(long historyEnd) {
     int size = Objects.requireNonNullElse(borrowers, shape.borrowers);
-    if (shape == Shape.HARROW) {
+    if (shape.isSlice()) {
       double length = days() + (double) Harrow.END_TIME_OF_DAY / Times.DAY;
       long history = (long) (length * size * Harrow.EVENTS_PER_DAY);
       return new Dataset(
@@ -280,7 +281,7 @@ final class Options {
   Options forWholeDay() {
     Options day = new Options();
     day.isWholeDay = true;
-    day.shape = shape;
+    day.shape = Shape.HARROW;
     day.seed = seed;
     day.borrowers = dayBorrowers;
     day.dayBorrowers = dayBorrowers;
@@ -324,12 +325,12 @@ final class Options {
   }
 
   boolean tls() {
-    return tls || shape == Shape.HARROW;
+    return tls || shape.isSlice();
   }
 
   /** Zero for the Java client. */
   int connections() {
-    boolean plain = shape == Shape.HARROW && !javaClient;
+    boolean plain = shape.isSlice() && !javaClient;
     return Objects.requireNonNullElse(connections, plain ? SliceAudit.LEAST_CONNECTIONS : 0);
   }
 
@@ -372,7 +373,7 @@ final class Options {
     require(data.borrowers() >= 100, "--borrowers takes 100 or more");
     require(data.events() >= 0 && rowsToLoad() > 0, "--events and --rows cannot be negative");
     require(
-        shape == Shape.HARROW || (days == null && !hot && limitCacheOf == 0),
+        shape.isSlice() || (days == null && !hot && limitCacheOf == 0),
         "--days, --hot and --limit-cache-of are for the harrow shape");
     require(
         shape == Shape.HARROW || (lagAt == null && rollbacksAt == null),
@@ -381,8 +382,9 @@ final class Options {
         lagAt == null || (lagFor.isPositive() && outage(0).caughtUpAt() < Times.of(duration)),
         "--duration must leave 1.5 times --lag-for after --lag-at, to catch up, and more to correct");
     require(
-        shape != Shape.HARROW || (events == null && trainingRows == 0),
+        !shape.isSlice() || (events == null && trainingRows == 0),
         "the harrow shape takes --days in place of --events, and no --train");
+    require(shape != Shape.FRAUD || drivers == 1, "the fraud shape takes one driver");
     require(hotCacheMb == 0 || (hot && hotCacheMb > 0), "--hot-cache needs --hot");
     require(treeModels >= 0 && treeModels <= Definitions.MODELS, "--tree-models takes 0 to 60");
     require(

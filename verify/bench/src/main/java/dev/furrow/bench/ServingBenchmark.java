@@ -2,12 +2,14 @@ package dev.furrow.bench;
 
 import dev.furrow.bench.Meter.Usage;
 import dev.furrow.bench.oracle.Answer;
+import dev.furrow.bench.oracle.FraudOracle.Scored;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Definitions;
 import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Outage;
 import dev.furrow.bench.workload.Run;
 import dev.furrow.bench.workload.Sales;
+import dev.furrow.bench.workload.Shape;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Topology;
 import dev.furrow.core.FurrowException;
@@ -23,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One driver's run of requests, events and a backfill against a cluster that is set up. */
 final class ServingBenchmark {
-
-  private static final Duration READERS_LIMIT = Duration.ofMinutes(3);
 
   /** Requests start after the stream, since until then the models refuse as stale. */
   private static final long STREAM_LEAD = 2 * Times.SECOND;
@@ -107,21 +107,11 @@ final class ServingBenchmark {
         options.trouble.any() ? new Trouble(options, testbed, neighbour, merchant, measured) : null;
   }
 
-  /** Nodes and a broker that have just started may take a while to find each other. */
   private void awaitReaders() {
-    long sentAt = Clock.now();
     try (Topic topic = new Topic(testbed.brokers())) {
-      boolean isRead =
-          Waiting.until(
-              () -> {
-                topic.heartbeat(data.partitions());
-                return Topic.isReadUpTo(client, sentAt);
-              },
-              READERS_LIMIT);
-      if (!isRead) {
-        throw FurrowException.unavailable("the nodes do not read the topic; see `furrow table`");
-      }
+      topic.awaitReaders(client, Definitions.SOURCE, data.partitions());
     }
+    CardPayments.of(testbed, data).ifPresent(CardPayments::awaitReaders);
   }
 
   /** Other drivers of this run have begun too, but they leave this one's borrowers alone. */
@@ -148,7 +138,7 @@ final class ServingBenchmark {
       Usage usage = drive(traffic, feed, freshness, backfill);
       notes.record(
           new Run(stream, backfill.published(), lag == null ? null : lag.correction(), true));
-      List<String> faults = check(traffic.kept());
+      List<String> faults = check(traffic.kept(), traffic.keptSwipes());
       long wrong = faults.size() + (lag == null ? 0 : lag.staleAnswers());
       return report(traffic, feed, freshness, backfill, usage, wrong);
     }
@@ -169,6 +159,7 @@ final class ServingBenchmark {
     if (data.shape().hasEvents()) {
       tasks.add(() -> feed.run(measured)).add(() -> freshness.run(measured));
     }
+    CardPayments.of(testbed, data).ifPresent(cards -> tasks.add(() -> cards.send(stream)));
     if (options.driver == 0 && options.backfillRate() > 0) {
       tasks.add(() -> backfill.run(firstRequest, measured));
     }
@@ -226,12 +217,14 @@ final class ServingBenchmark {
     }
   }
 
-  private List<String> check(List<Answer> answers) {
-    progress.say("replaying and checking %,d answers".formatted(answers.size()));
+  private List<String> check(List<Answer> answers, List<Scored> swipes) {
+    progress.say("replaying and checking %,d answers".formatted(answers.size() + swipes.size()));
     if (!Waiting.until(this::backfillIsRecorded, OTHER_DRIVER_LIMIT)) {
       throw FurrowException.unavailable("driver 0 did not finish, so its loads are not known");
     }
     List<String> faults = new ArrayList<>(Checker.faults(client, data, notes.allRuns(), answers));
+    CardPayments.of(testbed, data)
+        .ifPresent(cards -> faults.addAll(cards.faults(notes.allRuns(), swipes)));
     if (trouble != null) {
       faults.addAll(trouble.faults());
     }
@@ -271,7 +264,7 @@ final class ServingBenchmark {
             .put("p99_ms", traffic.latencies.millisAt(99))
             .put("p999_ms", traffic.latencies.millisAt(99.9))
             .put("misses", traffic.misses())
-            .put("checked", traffic.kept().size())
+            .put("checked", traffic.kept().size() + traffic.keptSwipes().size())
             .put("wrong", wrong)
             .put("server_cpu_s", usage.server())
             .put("requests_per_cpu_s", answeredByCluster / usage.server())
@@ -307,6 +300,12 @@ final class ServingBenchmark {
           .put("busy_p50_ms", traffic.busyLatencies.millisAt(50))
           .put("busy_p99_ms", traffic.busyLatencies.millisAt(99))
           .put("beside_busy_p99_ms", traffic.besideBusyLatencies.millisAt(99));
+    }
+    if (data.shape() == Shape.FRAUD) {
+      report
+          .put("fraud_checked", traffic.keptSwipes().size())
+          .put("fraud_p50_ms", traffic.fraudLatencies.millisAt(50))
+          .put("fraud_p99_ms", traffic.fraudLatencies.millisAt(99));
     }
     if (options.rollbacksAt != null) {
       rollbacks.report(report);

@@ -10,7 +10,6 @@ import dev.furrow.bench.workload.Forest;
 import dev.furrow.bench.workload.Harrow;
 import dev.furrow.bench.workload.Model;
 import dev.furrow.bench.workload.Run.Reload;
-import dev.furrow.bench.workload.Shape;
 import dev.furrow.bench.workload.StoredView;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
@@ -58,18 +57,19 @@ final class SetUp {
     if (options.drivers > 1 && !options.setUpOnly) {
       throw FurrowException.refused("run with --set-up-only once before starting several drivers");
     }
-    WholeDay.Cost day = options.shape == Shape.HARROW ? measureADay() : null;
+    WholeDay.Cost day = options.shape.isSlice() ? measureADay() : null;
     // A little in the past, since the cluster's clock may be behind this one.
     Dataset data =
-        options.dataset(options.shape == Shape.HARROW ? planDays() : Clock.now() - Times.MINUTE);
+        options.dataset(options.shape.isSlice() ? planDays() : Clock.now() - Times.MINUTE);
     notes.recordSetUp(data, false, null, null);
     Definitions definitions = new Definitions(data);
     if (data.shape().hasEvents()) {
-      Topic.create(testbed.brokers(), data.partitions());
+      Topic.create(testbed.brokers(), Definitions.TOPIC, data.partitions());
       apply(client, definitions.source(testbed.brokers()));
     }
     progress.say("applying the definitions");
     apply(client, definitions.viewsAndGates());
+    CardPayments.of(testbed, data).ifPresent(CardPayments::create);
     DailyUpkeep upkeep = null;
     if (data.harrow() == null) {
       importHistory(data, definitions);
@@ -146,6 +146,7 @@ final class SetUp {
         throw FurrowException.refused("give the --brokers that this cluster was set up with");
       }
       apply(client, definitions.source(testbed.brokers()));
+      CardPayments.of(testbed, data).ifPresent(CardPayments::define);
     }
     return data;
   }
@@ -194,6 +195,7 @@ final class SetUp {
     models.addAll(definitions.models());
     models.add(definitions.modelWithoutEvents());
     promote(data, models);
+    CardPayments.of(testbed, data).ifPresent(CardPayments::issueCardsAndPromote);
     definitions
         .retiredViews()
         .forEach(view -> client.post("/v1/views/" + view + "/stop", Map.of()));
@@ -217,7 +219,16 @@ final class SetUp {
   /** Promotion needs a current stream, and the nodes take a moment to read the first heartbeat. */
   static void promote(
       FurrowClient client, Model model, @Nullable Forest forest, Runnable heartbeat) {
-    String text = Json.MAPPER.writeValueAsString(model.definition());
+    promote(client, model.name(), model.definition(), forest, heartbeat);
+  }
+
+  static void promote(
+      FurrowClient client,
+      String model,
+      Map<String, ?> manifest,
+      @Nullable Forest forest,
+      Runnable heartbeat) {
+    String text = Json.MAPPER.writeValueAsString(manifest);
     int version =
         forest == null
             ? client.register(text)
@@ -226,13 +237,13 @@ final class SetUp {
                 .path("version")
                 .asInt();
     client.post(
-        "/v1/models/" + model.name() + "/versions/" + version + "/gate-results",
+        "/v1/models/" + model + "/versions/" + version + "/gate-results",
         Map.of("check", Definitions.GATE_CHECK, "passed", true, "evidence", "furrow bench"));
     long deadline = Clock.now() + PROMOTION_LIMIT;
     while (true) {
       heartbeat.run();
       try {
-        client.promote(model.name(), Promotion.of(version));
+        client.promote(model, Promotion.of(version));
         return;
       } catch (FurrowException e) {
         if (e.code() != ErrorCode.REFUSED || Clock.now() > deadline) {

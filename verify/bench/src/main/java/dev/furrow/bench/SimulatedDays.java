@@ -78,7 +78,9 @@ final class SimulatedDays {
           nameEveryField(from);
           onFirstDay.run();
         }
-        stream(new TimeRange(from, to));
+        TimeRange arrivals = new TimeRange(from, to);
+        stream(arrivals);
+        CardPayments.of(testbed, data).ifPresent(cards -> cards.post(arrivals));
         topic.heartbeat(data.partitions());
         if (to >= measuredFrom) {
           simulation.finishUpkeep();

@@ -50,7 +50,8 @@ final class SliceAudit {
     this.day = requireNonNull(note.day());
     List<Member> nodes = topology.nodes();
     double stored = simulation.caches(nodes).stream().mapToLong(Cache::storedBytes).sum();
-    this.storedBytesPerEvent = stored / data.events() / copiesOn(nodes);
+    this.storedBytesPerEvent =
+        stored / data.events() / data.shape().rowsPerEvent() / copiesOn(nodes);
     this.wholeRun = new Meter(testbed, topology);
   }
 
@@ -113,10 +114,10 @@ final class SliceAudit {
     Usage whole = wholeRun.read();
     double perRequest = Times.of(options.duration) / (double) (run.to() - run.from()) / answered;
     double requestsPerDay = (double) data.borrowers() * Harrow.REQUESTS_PER_DAY;
-    double copies = copiesOn(topology.nodes());
-    double storedPerDay = (double) data.borrowers() * Harrow.EVENTS_PER_DAY * copies;
+    double rowsPerEvent = copiesOn(topology.nodes()) * data.shape().rowsPerEvent();
+    double storedPerDay = (double) data.borrowers() * Harrow.EVENTS_PER_DAY * rowsPerEvent;
     double storedPerRequest =
-        options.eventRate() * options.duration.toMillis() / 1e3 * copies / answered;
+        options.eventRate() * options.duration.toMillis() / 1e3 * rowsPerEvent / answered;
     // The day's cluster has no hot borrower and no limit on its cache, so the run may cost more.
     double eventUpkeep =
         Math.max(

@@ -91,7 +91,7 @@ final class Testbed implements AutoCloseable {
    */
   synchronized boolean keepAndStartCold() {
     Path folder = requireNonNull(dir);
-    if (cluster == null || options.shape != Shape.HARROW || cold) {
+    if (cluster == null || !options.shape.isSlice() || cold) {
       return false;
     }
     stopAll();
@@ -120,7 +120,7 @@ final class Testbed implements AutoCloseable {
     }
     config = reach;
     // A node that warms up from a cold disk keeps other reads waiting.
-    Duration readLimit = options.shape == Shape.HARROW ? COLD_READ_LIMIT : reach.lookupTimeout();
+    Duration readLimit = options.shape.isSlice() ? COLD_READ_LIMIT : reach.lookupTimeout();
     client =
         new FurrowClient(reach.withTimeout(Duration.ofMinutes(10)).withLookupTimeout(readLimit));
     running.push(client::close);
@@ -158,7 +158,7 @@ final class Testbed implements AutoCloseable {
   private LocalCluster.Options layout() {
     List<String> jvmOptions = new ArrayList<>(nodeSizing());
     int shards = options.shards;
-    if (options.shape == Shape.HARROW) {
+    if (options.shape.isSlice()) {
       shards = shards > 0 ? shards : SHARDS_PER_NODE * options.nodes;
       jvmOptions.addAll(Simulation.jvmOptions(options.days(), options.miniature(shards)));
     }

@@ -8,6 +8,8 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import dev.furrow.local.Waiting;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,11 +24,20 @@ import tools.jackson.databind.JsonNode;
 
 /** A writer of the benchmark's Kafka topic. What it sends to a partition arrives once, in order. */
 final class Topic implements AutoCloseable {
+  private static final Duration READERS_LIMIT = Duration.ofMinutes(3);
+
   private final KafkaProducer<byte[], byte[]> producer;
   private final AtomicReference<Exception> failure = new AtomicReference<>();
   private final Callback keepFailure = (_, error) -> failure.compareAndSet(null, error);
 
+  private final String name;
+
   Topic(String brokers) {
+    this(brokers, Definitions.TOPIC);
+  }
+
+  Topic(String brokers, String name) {
+    this.name = name;
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
@@ -42,37 +53,60 @@ final class Topic implements AutoCloseable {
             "buffer.memory",
             128L << 20);
     producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-    producer.partitionsFor(Definitions.TOPIC);
+    producer.partitionsFor(name);
   }
 
-  static void create(String brokers, int partitions) {
+  static void create(String brokers, String name, int partitions) {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
-      if (Futures.await(admin.listTopics().names()).contains(Definitions.TOPIC)) {
+      if (Futures.await(admin.listTopics().names()).contains(name)) {
         throw FurrowException.refused(
-            "topic " + Definitions.TOPIC + " is left from another cluster's run; delete it first");
+            "topic " + name + " is left from another cluster's run; delete it first");
       }
-      NewTopic topic = new NewTopic(Definitions.TOPIC, Optional.of(partitions), Optional.empty());
+      NewTopic topic = new NewTopic(name, Optional.of(partitions), Optional.empty());
       Futures.await(admin.createTopics(List.of(topic)).all());
     }
   }
 
   /** Whether every shard has all the events up to the given time. */
   static boolean isReadUpTo(FurrowClient client, long time) {
-    JsonNode watermark = client.get("/v1/tables/" + Definitions.SOURCE).path("watermark");
+    return isReadUpTo(client, Definitions.SOURCE, time);
+  }
+
+  private static boolean isReadUpTo(FurrowClient client, String source, long time) {
+    JsonNode watermark = client.get("/v1/tables/" + source).path("watermark");
     return watermark.isString() && Times.parse(watermark.asString()) >= time;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   void send(int partition, long borrowerId, byte[] event) {
     byte[] key = Long.toString(borrowerId).getBytes(US_ASCII);
-    producer.send(new ProducerRecord<>(Definitions.TOPIC, partition, key, event), keepFailure);
+    producer.send(new ProducerRecord<>(name, partition, key, event), keepFailure);
   }
 
   /** Says on every partition that nothing has happened up to now. */
   void heartbeat(int partitions) {
-    byte[] heartbeat = Json.bytes(Map.of("_heartbeat", Times.format(Clock.now())));
+    heartbeat(partitions, Clock.now());
+  }
+
+  void heartbeat(int partitions, long upTo) {
+    byte[] heartbeat = Json.bytes(Map.of("_heartbeat", Times.format(upTo)));
     for (int partition = 0; partition < partitions; partition++) {
       send(partition, 0, heartbeat);
+    }
+  }
+
+  /** Nodes and a broker that have just started may take a while to find each other. */
+  void awaitReaders(FurrowClient client, String source, int partitions) {
+    long sentAt = Clock.now();
+    boolean isRead =
+        Waiting.until(
+            () -> {
+              heartbeat(partitions);
+              return isReadUpTo(client, source, sentAt);
+            },
+            READERS_LIMIT);
+    if (!isRead) {
+      throw FurrowException.unavailable("the nodes do not read the topic; see `furrow table`");
     }
   }
 

@@ -1,12 +1,16 @@
 package dev.furrow.bench;
 
 import dev.furrow.bench.oracle.Answer;
+import dev.furrow.bench.oracle.FraudOracle.Scored;
 import dev.furrow.bench.workload.BusySpell;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Definitions;
 import dev.furrow.bench.workload.Dice;
 import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Model;
+import dev.furrow.bench.workload.Payment;
+import dev.furrow.bench.workload.Shape;
+import dev.furrow.bench.workload.Swipe;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
@@ -30,6 +34,7 @@ final class Traffic {
 
   final Latencies latencies = new Latencies();
   final Latencies hotLatencies = new Latencies();
+  final Latencies fraudLatencies = new Latencies();
   final Latencies busyLatencies = new Latencies();
   final Latencies besideBusyLatencies = new Latencies();
 
@@ -52,6 +57,7 @@ final class Traffic {
   private final AtomicLong unanswered = new AtomicLong();
   private final AtomicLong checksOwed = new AtomicLong();
   private final Queue<Answer> kept = new ConcurrentLinkedQueue<>();
+  private final Queue<Scored> keptSwipes = new ConcurrentLinkedQueue<>();
   private volatile Interval recent = new Interval();
   private double worstSpanP99 = Double.NaN;
 
@@ -121,6 +127,10 @@ final class Traffic {
       int borrower = busy != BusySpell.NOBODY ? busy : data.pickToScore(due - start, random);
       Model usual = definitions.pickModel(borrower, random);
       Model model = lag == null ? usual : lag.pickModel(usual, random);
+      Swipe swipe =
+          data.shape() == Shape.FRAUD && random.nextDouble() < Payment.SHARE
+              ? Payment.scored(data, borrower, random)
+              : null;
       // Only the driver that sends a borrower's events can judge answers about that borrower.
       boolean keep = checksOwed.get() > 0 && stream.writes(data.partition(borrower));
       checksOwed.addAndGet(keep ? -1 : 0);
@@ -128,7 +138,7 @@ final class Traffic {
       if (measured.contains(due)) {
         sendDelays.record(Clock.now() - due);
       }
-      send(borrower, model, due, keep);
+      send(borrower, model, swipe, due, keep);
     }
   }
 
@@ -136,13 +146,14 @@ final class Traffic {
     return trouble == null ? 1 : trouble.surgeAt(time);
   }
 
+  /** A swipe goes to the fraud model instead. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void send(int borrower, Model model, long due, boolean keep) {
+  private void send(int borrower, Model model, @Nullable Swipe swipe, long due, boolean keep) {
     ScoreRequest plain = ScoreRequest.of(model.name(), data.key(borrower));
     ScoreRequest request = model.isExternal() ? plain.withFeatures() : plain;
     unanswered.incrementAndGet();
     callers
-        .score(request)
+        .score(swipe == null ? request : swipe.request())
         .thenAccept(
             score -> {
               long now = Clock.now();
@@ -155,7 +166,9 @@ final class Traffic {
               if (trouble != null) {
                 trouble.phases.answered(due, score);
               }
-              if (keep) {
+              if (keep && swipe != null) {
+                keptSwipes.add(new Scored(swipe, score, now));
+              } else if (keep) {
                 kept.add(
                     new Answer(
                         borrower, definitions.atVersion(model, score.version()), score, now));
@@ -164,7 +177,11 @@ final class Traffic {
         .whenComplete(
             (_, failure) -> {
               checksOwed.addAndGet(keep && failure != null ? 1 : 0);
-              record(borrower, due, failure == null || isExcused(model, failure) ? null : failure);
+              record(
+                  borrower,
+                  swipe != null,
+                  due,
+                  failure == null || isExcused(model, failure) ? null : failure);
               unanswered.decrementAndGet();
             });
   }
@@ -174,7 +191,7 @@ final class Traffic {
   }
 
   /** A quick refusal must not flatter the percentiles, so a miss counts as the whole time-out. */
-  private void record(int borrower, long due, @Nullable Throwable failure) {
+  private void record(int borrower, boolean isSwipe, long due, @Nullable Throwable failure) {
     long latency = Math.max(Clock.now() - due, failure == null ? 0 : timeout);
     Interval interval = recent;
     interval.latencies().record(latency);
@@ -188,6 +205,9 @@ final class Traffic {
     }
     if (measured.contains(due)) {
       latencies.record(latency);
+      if (isSwipe) {
+        fraudLatencies.record(latency);
+      }
       misses.add(failure == null ? 0 : 1);
       if (data.hasHotBorrower() && borrower == Dataset.HOT_BORROWER) {
         hotLatencies.record(latency);
@@ -241,6 +261,10 @@ final class Traffic {
 
   double warmUpP99Millis() {
     return warmUpLatencies.millisAt(99);
+  }
+
+  List<Scored> keptSwipes() {
+    return List.copyOf(keptSwipes);
   }
 
   List<Answer> kept() {

@@ -25,13 +25,17 @@ public final class Forests {
         model.name(),
         name ->
             new Forest(
-                IntStream.rangeClosed(1, SAMPLES)
-                    .mapToObj(sample -> row(model, data.borrowers() / (SAMPLES + 1) * sample))
-                    .toArray(float[][]::new),
+                Forest.TREES,
+                samples().mapToObj(borrower -> row(model, borrower)).toArray(float[][]::new),
                 Dice.TREES.roll(data.seed(), name.hashCode(), 0)));
   }
 
-  private float[] row(Model model, int borrower) {
+  IntStream samples() {
+    return IntStream.rangeClosed(1, SAMPLES)
+        .map(sample -> data.borrowers() / (SAMPLES + 1) * sample);
+  }
+
+  float[] row(Model model, int borrower) {
     Expectation truth =
         new Expectation(
             model,

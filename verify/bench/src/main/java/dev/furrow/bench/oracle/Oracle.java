@@ -129,8 +129,7 @@ public final class Oracle {
     Set<Event> everRetracted =
         deliveries.stream().filter(Sent::retracts).map(Sent::event).collect(Collectors.toSet());
     Prefix prefix = new Prefix(blank, lasting, everRetracted);
-    // One more millisecond, since the lag may have been rounded down.
-    long watermark = asOf - (long) ((answer.score().lagMs() + 1) * Times.MILLISECOND);
+    long watermark = watermarkOf(answer.score());
     List<Sent> inFlight = new ArrayList<>();
     for (Sent sent : deliveries) {
       Optional<Correction> owner =
@@ -152,6 +151,11 @@ public final class Oracle {
       fewest = differences.size() < fewest.size() ? differences : fewest;
     }
     return fewest;
+  }
+
+  /** Less one more millisecond, since the lag may have been rounded down. */
+  static long watermarkOf(Score answer) {
+    return answer.asOf() - (long) ((answer.lagMs() + 1) * Times.MILLISECOND);
   }
 
   private @Nullable Number stored(int borrower, Feature.Stored column, long asOf) {

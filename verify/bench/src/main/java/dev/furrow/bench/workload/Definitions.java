@@ -1,6 +1,7 @@
 package dev.furrow.bench.workload;
 
 import dev.furrow.bench.workload.Feature.Aggregate;
+import dev.furrow.core.Field;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,8 +36,7 @@ public final class Definitions {
   /** Only the retired views use these, so nothing that is derived for the others can serve them. */
   private static final int RETIRED_FILTERS = 40;
 
-  private static final List<Long> WINDOWS =
-      List.of(Times.HOUR, Times.DAY, 7 * Times.DAY, 30 * Times.DAY);
+  static final List<Long> WINDOWS = List.of(Times.HOUR, Times.DAY, 7 * Times.DAY, 30 * Times.DAY);
 
   private static final Aggregate MERCHANTS =
       new Aggregate(
@@ -76,11 +76,11 @@ public final class Definitions {
                         filters.subList(0, FILTERS)))
             .toList();
     this.retiredViews =
-        IntStream.range(views, views + (shape == Shape.HARROW ? RETIRED_VIEWS : 0))
+        IntStream.range(views, views + (shape.isSlice() ? RETIRED_VIEWS : 0))
             .mapToObj(view -> aggregatedView(view, false, filters.subList(FILTERS, filters.size())))
             .toList();
     this.models = IntStream.range(0, MODELS).mapToObj(this::model).toList();
-    for (int number = 0; shape == Shape.HARROW && number < ROLLBACKS; number++) {
+    for (int number = 0; shape.isSlice() && number < ROLLBACKS; number++) {
       Model former = formerModel(number);
       formerModels.put(former.name(), former);
     }
@@ -122,7 +122,7 @@ public final class Definitions {
   }
 
   private boolean countsMerchants() {
-    return shape == Shape.HARROW && data.hasHotBorrower();
+    return shape.isSlice() && data.hasHotBorrower();
   }
 
   private List<Aggregate> aggregatedView(int view, boolean hopping, List<Filter> filters) {
@@ -203,9 +203,13 @@ public final class Definitions {
 
   /** The source alone, so that its history can be imported before any view needs it. */
   public Map<String, Object> source(String brokers) {
+    return sourceWith(fedBy(brokers, TOPIC));
+  }
+
+  static Map<String, ?> fedBy(String brokers, String topic) {
     Map<String, ?> kafka =
-        Map.of("brokers", brokers, "topic", TOPIC, "optional", List.of("days_past_due"));
-    return sourceWith(Map.of("kafka", kafka, "watermark", "event_time"));
+        Map.of("brokers", brokers, "topic", topic, "optional", List.of("days_past_due"));
+    return Map.of("kafka", kafka, "watermark", "event_time");
   }
 
   /** The same, for events that come only over HTTP. */
@@ -214,12 +218,23 @@ public final class Definitions {
   }
 
   private Map<String, Object> sourceWith(Map<String, ?> feed) {
+    return Map.of("sources", List.of(source(data, SOURCE, ENTITY, data.eventFields(), feed)));
+  }
+
+  static Map<String, Object> source(
+      Dataset data, String name, String entity, List<Field> fields, Map<String, ?> feed) {
     Map<String, Object> source = new TreeMap<>(feed);
-    source.putAll(Map.of("name", SOURCE, "team", TEAM, "entity", ENTITY));
+    source.putAll(Map.of("name", name, "team", TEAM, "entity", entity));
     source.putAll(Map.of("id", "event_id", "time", "event_time"));
-    source.put("fields", StoredView.typesByName(data.eventFields()));
+    source.put("fields", StoredView.typesByName(fields));
     source.put("complete_from", Times.format(data.streamedFrom()));
-    return Map.of("sources", List.of(source));
+    return source;
+  }
+
+  static Map<String, Object> viewOver(String source, List<Aggregate> aggregates) {
+    Map<String, Object> features = new LinkedHashMap<>();
+    aggregates.forEach(feature -> features.put(feature.name(), feature.definition()));
+    return view(aggregates.getFirst().view(), Map.of("source", source, "features", features));
   }
 
   public Map<String, Object> viewsAndGates() {
@@ -230,17 +245,13 @@ public final class Definitions {
     if (countsMerchants()) {
       aggregated.add(List.of(MERCHANTS));
     }
-    for (List<Aggregate> view : aggregated) {
-      Map<String, Object> features = new LinkedHashMap<>();
-      view.forEach(feature -> features.put(feature.name(), feature.definition()));
-      views.add(view(view.getFirst().view(), Map.of("source", SOURCE, "features", features)));
-    }
+    aggregated.forEach(view -> views.add(viewOver(SOURCE, view)));
     if (shape.hasEvents()) {
       Map<String, ?> pulse = Map.of("events_1h", Map.of("agg", "count", "window", "1h"));
       views.add(view("bench_pulse", Map.of("source", SOURCE, "features", pulse)));
     }
     List<Model> gated = new ArrayList<>(models);
-    if (shape == Shape.HARROW) {
+    if (shape.isSlice()) {
       gated.add(modelWithoutEvents());
     }
     return Map.of("views", views, "gates", gated.stream().map(Model::gate).toList());

@@ -14,6 +14,7 @@ public enum Dice {
   IDS(6),
   REPEATS(7),
   PLACES(8),
+  PAYMENTS(12),
   TREES(9),
   BUSY(10),
   SALES(11);

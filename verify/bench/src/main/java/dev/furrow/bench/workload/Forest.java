@@ -7,21 +7,23 @@ import java.util.random.RandomGenerator;
  * + 1 and 2n + 2. Leaves are small multiples of 1/1024, so their sum is exact in any order.
  */
 public final class Forest {
-  static final int TREES = 200;
+  public static final int TREES = 200;
   private static final int DEPTH = 6;
   static final int BRANCHES = (1 << DEPTH) - 1;
   static final int NODES = 2 * BRANCHES + 1;
 
   final int width;
-  final int[] features = new int[TREES * NODES];
+  final int[] features;
 
   /** A branch's threshold, or a leaf's weight. */
-  final float[] values = new float[TREES * NODES];
+  final float[] values;
 
   /**
    * @param samples real rows, whose values become the thresholds, so that rows take many paths
    */
-  public Forest(float[][] samples, RandomGenerator random) {
+  public Forest(int trees, float[][] samples, RandomGenerator random) {
+    features = new int[trees * NODES];
+    values = new float[trees * NODES];
     width = samples[0].length;
     for (int node = 0; node < values.length; node++) {
       if (isLeaf(node)) {

@@ -36,33 +36,33 @@ final class ForestGraph {
     Message node =
         new Message().add(1, "row").add(2, "score").add(4, "TreeEnsembleRegressor").add(7, DOMAIN);
     Message modes = attribute("nodes_modes", 8);
-    nodes().forEach(at -> modes.add(9, Forest.isLeaf(at) ? "LEAF" : "BRANCH_LEQ"));
+    nodes(forest).forEach(at -> modes.add(9, Forest.isLeaf(at) ? "LEAF" : "BRANCH_LEQ"));
     Stream.of(
             modes,
             attribute("n_targets", 2).add(3, 1),
-            integers("nodes_treeids", nodes().map(at -> at / NODES)),
-            integers("nodes_nodeids", nodes().map(at -> at % NODES)),
-            integers("nodes_featureids", nodes().map(at -> forest.features[at])),
-            integers("nodes_truenodeids", nodes().map(at -> child(at, 1))),
-            integers("nodes_falsenodeids", nodes().map(at -> child(at, 2))),
+            integers("nodes_treeids", nodes(forest).map(at -> at / NODES)),
+            integers("nodes_nodeids", nodes(forest).map(at -> at % NODES)),
+            integers("nodes_featureids", nodes(forest).map(at -> forest.features[at])),
+            integers("nodes_truenodeids", nodes(forest).map(at -> child(at, 1))),
+            integers("nodes_falsenodeids", nodes(forest).map(at -> child(at, 2))),
             integers(
                 "nodes_missing_value_tracks_true",
-                nodes().map(at -> Forest.takesNullFirst(at) ? 1 : 0)),
-            floats("nodes_values", nodes(), forest),
-            integers("target_treeids", leaves().map(at -> at / NODES)),
-            integers("target_nodeids", leaves().map(at -> at % NODES)),
-            integers("target_ids", leaves().map(_ -> 0)),
-            floats("target_weights", leaves(), forest))
+                nodes(forest).map(at -> Forest.takesNullFirst(at) ? 1 : 0)),
+            floats("nodes_values", nodes(forest), forest),
+            integers("target_treeids", leaves(forest).map(at -> at / NODES)),
+            integers("target_nodeids", leaves(forest).map(at -> at % NODES)),
+            integers("target_ids", leaves(forest).map(_ -> 0)),
+            floats("target_weights", leaves(forest), forest))
         .forEach(attribute -> node.add(5, attribute));
     return node;
   }
 
-  private static IntStream nodes() {
-    return IntStream.range(0, Forest.TREES * NODES);
+  private static IntStream nodes(Forest forest) {
+    return IntStream.range(0, forest.values.length);
   }
 
-  private static IntStream leaves() {
-    return nodes().filter(Forest::isLeaf);
+  private static IntStream leaves(Forest forest) {
+    return nodes(forest).filter(Forest::isLeaf);
   }
 
   private static int child(int node, int which) {

@@ -16,12 +16,14 @@ public enum Shape {
   HOT(1_000_000, 100, 5, 5, 20),
   /** Standard's models on a slice of a large lender, at its real depth and mostly on disk. */
   HARROW(1_500, 0, 5, 5, 20),
+  /** Harrow, where most requests score a card payment over four entities. */
+  FRAUD(1_500, 0, 5, 5, 20),
   /** One big load, and no scoring. */
   LOAD(1_000_000, 0, 0, 0, 20),
   /** Thousands of tables, and thousands of loads of one. */
   CROWD(20_000, 0, 0, 0, 20);
 
-  private static final double EVENTS_PER_REQUEST = 7.5;
+  static final double EVENTS_PER_REQUEST = 7.5;
 
   /** Enough to keep every partition's watermark moving. */
   private static final int TRICKLE_PER_SECOND = 1_000;
@@ -46,6 +48,18 @@ public enum Shape {
     this.storedViewsPerModel = storedViewsPerModel;
     this.aggregatedViewsPerModel = aggregatedViewsPerModel;
     this.aggregatesPerView = aggregatesPerView;
+  }
+
+  /** Whether it is a slice of {@link Harrow}. */
+  public boolean isSlice() {
+    return this == HARROW || this == FRAUD;
+  }
+
+  /**
+   * How many rows are stored for each of the borrowers' events: a payment has one for each party.
+   */
+  public double rowsPerEvent() {
+    return this == FRAUD ? 1 + Party.values().length * Payment.SHARE / EVENTS_PER_REQUEST : 1;
   }
 
   public boolean hasEvents() {
