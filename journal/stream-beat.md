@@ -67,5 +67,5 @@ Single events over HTTP, in ms at p50 and p90, from one run of each on quiet cor
 The aim was 30 µs, and **it is missed by a factor of two.** The two rates fit about 0.3 cores that are fixed, and 28 µs a request. The floor is about 19 µs at 40,000 requests/s.
 A tick still costs 7 to 9 ms of CPU over three nodes, in a flat profile of Ratis.
 
-Six nodes of one core spent 0.8 cores on these threads, with half their scores forwarded on them. Compilers took half of all their CPU, so rounds
+Six nodes of one core, on cores that another benchmark shared, spent 0.8 cores on these threads, with half their scores forwarded on them. Compilers took half of all their CPU, so rounds
 missed their beats, and there were 25 ticks a second. Twelve nodes were not run. Several sources of one topic still fetch and parse it apart.
