@@ -512,7 +512,7 @@ class EvaluatorModelTest {
     List<Event> visible = visible(entity, asOf);
     long end = batch ? Math.min(time, loadedThrough(asOf)) : time;
     Plan lasting = plans.computeIfAbsent(refs.size(), _ -> Plan.compile(shard.catalog(), refs));
-    // The third read of a busy key starts a live fold.
+    // The second read of a busy key starts a live fold.
     List<List<String>> scored =
         Stream.generate(() -> Shard.shown(shard.read(lasting, entity, time, asOf)))
             .limit(4)

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.block.RowCopy;
 import dev.furrow.core.FurrowException;
 import dev.furrow.features.exact.Limbs;
 import dev.furrow.store.Block;
@@ -121,7 +122,7 @@ public final class Fold {
   public boolean finishFrom(
       Summary summary, SummaryRecord record, StoreReader reader, Checkpoint.Source checkpoints) {
     for (int i = 0; i < record.blockCount(); i++) {
-      cover.add(new WholeBlock(record.block(i)));
+      cover.add(RowCopy.of(record.block(i)));
     }
     cover.endSummary();
     for (int i = record.newerSlices() - 1; i >= 0; i--) {

@@ -7,12 +7,10 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has threads take turns at a {@link LiveFold}, which it starts at a plan's third read, and anew
+ * Has threads take turns at a {@link LiveFold}, which it starts at the first read, and anew
  * when one is of no more use.
  */
 public final class SharedFold {
-  private static final int READS_BEFORE_BUILDING = 2;
-
   /** As long as another read's turn takes as a rule. A longer wait is long work. */
   private static final long TURN_MICROS = 300;
 
@@ -22,7 +20,6 @@ public final class SharedFold {
   private final LiveFold.Sizes sizes;
   private final ReentrantLock turn = new ReentrantLock();
   private @Nullable LiveFold live;
-  private int readsWithout;
   private long restsUntil = Times.BEGINNING;
   private volatile boolean isReady;
   private volatile long bytes;
@@ -52,7 +49,7 @@ public final class SharedFold {
     }
     try {
       if (live == null) {
-        if (asOf < restsUntil || readsWithout++ < READS_BEFORE_BUILDING) {
+        if (asOf < restsUntil) {
           return false;
         }
         live = new LiveFold(plan, sizes, events, time, asOf);
@@ -60,7 +57,6 @@ public final class SharedFold {
       LiveFold.Result result = live.finish(fold, events, log, time, asOf);
       if (result == LiveFold.Result.SPOILT || result == LiveFold.Result.TOO_LARGE) {
         live = null;
-        readsWithout = 0;
         restsUntil = result == LiveFold.Result.SPOILT ? restsUntil : asOf + REST_WHEN_TOO_LARGE;
       }
       isReady = result == LiveFold.Result.FINISHED;

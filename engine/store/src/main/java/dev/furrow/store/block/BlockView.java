@@ -46,14 +46,20 @@ public final class BlockView extends BlockHeader implements Block {
     this.index = index;
   }
 
-  /** A block by itself, of sorted rows that nothing changes any more. */
-  static BlockView of(Rows rows) {
+  /** A block by itself, which threads can share, of the sorted rows {@code [from, to)}. */
+  static BlockView of(Rows rows, int from, int to) {
     BlockSet own = new BlockSet();
     own.reset(rows.dictionaries(), Long.MIN_VALUE, Long.MAX_VALUE);
     BlockView block = new BlockView(own, 0);
-    block.describe(rows, 0, rows.size(), LoadState.STREAMED);
-    block.ordinal = -1;
-    block.loaded = rows;
+    block.describe(rows, from, to, LoadState.STREAMED);
+    Buffer body = new Buffer();
+    new BlockPacker().pack(rows, from, block, body);
+    byte[] bytes = body.toPaddedArray();
+    block.ofArray(null, bytes, 0, body.size());
+    PackedColumns columns = new PackedColumns();
+    columns.parse(bytes, 0, block);
+    var _ = columns.cell(Columns.ACCEPTED, 0); // the last thing that it would parse lazily
+    block.loaded = columns;
     return block;
   }
 

@@ -17,7 +17,7 @@ public final class RowCopier {
     if (rows.size() == 0) {
       rows.reset(columns.width(), block.dictionaries());
     } else if (columns.width() > rows.width()) {
-      rows = copy(0, rows.size(), columns.width());
+      widen(columns.width());
     }
     int first = rows.size();
     rows.append(columns, from, to, 0);
@@ -49,16 +49,15 @@ public final class RowCopier {
     List<RowCopy> copies = new ArrayList<>();
     for (int from = 0; from < rows.size(); from += Block.MAX_ROWS) {
       int to = Math.min(rows.size(), from + Block.MAX_ROWS);
-      Rows own = to - from == rows.size() ? rows : copy(from, to, rows.width());
-      copies.add(new RowCopy(BlockView.of(own), own.size()));
+      copies.add(new RowCopy(BlockView.of(rows, from, to), to - from));
     }
     return copies;
   }
 
-  private Rows copy(int from, int to, int width) {
-    Rows copy = new Rows();
-    copy.reset(width, rows.dictionaries());
-    copy.append(rows, from, to);
-    return copy;
+  private void widen(int width) {
+    Rows wider = new Rows();
+    wider.reset(width, rows.dictionaries());
+    wider.append(rows, 0, rows.size());
+    rows = wider;
   }
 }

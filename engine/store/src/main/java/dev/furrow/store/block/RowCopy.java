@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 
 /** Visible rows that outlast the read that found them. They never change, so threads share them. */
@@ -13,13 +14,18 @@ public record RowCopy(BlockView block, int to) implements Slice {
     return copier.finish().getFirst();
   }
 
+  /** For a block that is a copy already, as a summary's is. */
+  public static RowCopy of(Block copied) {
+    return new RowCopy((BlockView) copied, copied.rows());
+  }
+
   /** Those before an event time, which may be none. */
   public RowCopy before(long time) {
     return new RowCopy(block, Math.min(to, block.firstRowFrom(time)));
   }
 
   public long bytes() {
-    return OVERHEAD_BYTES + ((Rows) block.columns()).heldBytes();
+    return OVERHEAD_BYTES + block.bytes() + 2L * Long.BYTES * block.columns().width();
   }
 
   @Override
