@@ -37,14 +37,7 @@ public final class BusyKeys {
   private static final long LOG_BYTES = 4 << 20;
   private static final int ENTRY_BYTES = 1024;
 
-  private static final BusyKeys OF_PROCESS =
-      new BusyKeys(
-          new Limits(
-              256,
-              4096,
-              2 * Times.SECOND,
-              BYTES,
-              new LiveFold.Sizes(2048, 32_768, Math.min(BYTES / 4, 16 << 20))));
+  private static final BusyKeys OF_PROCESS = usual();
 
   private record Key(int tableId, EntityKey entity) {}
 
@@ -75,6 +68,11 @@ public final class BusyKeys {
         .scheduler(Scheduler.systemScheduler())
         .executor(Runnable::run)
         .build();
+  }
+
+  static BusyKeys usual() {
+    LiveFold.Sizes each = new LiveFold.Sizes(2048, 32_768, Math.min(BYTES / 4, 16 << 20));
+    return new BusyKeys(new Limits(256, 4096, 2 * Times.SECOND, BYTES, each));
   }
 
   public static BusyKeys ofProcess() {

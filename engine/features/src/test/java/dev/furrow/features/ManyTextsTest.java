@@ -149,6 +149,17 @@ class ManyTextsTest {
     assertThat(keys.bytes()).isLessThan(30_000);
   }
 
+  @Test
+  void aRehearsalReachesLiveFoldsAndLeavesTheStoreAlone(@TempDir Path scratch) {
+    for (int day = 0; day < 20; day++) {
+      streamDay(1200);
+    }
+    BusyRehearsal rehearsal = BusyRehearsal.like(shard.store, EntityKey.of(1), shard.catalog(), List.of(plan));
+
+    assertThat(rehearsal.run(scratch.resolve("new"), shard.now(), () -> true)).isGreaterThan(1000);
+    check();
+  }
+
   private List<String> readNow(Evaluator evaluator) {
     long now = shard.now();
     return Shard.shown(

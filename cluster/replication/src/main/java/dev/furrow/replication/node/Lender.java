@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.store.FileTrees;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.core.Bytes;
@@ -39,7 +40,7 @@ final class Lender implements Leases {
     this.folders = folders;
     this.storage = storage;
     this.lentFolder = lentFolder;
-    StoreFolder.deleteTree(lentFolder);
+    FileTrees.delete(lentFolder);
   }
 
   void listen() {

@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.store.FileTrees;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.Snapshot;
@@ -69,7 +70,7 @@ final class Loan {
       }
       inspector.accept(twin);
     } finally {
-      StoreFolder.deleteTree(twin);
+      FileTrees.delete(twin);
     }
   }
 
@@ -83,7 +84,7 @@ final class Loan {
 
   void release() {
     try {
-      StoreFolder.deleteTree(folder);
+      FileTrees.delete(folder);
     } catch (IOException | UncheckedIOException e) {
       LoggerFactory.getLogger(Loan.class).warn("Can't delete a lent store's links", e);
     }

@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.store.FileTrees;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
@@ -257,7 +258,7 @@ final class StoreFolder implements CopyStore {
       Disk.syncFolder(partial);
       Files.move(partial, target);
     } finally {
-      deleteTree(partial);
+      FileTrees.delete(partial);
     }
     leftovers = true;
     Disk.syncFolder(folder);
@@ -278,7 +279,7 @@ final class StoreFolder implements CopyStore {
     closeSuperseded();
     for (Path path : list()) {
       if (!path.equals(requireNonNull(working).path)) {
-        deleteTree(path);
+        FileTrees.delete(path);
       }
     }
     leftovers = false;
@@ -289,7 +290,7 @@ final class StoreFolder implements CopyStore {
     close();
     if (Files.exists(folder)) {
       LOG.info("Shard {}: deleting this copy, as the shard has moved to other nodes", shard);
-      deleteTree(folder);
+      FileTrees.delete(folder);
     }
   }
 
@@ -338,13 +339,4 @@ final class StoreFolder implements CopyStore {
     return path.resolveSibling(path.getFileName() + suffix);
   }
 
-  static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.deleteIfExists(path);
-        }
-      }
-    }
-  }
 }

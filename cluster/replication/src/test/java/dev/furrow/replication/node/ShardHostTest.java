@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.store.FileTrees;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -425,8 +426,8 @@ class ShardHostTest {
     write("a", 10);
     assertHoldEverything("a");
     cluster.stopAll();
-    StoreFolder.deleteTree(cluster.dataOf("b"));
-    StoreFolder.deleteTree(cluster.dataOf("c"));
+    FileTrees.delete(cluster.dataOf("b"));
+    FileTrees.delete(cluster.dataOf("c"));
     cluster.recoverFrom(cluster.snapshot(), known);
 
     for (String node : List.of("a", "b", "c")) {
@@ -455,8 +456,8 @@ class ShardHostTest {
     cutOff.apply(known + 1, Actor.CLUSTER, null, new Command.Tick(List.of(both)));
 
     cluster.stopAll();
-    StoreFolder.deleteTree(cluster.dataOf("b"));
-    StoreFolder.deleteTree(cluster.dataOf("c"));
+    FileTrees.delete(cluster.dataOf("b"));
+    FileTrees.delete(cluster.dataOf("c"));
     cluster.recoverFrom(cutOff.snapshot(), known);
     for (String node : List.of("a", "b", "c")) {
       cluster.start(node);
@@ -532,7 +533,7 @@ class ShardHostTest {
   private void loseAllButA(byte[] older) throws IOException {
     cluster.stopAll();
     for (String lost : List.of("b", "c")) {
-      StoreFolder.deleteTree(cluster.dataOf(lost));
+      FileTrees.delete(cluster.dataOf(lost));
       cluster.disk(lost).set(Fault.NONE);
     }
     cluster.recoverFrom(older, Times.NEVER);

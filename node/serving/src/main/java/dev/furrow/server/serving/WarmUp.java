@@ -1,5 +1,12 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.store.FileTrees;
+import java.io.IOException;
+import dev.furrow.features.BusyRehearsal;
+import dev.furrow.features.Plan;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.catalog.Catalog;
@@ -40,6 +47,7 @@ import tools.jackson.databind.node.ObjectNode;
  * gets its first models. The answers go nowhere, and are not logged.
  */
 public final class WarmUp implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final int REHEARSALS = 20_000;
   private static final Duration LONGEST_ROUND = Duration.ofSeconds(3);
   private static final Duration LONGEST = Duration.ofSeconds(15);
@@ -52,6 +60,7 @@ public final class WarmUp implements AutoCloseable {
 
   private record Subject(ShardStore store, EntityKey entity) {}
 
+  private final Path scratch;
   private final Timeline timeline;
   private final Shards shards;
   private final Models models;
@@ -61,7 +70,8 @@ public final class WarmUp implements AutoCloseable {
   private volatile int modelsSeen;
   private @Nullable CompletableFuture<Void> rehearsal;
 
-  public WarmUp(Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
+  public WarmUp(Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
+    scratch = dataFolder.resolve("warm-up");
     this.timeline = timeline;
     this.shards = shards;
     this.models = models;
@@ -111,6 +121,7 @@ public final class WarmUp implements AutoCloseable {
   private void rehearseUntilCompiled(List<Model> served, List<Subject> subjects) {
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     long deadline = System.nanoTime() + LONGEST.toNanos();
+    rehearseBusyKeys(served, subjects);
     while (!compiled) {
       long began = System.nanoTime();
       long compilingBefore = compilers.getTotalCompilationTime();
@@ -119,6 +130,32 @@ public final class WarmUp implements AutoCloseable {
       long now = System.nanoTime();
       compiled = compiling < QUIET_COMPILERS * (now - began) || now - deadline > 0;
     }
+  }
+
+  private void rehearseBusyKeys(List<Model> served, List<Subject> subjects) {
+    long deadline = System.nanoTime() + LONGEST_ROUND.toNanos();
+    try {
+      List<Plan> plans = served.stream().map(model -> Futures.await(models.get(newest(model))).plan()).toList();
+      for (Subject real : subjects) {
+        if (BusyRehearsal.like(real.store(), real.entity(), timeline.catalog(), plans) instanceof BusyRehearsal busy) {
+          FileTrees.delete(scratch);
+          try {
+            long reads = busy.run(scratch, real.store().readableAt(), () -> System.nanoTime() - deadline < 0);
+            LOG.info("Rehearsed {} reads of busy keys", reads);
+          } finally {
+            FileTrees.delete(scratch);
+          }
+          return;
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not rehearse busy keys, so the first will be slow", e);
+    }
+  }
+
+  private static ModelVersion newest(Model model) {
+    return model.version(
+        model.aliases().values().stream().mapToInt(Alias::version).max().orElseThrow());
   }
 
   private void rehearseOneRound(List<Model> served, List<Subject> subjects) {
@@ -137,9 +174,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private void rehearse(Model model, Subject subject, @Nullable String accept, boolean replay) {
-    ModelVersion version =
-        model.version(
-            model.aliases().values().stream().mapToInt(Alias::version).max().orElseThrow());
+    ModelVersion version = newest(model);
     LoadedModel loaded = Futures.await(models.get(version));
     if (loaded.threads() != null) {
       return; // Its real requests would queue behind these.
