@@ -84,10 +84,12 @@ final class Merchant {
   private final Sales sales;
   private final long timeout;
   private final Latencies estimates = new Latencies();
+  private final Latencies laterEstimates = new Latencies();
   private final Latencies exacts = new Latencies();
   private final LongAdder refusals = new LongAdder();
   private final LongAdder misses = new LongAdder();
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+  private volatile long halfway;
   private volatile int sent;
   private volatile int confirmed;
 
@@ -147,6 +149,7 @@ final class Merchant {
   }
 
   void run(long end) {
+    halfway = (Clock.now() + end) / 2;
     new Tasks()
         .add(() -> ask(List.of(ESTIMATE), ESTIMATE_GAP, end))
         .add(() -> ask(EXACT, EXACT_GAP, end))
@@ -186,7 +189,11 @@ final class Merchant {
                       && failure != null
                       && FurrowException.of(failure).code() == ErrorCode.REFUSED;
               boolean isMissed = latency > timeout || (failure != null && !isRefused);
-              (isExact ? exacts : estimates).record(Math.max(latency, isMissed ? timeout : 0));
+              long charged = Math.max(latency, isMissed ? timeout : 0);
+              (isExact ? exacts : estimates).record(charged);
+              if (!isExact && due >= halfway) {
+                laterEstimates.record(charged);
+              }
               refusals.add(isRefused ? 1 : 0);
               misses.add(isMissed ? 1 : 0);
               if (failure == null) {
@@ -215,6 +222,7 @@ final class Merchant {
     report
         .put("merchant_p50_ms", estimates.millisAt(50))
         .put("merchant_p99_ms", estimates.millisAt(99))
+        .put("merchant_second_half_p99_ms", laterEstimates.millisAt(99))
         .put("merchant_exact_max_ms", exacts.millisAt(100))
         .put("merchant_refusals", refusals.sum())
         .put("merchant_misses", misses.sum())

@@ -41,8 +41,7 @@ public final class LiveFold {
 
   /**
    * @param stretchRows about the least that are read again to make up for a lost row
-   * @param buildRows how many with checkpoints one read takes in, besides those that it would have
-   *     had to fold anyway
+   * @param buildRows how many one read takes in, besides as many as it would have to fold anyway
    */
   public record Sizes(int stretchRows, int buildRows, long maxBytes) {}
 
@@ -53,6 +52,10 @@ public final class LiveFold {
   private final LiveMeasures measures;
   private final Edge[] starts;
   private final Edge end;
+
+  /** Those that no checkpoint could cover when it began. */
+  private final long looseRows;
+
   private long asOf;
   private long builtFrom;
   private long rowsTaken;
@@ -69,8 +72,10 @@ public final class LiveFold {
     starts = Stream.of(plan.windows()).map(one -> new Edge(one.start(time))).toArray(Edge[]::new);
     end = new Edge(time + 1);
     builtFrom = end.at();
-    events.between(plan.start(time), end.at(), asOf, false).stream()
-        .map(Slice::block)
+    List<Block> blocks =
+        events.between(plan.start(time), end.at(), asOf, false).stream().map(Slice::block).toList();
+    looseRows = blocks.stream().filter(block -> block.ordinal() < 0).mapToLong(Block::rows).sum();
+    blocks.stream()
         .sorted(Comparator.comparingLong(Block::maxTime))
         .forEach(block -> stretches.extend(block.rows(), Math.min(time, block.maxTime()) + 1));
   }
@@ -82,6 +87,11 @@ public final class LiveFold {
     } catch (Allowance.Exceeded _) {
       return Result.TOO_LARGE;
     }
+  }
+
+  /** Whether a read without it takes longer than another's turn at building. */
+  boolean isWorthWaitingFor() {
+    return looseRows > sizes.buildRows;
   }
 
   public long bytes() {
@@ -188,7 +198,7 @@ public final class LiveFold {
 
     /** Takes in some more of the past, and returns whether it now has all. */
     private boolean build(long earliest) {
-      for (long left = sizes.buildRows; builtFrom > earliest; ) {
+      for (long left = sizes.buildRows + looseRows; builtFrom > earliest; ) {
         if (left <= 0) {
           return false;
         }
@@ -198,7 +208,7 @@ public final class LiveFold {
         List<Slice> rows = between(from, Math.min(builtFrom, end.at()));
         take(rows, window -> starts[window].at(), GAINED);
         builtFrom = from;
-        left -= rowsIn(rows.stream().filter(slice -> slice.block().ordinal() >= 0).toList());
+        left -= rowsIn(rows);
       }
       builtFrom = Times.BEGINNING;
       return true;

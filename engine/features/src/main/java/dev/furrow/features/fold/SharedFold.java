@@ -14,6 +14,7 @@ public final class SharedFold {
   /** As long as another read's turn takes as a rule. A longer wait is long work. */
   private static final long TURN_MICROS = 300;
 
+  private static final long CHECK_MICROS = 20_000;
   private static final long REST_WHEN_TOO_LARGE = 10 * Times.MINUTE;
 
   private final FoldPlan plan;
@@ -22,6 +23,7 @@ public final class SharedFold {
   private @Nullable LiveFold live;
   private long restsUntil = Times.BEGINNING;
   private volatile boolean isReady;
+  private volatile boolean isWorthWaitingFor = true;
   private volatile long bytes;
 
   public SharedFold(FoldPlan plan, LiveFold.Sizes sizes) {
@@ -38,7 +40,7 @@ public final class SharedFold {
     return bytes;
   }
 
-  /** Returns whether the fold has its results. Nobody waits for a read that is building. */
+  /** Returns whether the fold has its results. */
   public boolean finish(Fold fold, EntityEvents events, ChangeLog log, long time, long asOf) {
     Effort effort = fold.partials().effort();
     if (!isReady) {
@@ -53,6 +55,7 @@ public final class SharedFold {
           return false;
         }
         live = new LiveFold(plan, sizes, events, time, asOf);
+        isWorthWaitingFor = live.isWorthWaitingFor();
       }
       LiveFold.Result result = live.finish(fold, events, log, time, asOf);
       if (result == LiveFold.Result.SPOILT || result == LiveFold.Result.TOO_LARGE) {
@@ -69,12 +72,11 @@ public final class SharedFold {
 
   private boolean takeTurn(Effort effort) {
     try {
-      if (!isReady) {
+      if (!isReady && !isWorthWaitingFor) {
         return turn.tryLock();
       }
-      if (!turn.tryLock(TURN_MICROS, TimeUnit.MICROSECONDS)) {
+      for (long wait = TURN_MICROS; !turn.tryLock(wait, TimeUnit.MICROSECONDS); wait = CHECK_MICROS) {
         effort.expectLong();
-        turn.lockInterruptibly();
       }
       return true;
     } catch (InterruptedException _) {
