@@ -1,5 +1,7 @@
 package dev.furrow.store;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -166,6 +168,32 @@ class RunsTest {
     assertThat(reader.events(harness.store, TABLE, BORROWER, early, early + 500, harness.sight()))
         .isLessThan(20);
     assertThat(Reads.events(reader, values().size(), TYPES)).hasSize(100_000);
+  }
+
+  @Test
+  void theLastOfABusyBorrowersManyCorrectionsWinsEvenWithinAnInstant() {
+    Random random = new Random(2);
+    Map<Long, Long> valuesByTime = new HashMap<>();
+    for (int batch = 0; batch < 8; batch++) {
+      List<Written> rows = new ArrayList<>();
+      while (rows.size() < 3000) {
+        long time = Harness.START + random.nextInt(4000);
+        valuesByTime.put(time, random.nextLong(3));
+        rows.add(Written.row(1, time, 0L, valuesByTime.get(time)));
+      }
+      write(rows);
+      if (batch == 7) {
+        harness.flush();
+      }
+
+      Map<Long, Long> found = new HashMap<>();
+      for (Slice slice : values()) {
+        IntStream.range(slice.from(), slice.to())
+            .filter(slice::isLive)
+            .forEach(row -> found.merge(slice.block().time(row), slice.block().value(0, row), (_, _) -> -1L));
+      }
+      assertThat(found).isEqualTo(valuesByTime);
+    }
   }
 
   @Test
