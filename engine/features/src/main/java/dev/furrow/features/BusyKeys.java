@@ -138,8 +138,10 @@ public final class BusyKeys {
 
   private @Nullable Use useOf(FoldPlan plan, EntityEvents events, Read read, Sight sight) {
     EntityEvents.Era era = events.era();
-    return isRecent(read, sight) && sight.acceptedBy() >= era.since()
-        ? new Use(read.entity(), era, plan, sight.acceptedBy() - read.time())
+    long lead = sight.acceptedBy() - read.time();
+    // An odd lead comes from a caller's own event time, and will not come again.
+    return isRecent(read, sight) && lead % Times.SECOND == 0 && sight.acceptedBy() >= era.since()
+        ? new Use(read.entity(), era, plan, lead)
         : null;
   }
 
