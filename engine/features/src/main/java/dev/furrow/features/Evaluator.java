@@ -49,7 +49,7 @@ public final class Evaluator {
   }
 
   Evaluator(StoreReader reader, Runnable onLongWork, Runnable onHeavyWork, BusyKeys busyKeys) {
-    effort = new Effort(onLongWork);
+    effort = new Effort(onLongWork, onHeavyWork);
     this.busyKeys = busyKeys;
     this.reader = reader;
     reader.onLongWork(onLongWork);

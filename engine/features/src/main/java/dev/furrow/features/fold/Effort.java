@@ -10,17 +10,20 @@ public final class Effort {
   private static final int PER_PARTIAL = 40;
 
   private final Runnable onLong;
+  private final Runnable onHeavy;
   private long spent;
 
   /**
    * @param onLong runs, and may throw to end the read, before each batch from then on
+   * @param onHeavy likewise, before one that will count very many values
    */
-  public Effort(Runnable onLong) {
+  public Effort(Runnable onLong, Runnable onHeavy) {
+    this.onHeavy = onHeavy;
     this.onLong = onLong;
   }
 
   static Effort unwatched() {
-    return new Effort(() -> {});
+    return new Effort(() -> {}, () -> {});
   }
 
   public void beginRead() {
@@ -30,6 +33,10 @@ public final class Effort {
   /** Says that the read is about to take long, however little it has folded. */
   public void expectLong() {
     onLong.run();
+  }
+
+  void expectHeavy() {
+    onHeavy.run();
   }
 
   void add(int rows, FoldPlan plan) {

@@ -21,7 +21,7 @@ public final class SharedFold {
   private final LiveFold.Sizes sizes;
   private final ReentrantLock turn = new ReentrantLock();
   private @Nullable LiveFold live;
-  private long restsUntil = Times.BEGINNING;
+  private volatile long restsUntil = Times.BEGINNING;
   private volatile boolean isReady;
   private volatile boolean isWorthWaitingFor = true;
   private volatile long bytes;
@@ -43,6 +43,9 @@ public final class SharedFold {
   /** Returns whether the fold has its results. */
   public boolean finish(Fold fold, EntityEvents events, ChangeLog log, long time, long asOf) {
     Effort effort = fold.partials().effort();
+    if (isTooLarge(asOf, effort)) {
+      return false;
+    }
     if (!isReady) {
       effort.expectLong();
     }
@@ -51,7 +54,7 @@ public final class SharedFold {
     }
     try {
       if (live == null) {
-        if (asOf < restsUntil) {
+        if (isTooLarge(asOf, effort)) {
           return false;
         }
         live = new LiveFold(plan, sizes, events, time, asOf);
@@ -68,6 +71,15 @@ public final class SharedFold {
       bytes = live == null ? 0 : live.bytes();
       turn.unlock();
     }
+  }
+
+  /** Finding that out again the usual way would take a tenth of a second for each read. */
+  private boolean isTooLarge(long asOf, Effort effort) {
+    if (asOf >= restsUntil) {
+      return false;
+    }
+    effort.expectHeavy();
+    return true;
   }
 
   private boolean takeTurn(Effort effort) {
