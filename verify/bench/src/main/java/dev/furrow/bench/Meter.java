@@ -56,6 +56,7 @@ final class Meter {
   private static final String BUSY_GAUGE = "furrow_busy_bytes";
 
   private static final String MEMORY_TABLE_GAUGE = "furrow_memory_table_bytes";
+  private static final Set<String> GAUGES = Set.of(CACHE_GAUGE, BUSY_GAUGE, MEMORY_TABLE_GAUGE);
 
   private final Testbed testbed;
   private final List<URI> nodes;
@@ -221,7 +222,7 @@ final class Meter {
     Map<String, Double> values = new HashMap<>();
     for (String line : metrics.text().lines().toList()) {
       String name = line.split("[ {]", 2)[0];
-      if (COUNTERS.contains(name) || name.equals(CACHE_GAUGE) || name.equals(MEMORY_TABLE_GAUGE)) {
+      if (COUNTERS.contains(name) || GAUGES.contains(name)) {
         values.merge(name, Double.valueOf(line.substring(line.lastIndexOf(' ') + 1)), Double::sum);
       }
     }
