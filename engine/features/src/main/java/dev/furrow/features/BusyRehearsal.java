@@ -1,8 +1,10 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.Block;
@@ -11,6 +13,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.RowCopier;
 import dev.furrow.store.block.RowCopy;
+import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
@@ -21,13 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import dev.furrow.catalog.Catalog;
-import dev.furrow.core.rows.Row;
-import java.util.UUID;
-import dev.furrow.store.engine.Reader;
 
 /**
  * Has made-up keys turn busy in a store of its own. The JIT compiler leaves out what it has not
@@ -68,7 +68,9 @@ public final class BusyRehearsal {
       ShardStore store, EntityKey entity, Catalog catalog, List<Plan> plans) {
     Map<Integer, List<Plan>> bySource = new TreeMap<>();
     for (Plan plan : plans) {
-      for (int i = 0; i < plan.sourceIds.length && plan.inputs().isEmpty() && !plan.hasParts(); i++) {
+      for (int i = 0;
+          i < plan.sourceIds.length && plan.inputs().isEmpty() && !plan.hasParts();
+          i++) {
         bySource.computeIfAbsent(plan.sourceIds[i], _ -> new ArrayList<>()).add(plan);
       }
     }
@@ -90,10 +92,13 @@ public final class BusyRehearsal {
         : new BusyRehearsal(catalog, source.getKey(), source.getValue(), copier.finish());
   }
 
-  /** Writes to an empty folder, which the caller deletes. Returns how many reads a live fold served. */
+  /**
+   * Writes to an empty folder, which the caller deletes. Returns how many reads a live fold served.
+   */
   public long run(Path folder, long time, BooleanSupplier goesOn) {
     now = time;
-    try (Storage storage = new Storage(Runtime.getRuntime().maxMemory() / 32, 1, SegmentHook.NONE)) {
+    try (Storage storage =
+        new Storage(Runtime.getRuntime().maxMemory() / 32, 1, SegmentHook.NONE)) {
       ShardStore store = storage.open(folder, catalog::loadStates, _ -> {});
       for (int key = 0; key < KEYS; key++) {
         write(store, EntityKey.of(key), PAST_ROWS, 8 * Times.DAY);

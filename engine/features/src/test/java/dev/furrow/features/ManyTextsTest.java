@@ -154,7 +154,8 @@ class ManyTextsTest {
     for (int day = 0; day < 20; day++) {
       streamDay(1200);
     }
-    BusyRehearsal rehearsal = BusyRehearsal.like(shard.store, EntityKey.of(1), shard.catalog(), List.of(plan));
+    BusyRehearsal rehearsal =
+        BusyRehearsal.like(shard.store, EntityKey.of(1), shard.catalog(), List.of(plan));
 
     assertThat(rehearsal.run(scratch.resolve("new"), shard.now(), () -> true)).isGreaterThan(1000);
     check();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+
 /** What the JDK lacks for folders. */
 public final class FileTrees {
   private FileTrees() {}

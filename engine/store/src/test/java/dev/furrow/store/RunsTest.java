@@ -1,7 +1,5 @@
 package dev.furrow.store;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,7 +16,9 @@ import dev.furrow.store.segment.SegmentInfo;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -190,7 +190,10 @@ class RunsTest {
       for (Slice slice : values()) {
         IntStream.range(slice.from(), slice.to())
             .filter(slice::isLive)
-            .forEach(row -> found.merge(slice.block().time(row), slice.block().value(0, row), (_, _) -> -1L));
+            .forEach(
+                row ->
+                    found.merge(
+                        slice.block().time(row), slice.block().value(0, row), (_, _) -> -1L));
       }
       assertThat(found).isEqualTo(valuesByTime);
     }

@@ -260,7 +260,8 @@ final class Node implements AutoCloseable {
     serve(new MonitorRoutes(timeline, metrics));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
-    addAdministration(rehearsals, own(new WarmUp(dataFolder, timeline, shards, models, evaluators)));
+    addAdministration(
+        rehearsals, own(new WarmUp(dataFolder, timeline, shards, models, evaluators)));
   }
 
   private KafkaIngest addIngest(

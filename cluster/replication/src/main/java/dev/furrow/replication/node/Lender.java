@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.store.FileTrees;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.core.Bytes;
@@ -9,6 +8,7 @@ import dev.furrow.core.Json;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.replication.Leases;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.engine.Storage;

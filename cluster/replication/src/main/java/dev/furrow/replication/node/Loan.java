@@ -1,8 +1,8 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.store.FileTrees;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.Lease;
+import dev.furrow.store.FileTrees;
 import dev.furrow.store.Snapshot;
 import java.io.IOException;
 import java.io.RandomAccessFile;

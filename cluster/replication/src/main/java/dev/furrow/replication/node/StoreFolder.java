@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.store.FileTrees;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
@@ -12,6 +11,7 @@ import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.FileTrees;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.ShardStore;
@@ -338,5 +338,4 @@ final class StoreFolder implements CopyStore {
   private static Path withSuffix(Path path, String suffix) {
     return path.resolveSibling(path.getFileName() + suffix);
   }
-
 }

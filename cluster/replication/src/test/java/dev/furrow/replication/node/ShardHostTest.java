@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.store.FileTrees;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +27,7 @@ import dev.furrow.replication.CopyStatus.State;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.wal.FaultyDisk.Fault;
+import dev.furrow.store.FileTrees;
 import dev.furrow.store.Loads;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;

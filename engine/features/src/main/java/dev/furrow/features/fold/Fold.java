@@ -1,6 +1,5 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.block.RowCopy;
 import dev.furrow.core.FurrowException;
 import dev.furrow.features.exact.Limbs;
 import dev.furrow.store.Block;
@@ -9,6 +8,7 @@ import dev.furrow.store.StoreReader;
 import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryRecord;
 import dev.furrow.store.TimeSet;
+import dev.furrow.store.block.RowCopy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -7,8 +7,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has threads take turns at a {@link LiveFold}, which it starts at the first read, and anew
- * when one is of no more use.
+ * Has threads take turns at a {@link LiveFold}, which it starts at the first read, and anew when
+ * one is of no more use.
  */
 public final class SharedFold {
   /** As long as another read's turn takes as a rule. A longer wait is long work. */
@@ -87,7 +87,9 @@ public final class SharedFold {
       if (!isReady && !isWorthWaitingFor) {
         return turn.tryLock();
       }
-      for (long wait = TURN_MICROS; !turn.tryLock(wait, TimeUnit.MICROSECONDS); wait = CHECK_MICROS) {
+      for (long wait = TURN_MICROS;
+          !turn.tryLock(wait, TimeUnit.MICROSECONDS);
+          wait = CHECK_MICROS) {
         effort.expectLong();
       }
       return true;

@@ -1,12 +1,5 @@
 package dev.furrow.server.serving;
 
-import dev.furrow.store.FileTrees;
-import java.io.IOException;
-import dev.furrow.features.BusyRehearsal;
-import dev.furrow.features.Plan;
-import java.nio.file.Path;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.catalog.Catalog;
@@ -21,17 +14,22 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.features.BusyRehearsal;
+import dev.furrow.features.Plan;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
+import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -58,6 +58,13 @@ public final class WarmUp implements AutoCloseable {
   /** A round in which the compilers worked for less than this share of the time is the last. */
   private static final double QUIET_COMPILERS = 0.5;
 
+  /**
+   * It cuts the stall at a node's first very busy key from about six seconds to two slow ones. It
+   * is off because compiled code that allows for such keys cost all other requests 7% more CPU in
+   * the one comparison made. Turn it on where keys turn busy in seconds. See journal/busy-keys.md.
+   */
+  private static final boolean REHEARSES_BUSY_KEYS = Boolean.getBoolean("furrow.rehearseBusyKeys");
+
   private record Subject(ShardStore store, EntityKey entity) {}
 
   private final Path scratch;
@@ -70,7 +77,8 @@ public final class WarmUp implements AutoCloseable {
   private volatile int modelsSeen;
   private @Nullable CompletableFuture<Void> rehearsal;
 
-  public WarmUp(Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
+  public WarmUp(
+      Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
     scratch = dataFolder.resolve("warm-up");
     this.timeline = timeline;
     this.shards = shards;
@@ -121,7 +129,9 @@ public final class WarmUp implements AutoCloseable {
   private void rehearseUntilCompiled(List<Model> served, List<Subject> subjects) {
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     long deadline = System.nanoTime() + LONGEST.toNanos();
-    rehearseBusyKeys(served, subjects);
+    if (REHEARSES_BUSY_KEYS) {
+      rehearseBusyKeys(served, subjects);
+    }
     while (!compiled) {
       long began = System.nanoTime();
       long compilingBefore = compilers.getTotalCompilationTime();
@@ -135,12 +145,16 @@ public final class WarmUp implements AutoCloseable {
   private void rehearseBusyKeys(List<Model> served, List<Subject> subjects) {
     long deadline = System.nanoTime() + LONGEST_ROUND.toNanos();
     try {
-      List<Plan> plans = served.stream().map(model -> Futures.await(models.get(newest(model))).plan()).toList();
+      List<Plan> plans =
+          served.stream().map(model -> Futures.await(models.get(newest(model))).plan()).toList();
       for (Subject real : subjects) {
-        if (BusyRehearsal.like(real.store(), real.entity(), timeline.catalog(), plans) instanceof BusyRehearsal busy) {
+        if (BusyRehearsal.like(real.store(), real.entity(), timeline.catalog(), plans)
+            instanceof BusyRehearsal busy) {
           FileTrees.delete(scratch);
           try {
-            long reads = busy.run(scratch, real.store().readableAt(), () -> System.nanoTime() - deadline < 0);
+            long reads =
+                busy.run(
+                    scratch, real.store().readableAt(), () -> System.nanoTime() - deadline < 0);
             LOG.info("Rehearsed {} reads of busy keys", reads);
           } finally {
             FileTrees.delete(scratch);

@@ -1,14 +1,14 @@
 package dev.furrow.server.serving;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.furrow.server.scheduling.FairPool;
+import dev.furrow.server.scheduling.Ticket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.furrow.server.scheduling.Ticket;
 
 class HeavyScoresTest {
   private final HeavyScores scores = new HeavyScores();
@@ -18,17 +18,24 @@ class HeavyScoresTest {
   void anEndlessScoreIsRefusedAndThenNotTriedButOneThatOnlyWaitedIs() {
     long beganAt = System.nanoTime();
     CompletableFuture<Integer> endless =
-        scores.run("giant", beganAt, thread, Ticket.CLUSTER, check -> {
-          while (true) {
-            check.run();
-            LockSupport.parkNanos(1_000_000);
-          }
-        });
-    CompletableFuture<Integer> behind = scores.run("other", beganAt, thread, Ticket.CLUSTER, _ -> 1);
+        scores.run(
+            "giant",
+            beganAt,
+            thread,
+            Ticket.CLUSTER,
+            check -> {
+              while (true) {
+                check.run();
+                LockSupport.parkNanos(1_000_000);
+              }
+            });
+    CompletableFuture<Integer> behind =
+        scores.run("other", beganAt, thread, Ticket.CLUSTER, _ -> 1);
 
     assertThatThrownBy(endless::join).hasMessageContaining("use approx_distinct");
     assertThatThrownBy(behind::join).hasMessageContaining("use approx_distinct");
-    assertThat(scores.run("other", System.nanoTime(), thread, Ticket.CLUSTER, _ -> "done").join()).isEqualTo("done");
+    assertThat(scores.run("other", System.nanoTime(), thread, Ticket.CLUSTER, _ -> "done").join())
+        .isEqualTo("done");
     assertThat(scores.isRefused(() -> "giant")).isTrue();
     assertThat(scores.isRefused(() -> "other")).isFalse();
   }
