@@ -1,5 +1,6 @@
 package dev.furrow.faults.history;
 
+import dev.furrow.core.ReasonCode;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,11 @@ public sealed interface Fact {
    */
   record TallyRow(Tally served, @Nullable Long value, boolean degraded) implements Fact {}
 
-  /**
-   * A promotion or rollback onto {@link Feature#LOSSY_TOTAL}, from a version that has no gaps.
+/** The row of a score set for the key, version and instant of a score. */
+record SetRow(Score served, double score, List<ReasonCode> reasons) implements Fact {}
+
+/**
+* A promotion or rollback onto {@link Feature#LOSSY_TOTAL}, from a version that has no gaps.
    *
    * @param available whether a read as of its instant had a value of that feature
    */

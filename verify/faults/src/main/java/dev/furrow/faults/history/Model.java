@@ -60,7 +60,12 @@ public enum Model {
     return this != STREAMED && this != BUSY && this != DEEP && this != SEVERAL;
   }
 
-  public List<Feature> manifest(int version) {
+  /** If so, each feature is a code, with a baseline of 0, and higher is adverse. */
+public boolean hasReasons() {
+return this == SEVERAL;
+}
+
+public List<Feature> manifest(int version) {
     return switch (this) {
       case STREAMED -> List.of(Feature.TOPIC_COUNT, Feature.TOPIC_TOTAL);
       case BATCH_FED -> List.of(version == FED ? Feature.DAILY : Feature.BUREAU);

@@ -230,7 +230,11 @@ final class Lookups {
     return anyOf(scores, random);
   }
 
-  synchronized List<String> durableDecisions() {
+  synchronized Fact.@Nullable Score newestWithReasons() {
+return scores.reversed().stream().filter(score -> score.model().hasReasons()).findFirst().orElse(null);
+}
+
+synchronized List<String> durableDecisions() {
     return scores.stream().filter(Fact.Score::durable).map(Fact.Score::decision).toList();
   }
 
