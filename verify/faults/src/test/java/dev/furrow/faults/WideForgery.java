@@ -75,8 +75,8 @@ enum WideForgery {
   WRONG_LINK("P4.*OWNERS_TOTAL", misread(Feature.OWNERS_TOTAL)),
   WRONG_EARLIER_VALUE("P4.*EARLIER", misread(Feature.EARLIER)),
   WRONG_SCORE_SET("P2.*another score", edit(Fact.SetRow.class, f -> add(f, "score", 2))),
-LOST_REASONS("P2.*its reasons are not", edit(Fact.SetRow.class, f -> f.putArray("reasons"))),
-WRONG_ADDED_AGGREGATE(
+  LOST_REASONS("P2.*its reasons are not", edit(Fact.SetRow.class, f -> f.putArray("reasons"))),
+  WRONG_ADDED_AGGREGATE(
       "P4.*AddedScore.*ADDED",
       edit(Fact.AddedScore.class, f -> ((ObjectNode) f.at("/values/0")).put("value", -1))),
   DEGRADED_FOR_NOTHING(

@@ -1,18 +1,18 @@
 package dev.furrow.faults.check;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import dev.furrow.core.ReasonCode;
 import static dev.furrow.faults.check.Promise.DURABLE_DECISIONS;
 import static dev.furrow.faults.check.Promise.P4_FRESH_UNMIXED_SCORES;
 import static dev.furrow.faults.check.Promise.P7_PROMPT_ROLLBACK;
 
+import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feature;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +46,7 @@ final class ScoreCheck {
   }
 
   void run() {
-history.succeeded(Fact.SetRow.class).forEach(this::equalsItsScore);
+    history.succeeded(Fact.SetRow.class).forEach(this::equalsItsScore);
     for (Op<Fact.Score> op : history.succeeded(Fact.Score.class)) {
       usesTheHolderAlone(op);
       if (op.fact().askedInstant() == 0) {
@@ -58,29 +58,29 @@ history.succeeded(Fact.SetRow.class).forEach(this::equalsItsScore);
   }
 
   private void equalsItsScore(Op<Fact.SetRow> op) {
-Fact.Score served = op.fact().served();
-if (op.fact().score() != served.score()) {
-findings.add(Promise.P2_STABLE_READS, op, "a score set gave another score than serving");
-}
-if (served.model().hasReasons() && !op.fact().reasons().equals(reasonsFor(served))) {
-findings.add(Promise.P2_STABLE_READS, op, "its reasons are not " + reasonsFor(served));
-}
-}
+    Fact.Score served = op.fact().served();
+    if (op.fact().score() != served.score()) {
+      findings.add(Promise.P2_STABLE_READS, op, "a score set gave another score than serving");
+    }
+    if (served.model().hasReasons() && !op.fact().reasons().equals(reasonsFor(served))) {
+      findings.add(Promise.P2_STABLE_READS, op, "its reasons are not " + reasonsFor(served));
+    }
+  }
 
-private static List<ReasonCode> reasonsFor(Fact.Score served) {
-List<Feature> manifest = served.model().manifest(served.version());
-List<ReasonCode> reasons = new ArrayList<>();
-for (Fact.Value given : served.values()) {
-long weight = served.model().weight(served.version(), manifest.indexOf(given.feature()));
-if (given.value() instanceof Long value && weight * value > 0) {
-reasons.add(new ReasonCode(String.valueOf(given.feature()), (double) (weight * value)));
-}
-}
-reasons.sort(Comparator.comparingDouble(reason -> -reason.weight()));
-return reasons;
-}
+  private static List<ReasonCode> reasonsFor(Fact.Score served) {
+    List<Feature> manifest = served.model().manifest(served.version());
+    List<ReasonCode> reasons = new ArrayList<>();
+    for (Fact.Value given : served.values()) {
+      long weight = served.model().weight(served.version(), manifest.indexOf(given.feature()));
+      if (given.value() instanceof Long value && weight * value > 0) {
+        reasons.add(new ReasonCode(String.valueOf(given.feature()), (double) (weight * value)));
+      }
+    }
+    reasons.sort(Comparator.comparingDouble(reason -> -reason.weight()));
+    return reasons;
+  }
 
-private void usesTheHolderAlone(Op<Fact.Score> op) {
+  private void usesTheHolderAlone(Op<Fact.Score> op) {
     Fact.Score score = op.fact();
     var move = movesByInstant(score.model()).floorEntry(score.instant());
     int holder = !score.model().moves() ? 1 : move == null ? 0 : move.getValue().fact().version();

@@ -1,7 +1,7 @@
 package dev.furrow.faults.history;
 
-import dev.furrow.core.ReasonCode;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.furrow.core.ReasonCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,11 +108,11 @@ public sealed interface Fact {
    */
   record TallyRow(Tally served, @Nullable Long value, boolean degraded) implements Fact {}
 
-/** The row of a score set for the key, version and instant of a score. */
-record SetRow(Score served, double score, List<ReasonCode> reasons) implements Fact {}
+  /** The row of a score set for the key, version and instant of a score. */
+  record SetRow(Score served, double score, List<ReasonCode> reasons) implements Fact {}
 
-/**
-* A promotion or rollback onto {@link Feature#LOSSY_TOTAL}, from a version that has no gaps.
+  /**
+   * A promotion or rollback onto {@link Feature#LOSSY_TOTAL}, from a version that has no gaps.
    *
    * @param available whether a read as of its instant had a value of that feature
    */

@@ -61,11 +61,11 @@ public enum Model {
   }
 
   /** If so, each feature is a code, with a baseline of 0, and higher is adverse. */
-public boolean hasReasons() {
-return this == SEVERAL;
-}
+  public boolean hasReasons() {
+    return this == SEVERAL;
+  }
 
-public List<Feature> manifest(int version) {
+  public List<Feature> manifest(int version) {
     return switch (this) {
       case STREAMED -> List.of(Feature.TOPIC_COUNT, Feature.TOPIC_TOTAL);
       case BATCH_FED -> List.of(version == FED ? Feature.DAILY : Feature.BUREAU);

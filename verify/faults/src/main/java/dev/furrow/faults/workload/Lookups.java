@@ -231,10 +231,13 @@ final class Lookups {
   }
 
   synchronized Fact.@Nullable Score newestWithReasons() {
-return scores.reversed().stream().filter(score -> score.model().hasReasons()).findFirst().orElse(null);
-}
+    return scores.reversed().stream()
+        .filter(score -> score.model().hasReasons())
+        .findFirst()
+        .orElse(null);
+  }
 
-synchronized List<String> durableDecisions() {
+  synchronized List<String> durableDecisions() {
     return scores.stream().filter(Fact.Score::durable).map(Fact.Score::decision).toList();
   }
 

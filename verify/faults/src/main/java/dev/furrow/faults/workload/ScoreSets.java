@@ -1,19 +1,19 @@
 package dev.furrow.faults.workload;
 
+import dev.furrow.core.ReasonCode;
+import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feature;
-import dev.furrow.core.Times;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.util.Map;
-import java.util.List;
-import dev.furrow.core.ReasonCode;
-import java.util.random.RandomGenerator;
-import java.util.Objects;
-import java.util.HashMap;
 import java.io.ByteArrayInputStream;
-import org.apache.arrow.vector.VectorSchemaRoot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
 /** Scores the keys of real scores again, in score sets. */
@@ -27,7 +27,8 @@ final class ScoreSets {
   }
 
   void rescore(RandomGenerator random) {
-    Fact.Score served = random.nextBoolean() ? lookups.anyScore(random) : lookups.newestWithReasons();
+    Fact.Score served =
+        random.nextBoolean() ? lookups.anyScore(random) : lookups.newestWithReasons();
     if (served == null) {
       return;
     }
@@ -39,8 +40,14 @@ final class ScoreSets {
     if (session.insist("score set", Session.post("/v1/score-sets", set), random).isMissingNode()) {
       return;
     }
-    set.put("keys", List.of(Map.of("entity", served.entity(), "shop_id", Feature.shopOf(served.entity()))));
-    session.insist(Session.post("/v1/score-sets/rows", set), random, answer -> rowOf(served, answer.body()), new Fact.Call("score set rows"));
+    set.put(
+        "keys",
+        List.of(Map.of("entity", served.entity(), "shop_id", Feature.shopOf(served.entity()))));
+    session.insist(
+        Session.post("/v1/score-sets/rows", set),
+        random,
+        answer -> rowOf(served, answer.body()),
+        new Fact.Call("score set rows"));
   }
 
   private static Fact rowOf(Fact.Score served, byte[] arrow) {
@@ -48,7 +55,10 @@ final class ScoreSets {
         var reader = new ArrowStreamReader(new ByteArrayInputStream(arrow), memory)) {
       reader.loadNextBatch();
       VectorSchemaRoot batch = reader.getVectorSchemaRoot();
-      List<?> reasons = served.model().hasReasons() ? (List<?>) batch.getVector("reasons").getObject(0) : List.of();
+      List<?> reasons =
+          served.model().hasReasons()
+              ? (List<?>) batch.getVector("reasons").getObject(0)
+              : List.of();
       return new Fact.SetRow(
           served,
           batch.getVector("score").getObject(0) instanceof Double score ? score : Double.NaN,
@@ -58,7 +68,8 @@ final class ScoreSets {
     }
   }
 
-private static ReasonCode reasonOf(Map<?, ?> struct) {
-return new ReasonCode(String.valueOf(struct.get("code")), (Double) Objects.requireNonNull(struct.get("weight")));
-}
+  private static ReasonCode reasonOf(Map<?, ?> struct) {
+    return new ReasonCode(
+        String.valueOf(struct.get("code")), (Double) Objects.requireNonNull(struct.get("weight")));
+  }
 }

@@ -1,6 +1,5 @@
 package dev.furrow.faults.workload;
 
-import java.util.LinkedHashMap;
 import dev.furrow.client.Promotion;
 import dev.furrow.client.Request;
 import dev.furrow.client.ScoreRequest;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -253,17 +253,18 @@ final class SetUp {
     Map<String, ?> linear =
         Map.of("kind", "linear", "bias", Model.bias(version), "weights", weights, "missing", 0);
     String name = model.nameIn(run);
-    Map<String, Object> file = new HashMap<>(Map.of("name", name, "team", "faults", "features", refs, "model", linear));
-if (model.hasReasons()) {
-Map<String, Integer> baseline = new HashMap<>();
-Map<String, List<String>> codes = new LinkedHashMap<>();
-for (Feature feature : model.manifest(version)) {
-baseline.put(feature.refIn(run), 0);
-codes.put(feature.name(), List.of(feature.refIn(run)));
-}
-file.put("reasons", Map.of("baseline", baseline, "codes", codes, "adverse", "higher"));
-}
-session.client.register(Json.MAPPER.writeValueAsString(file));
+    Map<String, Object> file =
+        new HashMap<>(Map.of("name", name, "team", "faults", "features", refs, "model", linear));
+    if (model.hasReasons()) {
+      Map<String, Integer> baseline = new HashMap<>();
+      Map<String, List<String>> codes = new LinkedHashMap<>();
+      for (Feature feature : model.manifest(version)) {
+        baseline.put(feature.refIn(run), 0);
+        codes.put(feature.name(), List.of(feature.refIn(run)));
+      }
+      file.put("reasons", Map.of("baseline", baseline, "codes", codes, "adverse", "higher"));
+    }
+    session.client.register(Json.MAPPER.writeValueAsString(file));
     if (version != Model.UNCHECKED && version != Model.WAVERING) {
       session.client.send(review(name, version, version != Model.FAILED)).orThrow();
     }

@@ -208,7 +208,7 @@ public final class Workload implements AutoCloseable {
     spawn(1, 60 * ease, own -> streams.write(Table.SHOPS, own));
     spawn(2, 80 * ease, own -> lookups.scoreOnAnyNode(Model.SEVERAL, own));
     spawn(1, 1000, training::buildSeveral);
-spawn(1, 500, new ScoreSets(session, lookups)::rescore);
+    spawn(1, 500, new ScoreSets(session, lookups)::rescore);
   }
 
   private void startDeep(int ease) {
