@@ -75,6 +75,11 @@ Versions within a tail need no look-up: the read's sort puts them side by side. 
 They use the same memory table. Run side by side with `5220c06c`, `StoreBenchmark`'s loads first cost 17-55% more. After the sort and the prefetching were mended, most were 7-25% dearer,
 and the last two level or cheaper, once the pool of memory had stopped growing. What is left is mostly clearing pages.
 
+## Other shapes
+
+`standard` with 50,000 borrowers at 8,000 requests/s answered 4,427 a CPU-second, against 3,222 on `5220c06c`. That is one run each, with the same day's other changes. It is too short
+for a round, so it charges the new build no flush.
+
 ## The distance to the floor
 
 A prototype appends in 47 ns and packs in 78, with numbers for keys and no dictionaries, nulls, texts or files. That is 3 µs a request. We are at about 39, from 62, and the aim was 12.

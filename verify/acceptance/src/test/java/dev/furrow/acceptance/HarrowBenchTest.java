@@ -41,9 +41,9 @@ class HarrowBenchTest {
     assertThat(caveats.contains("events held")).isEqualTo(held > 8_000 + 45e6 / 100);
     assertThat(caveats.contains("warm-up"))
         .isEqualTo(figures.required("warmup_misses").asInt() > 0);
-    // Each event is spilled and flushed, and some are merged within the day.
+    // Each event is spilled, in over 40 bytes, on top of all that is stored.
     assertThat(figures.path("written_bytes_per_event").asDouble())
-        .isGreaterThan(2 * figures.path("stored_bytes_per_event").asDouble());
+        .isGreaterThan(40 + figures.path("stored_bytes_per_event").asDouble());
     assertThat(figures.path("event_upkeep_us_per_request").asDouble())
         .isPositive()
         .isGreaterThanOrEqualTo(figures.required("event_upkeep_us_in_the_run").asDouble());

@@ -10,8 +10,11 @@ import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Request;
 import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.BackupPlan;
 import dev.furrow.core.backup.Lease;
@@ -31,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -56,12 +60,20 @@ class BackupFaultsTest {
 
   @Test
   void aBackupGoesOnFromAnotherCopyWhenItsLenderDies() throws IOException {
-    assertBackupIsWholeDespite((cluster, lender) -> cluster.node(lender).kill());
+    assertBackupIsWholeDespite(
+        BackupFaultsTest::fill, (cluster, lender) -> cluster.node(lender).kill());
   }
 
   @Test
   void aDamagedCopyIsNotBackedUp() throws IOException {
-    assertBackupIsWholeDespite((_, lender) -> damageSegments(dir.resolve(lender)));
+    assertBackupIsWholeDespite(
+        BackupFaultsTest::load, (_, lender) -> damage(dir.resolve(lender), ".seg"));
+  }
+
+  @Test
+  void norIsOneWithADamagedSpill() throws IOException {
+    assertBackupIsWholeDespite(
+        BackupFaultsTest::fill, (_, lender) -> damage(dir.resolve(lender), ".spill"));
   }
 
   @Test
@@ -95,11 +107,11 @@ class BackupFaultsTest {
   /**
    * The fault strikes after the instant is pinned, at the first node that is asked for its files.
    */
-  private void assertBackupIsWholeDespite(BiConsumer<CabledCluster, String> fault)
-      throws IOException {
+  private void assertBackupIsWholeDespite(
+      Consumer<FurrowClient> filling, BiConsumer<CabledCluster, String> fault) throws IOException {
     try (CabledCluster cluster = new CabledCluster(dir)) {
       cluster.awaitHealth();
-      fill(cluster.client);
+      filling.accept(cluster.client);
       CompletableFuture<String> lender = new CompletableFuture<>();
       cluster.clientCables().forEach(cable -> cable.hold(bytes -> namesLender(bytes, lender)));
       Cli cli = Cli.in(dir).with("FURROW_URL", cluster.urls()).with("FURROW_TOKEN", cluster.token);
@@ -124,14 +136,14 @@ class BackupFaultsTest {
     }
   }
 
-  private static void damageSegments(Path data) {
-    List<Path> segments =
+  private static void damage(Path data, String ending) {
+    List<Path> paths =
         Folders.visibleFiles(data.resolve("shards")).stream()
-            .filter(file -> file.toString().endsWith(".seg"))
+            .filter(file -> file.toString().endsWith(ending))
             .toList();
-    assertThat(segments).isNotEmpty();
-    for (Path segment : segments) {
-      try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+    assertThat(paths).isNotEmpty();
+    for (Path path : paths) {
+      try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
         file.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), file.size() / 4);
       } catch (NoSuchFileException e) {
         // The node has found the damage under another of the file's names.
@@ -159,12 +171,25 @@ class BackupFaultsTest {
   }
 
   private static void fill(FurrowClient client) {
-    client.apply(Map.of("payments.yaml", new Payments("payments").definition("caught_up")));
+    define(client);
+    client.write("payments", eventsAt(Times.wallClock() - Times.HOUR));
+  }
+
+  private static void load(FurrowClient client) {
+    define(client);
     long time = Times.wallClock() - Times.HOUR;
-    client.write(
-        "payments",
-        lines(
-            IntStream.range(0, BORROWERS).mapToObj(key -> new Event(key, 1, time, 100)).toList()));
+    Load load = client.begin(LoadRequest.load("payments", new TimeRange(time, time + 1)));
+    load.stage(eventsAt(time));
+    load.publish();
+  }
+
+  private static void define(FurrowClient client) {
+    client.apply(Map.of("payments.yaml", new Payments("payments").definition("caught_up")));
+  }
+
+  private static Body eventsAt(long time) {
+    return lines(
+        IntStream.range(0, BORROWERS).mapToObj(key -> new Event(key, 1, time, 100)).toList());
   }
 
   private static FurrowClient connect(LocalCluster nodes) {
