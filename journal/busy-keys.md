@@ -66,8 +66,12 @@ Not waiting for the builder was a wrong guess: each other read then folded 10 M 
 In the last run's second half the estimates had a p99 of 7.8 ms. The others' p99 was 151 ms, mostly from five seconds in which the merchant,
 which needs no disk, was not slow.
 
+A read whose live fold proved too large now goes straight to the heavy threads. That has not been measured.
+
 ## Still missed
 
+- `--hot` with 300 borrowers missed half of all requests, with no wrong answer. The machine's load was 85, so that proves little. But its 60 models each
+  read the million events from disk to build their folds, which one shared pass would spare.
 - The first seconds of a node's first busy key, and of a giant that was never read.
 - A live fold's read runs on the event loop, so others can wait for it, though for a few milliseconds at most.
 - While a fold of millions of rows in memory is built, its readers hold the slow threads, and an exact count's refusal waits behind them.

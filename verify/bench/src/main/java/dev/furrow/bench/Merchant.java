@@ -116,9 +116,11 @@ final class Merchant {
 
   private void setUp() {
     List<String> features = Stream.concat(EXACT.stream(), Stream.of("count", ESTIMATE)).toList();
-    String gate = "  - {model: %s, team: bench, checks: {recorded: [load_test]}}\n";
     String gates =
-        features.stream().map(name -> gate.formatted(modelOf(name))).collect(Collectors.joining());
+        features.stream()
+            .map(Merchant::modelOf)
+            .map("  - {model: %s, team: bench, checks: {recorded: [load_test]}}\n"::formatted)
+            .collect(Collectors.joining());
     client.apply(Map.of("merchant.yaml", DEFINITIONS + gates));
     SetUp.awaitBackfill(client);
     post(sales.history(), Clock.now() - HISTORY, HISTORY / sales.history());

@@ -59,7 +59,7 @@ final class HashBits {
   }
 
   void set(int bit, boolean isSet) {
-    words[bit >> 6] = (words[bit >> 6] & ~(1L << bit)) | (isSet ? 1L << bit : 0);
+    words[bit >> 6] = (words[bit >> 6] & ~(1L << bit)) | (isSet ? (1L << bit) : 0);
   }
 
   void copy(HashBits other) {

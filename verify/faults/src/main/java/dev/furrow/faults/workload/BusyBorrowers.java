@@ -10,8 +10,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Gives one borrower after another what it takes for nodes to remember windows: many flushed events
- * that nothing hides. Then changes those events in every way that must make the nodes forget.
+ * Gives one borrower after another many flushed events that nothing hides. Then changes those
+ * events in every way that must outdate their partial aggregates.
  */
 final class BusyBorrowers {
   private static final int BACKLOG = 1500;
