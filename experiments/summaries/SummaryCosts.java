@@ -6,7 +6,6 @@ import dev.furrow.catalog.parse.*;
 import dev.furrow.core.*;
 import dev.furrow.core.rows.*;
 import dev.furrow.features.*;
-import dev.furrow.features.fold.Rehearsal;
 import dev.furrow.registry.*;
 import dev.furrow.store.*;
 import dev.furrow.store.engine.*;
@@ -20,7 +19,7 @@ import java.util.stream.*;
 /** Plays one copy of the harrow shape in one process, and times what summaries cost and save. */
 public class SummaryCosts {
   static final long END = Times.parse("2027-03-01T00:00:00Z") + Harrow.END_TIME_OF_DAY;
-  static final long STEP = 4 * Times.HOUR;
+  static final long STEP = 6 * Times.HOUR;
   static final int MEASURED_DAYS = 16;
 
   final Registry registry = new Registry();
@@ -39,16 +38,20 @@ public class SummaryCosts {
   long summaryNanos;
 
   SummaryCosts(Path folder, int borrowers, int days) {
-    data = new Dataset(Shape.HARROW, 1, borrowers, 0, 1, END, new Harrow(days, false));
+    data = new Dataset(Shape.HARROW, 1, borrowers, 0, 1, END, new Harrow(days, false, 0));
     definitions = new Definitions(data);
     store = storage.open(folder, table -> catalog.loadStates(table), Throwable::printStackTrace);
   }
 
   public static void main(String[] args) throws Exception {
-    Rehearsal.await();
     SummaryCosts lab = new SummaryCosts(Path.of(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]));
     lab.playHistory();
     lab.read("from summaries");
+    if (Boolean.getBoolean("historyOnly")) {
+      lab.store.dropSummariesExcept(Set.of());
+      lab.read("from runs and checkpoints");
+      System.exit(0);
+    }
     lab.correct("20 minutes of today, unchanged", END - Times.HOUR, 20 * Times.MINUTE, 0);
     lab.correct("20 minutes of yesterday, unchanged", END - 13 * Times.HOUR, 20 * Times.MINUTE, 0);
     lab.correct("20 minutes of yesterday, changed", END - 13 * Times.HOUR, 20 * Times.MINUTE, 7);
@@ -75,9 +78,9 @@ public class SummaryCosts {
         summaryNanos = 0;
         mergeSeconds = -storage.upkeep().cpuSeconds();
       }
-      if (from > start && from == Harrow.startOfDay(from)) {
+      if (from > start) {
         long closedAt = store.compact().join();
-        long until = from + Times.DAY + 4 * Times.HOUR;
+        long until = from + STEP + Times.HOUR;
         summaryNanos += cpu(() -> summaries.write(store, closedAt, until));
         if (from == Harrow.startOfDay(END)) {
           awaitIdle();
@@ -113,7 +116,7 @@ public class SummaryCosts {
         b -> new Ledger(data, b).deliveries(arrivals).filter(e -> range.contains(e.time())),
         (event, row) -> row.set(amount, event.amount() + addedCents));
     submit(registry.time(), new Command.SealLoad(id));
-    var report = new dev.furrow.catalog.tables.LoadReport(0, 0, 0, 0, 0, 0, 0, List.of());
+    var report = new dev.furrow.catalog.tables.LoadReport(0, 0, 0, 0, 0, 0, 0, List.of(), 0);
     submit(registry.time(), new Command.PublishLoad(id, registry.time(), report, 1, true));
     store.flush().join();
     awaitIdle();

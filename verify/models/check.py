@@ -15,6 +15,7 @@ from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
 from explore import Model, Verdict, explore
+from files import Files
 from gate import Addition, Departure, Gate, Newcomer, Outgrown, Outlived, Retirement, Seats
 from loads import Loads
 from losses import Survivor, Witness
@@ -38,6 +39,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Attempts,
         Riders,
         Loads,
+        Files,
         Gate,
         Addition,
         Newcomer,

@@ -13,10 +13,14 @@ public final class FileDigests {
 
   /** The SHA-256 of the files' own, sorted and one a line. */
   public static String combined(Stream<String> digests) {
+    MessageDigest all = newSha256();
+    digests.sorted().forEachOrdered(digest -> all.update((digest + "\n").getBytes(UTF_8)));
+    return HexFormat.of().formatHex(all.digest());
+  }
+
+  public static MessageDigest newSha256() {
     try {
-      MessageDigest all = MessageDigest.getInstance("SHA-256");
-      digests.sorted().forEachOrdered(digest -> all.update((digest + "\n").getBytes(UTF_8)));
-      return HexFormat.of().formatHex(all.digest());
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

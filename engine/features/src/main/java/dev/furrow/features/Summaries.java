@@ -5,6 +5,7 @@ import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -13,25 +14,32 @@ import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Summariser;
 import dev.furrow.features.fold.SummaryPlan;
 import dev.furrow.features.fold.Window;
+import dev.furrow.store.FileSet;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.Summary;
+import dev.furrow.store.SummaryOffer;
 import dev.furrow.store.SummaryWriter;
 import dev.furrow.store.engine.Reader;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Writes serving summaries for the {@linkplain WantedViews wanted views}. Like checkpoints, they
- * never change an answer, so each copy writes its own. One thread at a time may write a store's.
+ * Writes serving summaries for the {@linkplain WantedViews wanted views}. They never change an
+ * answer, so a copy may take another's or write its own. One thread at a time may write a store's.
  */
 public final class Summaries {
+  private static final Logger LOG = LoggerFactory.getLogger(Summaries.class);
+
   /**
    * The longest that one summary serves. Shorter ones have shorter edges, but more copies of the
    * pages.
@@ -131,10 +139,36 @@ public final class Summaries {
    * @param until they serve reads from {@code asOf} up to this time
    */
   public void write(ShardStore store, long asOf, long until) {
+    var _ = takeOrWrite(store, asOf, until, List.of(), store.files());
+  }
+
+  /** The same, taking those that another copy offers if they pass a check. Returns how many did. */
+  public int takeOrWrite(
+      ShardStore store, long asOf, long until, List<SummaryOffer> offers, FileSet.Source source) {
     List<TimeRange> serves = stretches(asOf, until);
     Map<Integer, SummaryPlan> plans = plansFor(store);
     store.dropSummariesExcept(plans.keySet());
+    int taken = 0;
+    for (SummaryOffer offer : offers) {
+      int tableId = offer.files().tableId();
+      if (plans.get(tableId) instanceof SummaryPlan plan) {
+        SummaryWriter.Order order = plan.order(asOf, serves, null);
+        try {
+          fill(store.files().receive(offer, order, source), store, tableId, plan, order);
+          plans.remove(tableId);
+          taken++;
+        } catch (FurrowException | UncheckedIOException e) {
+          LOG.info("This copy writes a summary of its own: {}", e.getMessage());
+        }
+      }
+    }
     plans.forEach((tableId, plan) -> write(store, tableId, plan, plan.order(asOf, serves, null)));
+    return taken;
+  }
+
+  /** Whether a store has a table that is worth summaries. */
+  public boolean areWanted(ShardStore store) {
+    return !plansFor(store).isEmpty();
   }
 
   /** Whether a load could reach far into some store's summaries. */
@@ -181,9 +215,18 @@ public final class Summaries {
   }
 
   private void write(ShardStore store, int tableId, SummaryPlan plan, SummaryWriter.Order order) {
+    fill(store.summarise(tableId, order), store, tableId, plan, order);
+  }
+
+  private static void fill(
+      SummaryWriter writer,
+      ShardStore store,
+      int tableId,
+      SummaryPlan plan,
+      SummaryWriter.Order order) {
     StoreReader reader = Reader.waiting();
     MappedCheckpoint checkpoints = new MappedCheckpoint(/* residentOnly= */ false);
-    try (SummaryWriter writer = store.summarise(tableId, order)) {
+    try (writer) {
       Summariser summariser = new Summariser(plan, order.serves(), writer);
       for (long leastRows = plan.leastRows(); writer.next(leastRows); ) {
         EntityKey entity = writer.entity();

@@ -16,6 +16,9 @@ public interface Dictionary {
   /** The value's code, or -1 if it has none yet. */
   int codeOf(String value);
 
+  /** The codes below this outlast a crash, so only they may go into derived files. */
+  int savedSize();
+
   String text(int code);
 
   /** The {@linkplain dev.furrow.core.EntityKey#hash(byte[], int, int) hash} of a value's UTF-8. */

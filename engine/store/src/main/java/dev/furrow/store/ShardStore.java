@@ -59,6 +59,9 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** Like {@link #save}, but it writes every row to a run, and so empties the memory. */
   CompletableFuture<Progress> flush();
 
+  /** Flushes, unless a flush that has begun has every row accepted by a readable time. */
+  CompletableFuture<Progress> flushThrough(long time);
+
   /**
    * Closes the streamed runs that are flushed, as one run that is never merged with open ones, and
    * merges each load. Closed runs then merge in the background. Routine compaction needs no call.
@@ -140,6 +143,8 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   SummaryWriter summarise(int tableId, SummaryWriter.Order order);
 
   void dropSummariesExcept(Set<Integer> tableIds);
+
+  StoreFiles files();
 
   /** Pins the files of {@link #flushed()}. Call {@link #flush()} first for a recent one. */
   Snapshot snapshot();

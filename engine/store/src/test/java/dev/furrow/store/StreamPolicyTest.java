@@ -43,7 +43,7 @@ class StreamPolicyTest {
 
     assertThat(inMonth.getAverage()).isBetween(4.0, 6.0);
     assertThat(inMonth.getMax()).isLessThanOrEqualTo(9);
-    assertThat(runs).hasSizeLessThanOrEqualTo(730 / 64 + 9);
+    assertThat(runs).hasSizeLessThanOrEqualTo(Math.ceilDiv(730, 64) + 7 + 3 + 1);
     assertThat(rewrites()).isLessThanOrEqualTo(3);
   }
 
@@ -79,9 +79,9 @@ class StreamPolicyTest {
       runs.add(run(1000, new Bounds(now + i, now + i)));
     }
 
-    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, 0))
+    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, 0, Rounds.NONE))
         .containsExactly(new Merge(Merge.Purpose.ROUTINE, runs.subList(3, 6)));
-    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, now + 4)).isEmpty();
+    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, now + 4, Rounds.NONE)).isEmpty();
   }
 
   private void flush(long period, long rows) {
@@ -100,7 +100,7 @@ class StreamPolicyTest {
   private void mergeUntilRest(long closingAt) {
     List<Merge> due;
     do {
-      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt);
+      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, Rounds.NONE);
       for (Merge merge : due) {
         List<RunInfo> inputs = merge.inputs();
         int at = Collections.indexOfSubList(runs, inputs);

@@ -41,6 +41,7 @@ import dev.furrow.server.jobs.DailyUpkeep;
 import dev.furrow.server.jobs.DiskWatch;
 import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.jobs.Nightly;
+import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.kafka.KafkaIngest;
 import dev.furrow.server.loads.GapGauges;
 import dev.furrow.server.loads.GapRoutes;
@@ -158,8 +159,19 @@ final class Node implements AutoCloseable {
     own(new AnnexMover(transport, timeline, shards, annex));
     largeBodies = new LargeBodies(workers);
     routes = new Routes(new NotFoundCheck(timeline));
+    PeerFiles peerFiles =
+        own(new PeerFiles(self, transport, timeline, shards, metrics, storage.upkeep()));
     DailyUpkeep daily =
-        own(new DailyUpkeep(timeline, shards, metrics, checkpoints, storage.upkeep(), nightlyAt));
+        own(
+            new DailyUpkeep(
+                transport,
+                timeline,
+                shards,
+                peerFiles,
+                metrics,
+                checkpoints,
+                storage.upkeep(),
+                nightlyAt));
     addServices(daily);
     own(
         serve(

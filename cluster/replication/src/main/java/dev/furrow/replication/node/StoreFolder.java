@@ -14,6 +14,7 @@ import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.engine.Storage;
@@ -61,6 +62,7 @@ final class StoreFolder implements CopyStore {
                   Loads.withUpgrades(
                       table -> node.peers().catalog().loadStates(table),
                       table -> node.peers().catalog().upgradeOf(table)),
+                  Rounds.of(shard),
                   cause -> condemn(cause.getMessage()));
     }
 

@@ -41,6 +41,7 @@ public final class CheckpointPlan {
 
   private final List<List<Need>> groups;
   private final Map<CheckpointLayout, CheckpointPlan> remainders = new ConcurrentHashMap<>();
+  private final Map<CheckpointLayout, CheckpointPlan> overlaps = new ConcurrentHashMap<>();
   private final FoldPlan plan;
   private final CheckpointLayout layout;
   private final List<Steps> pages = new ArrayList<>();
@@ -112,16 +113,21 @@ public final class CheckpointPlan {
 
   /** The part of it that a layout lacks. */
   public CheckpointPlan beyond(CheckpointLayout other) {
-    if (remainders.size() > MAX_KNOWN) {
-      remainders.clear();
-    }
-    return remainders.computeIfAbsent(
-        other, _ -> only(need -> !other.has(need.measure(), need.reach())));
+    return part(remainders, other, /* isThere= */ false);
   }
 
   /** The part of it that a layout has. */
   public CheckpointPlan within(CheckpointLayout other) {
-    return only(need -> other.has(need.measure(), need.reach()));
+    return part(overlaps, other, /* isThere= */ true);
+  }
+
+  private CheckpointPlan part(
+      Map<CheckpointLayout, CheckpointPlan> known, CheckpointLayout other, boolean isThere) {
+    if (known.size() > MAX_KNOWN) {
+      known.clear();
+    }
+    return known.computeIfAbsent(
+        other, _ -> only(need -> other.has(need.measure(), need.reach()) == isThere));
   }
 
   private CheckpointPlan only(Predicate<Need> wanted) {

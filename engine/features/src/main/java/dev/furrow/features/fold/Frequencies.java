@@ -239,7 +239,11 @@ public final class Frequencies extends Partial {
   }
 
   private int codeOf(String text) {
-    return dictionary() instanceof Dictionary dictionary ? dictionary.codeOf(text) : -1;
+    if (!(dictionary() instanceof Dictionary dictionary)) {
+      return -1;
+    }
+    int code = dictionary.codeOf(text);
+    return fold.partials().areOnlySaved() && code >= dictionary.savedSize() ? -1 : code;
   }
 
   private String textOf(long key) {

@@ -1,7 +1,7 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.core.TimeRange;
-import dev.furrow.store.Slice;
+import dev.furrow.store.Block;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.SummaryWriter;
 import dev.furrow.store.bytes.Buffer;
@@ -70,12 +70,27 @@ public final class Summariser {
     for (Slot pick : plan.picks()) {
       pick.kind().accumulator.forEachNamedRow(fold, pick.cell(), kept::add);
     }
-    // Any one row shows that the entity is known.
-    Slice newest = fold.sliceAt(Fold.place(fold.sliceCount() - 1, 0));
-    if (newest.block().time(newest.to() - 1) >= plan.start(times.from())) {
-      kept.add(Fold.place(fold.sliceCount() - 1, newest.to() - 1));
+    // Any one row shows that the entity is known. Every copy has the same newest one.
+    long newest = lastOf(0);
+    for (int slice = 1; slice < fold.sliceCount(); slice++) {
+      long last = lastOf(slice);
+      int byTime = Long.compare(timeOf(last), timeOf(newest));
+      newest = (byTime != 0 ? byTime : fold.orderOfTied(last, newest)) > 0 ? last : newest;
+    }
+    if (timeOf(newest) >= plan.start(times.from())) {
+      kept.add(newest);
     }
     return kept.size() <= MAX_KEPT_ROWS;
+  }
+
+  private long lastOf(int slice) {
+    return Fold.place(slice, fold.sliceAt(Fold.place(slice, 0)).to() - 1);
+  }
+
+  private long timeOf(long place) {
+    Block block = fold.sliceAt(place).block();
+    // Most blocks are never read, since a checkpoint stands for them.
+    return Fold.rowAt(place) == block.rows() - 1 ? block.maxTime() : block.time(Fold.rowAt(place));
   }
 
   private void writeNotes() {

@@ -1,6 +1,7 @@
 package dev.furrow.store.block;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.store.FileSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,26 @@ public final class Dictionaries {
       byColumn = known;
     }
     return dictionary;
+  }
+
+  /** What any file of the table may rely on. */
+  public List<FileSet.Codes> savedCodes() {
+    return IntStream.range(0, width())
+        .filter(this::isString)
+        .mapToObj(
+            column -> {
+              int size = of(column).savedSize();
+              return new FileSet.Codes(column, size, of(column).digest(size));
+            })
+        .toList();
+  }
+
+  public boolean startWith(List<FileSet.Codes> others) {
+    return others.stream()
+        .allMatch(
+            codes ->
+                of(codes.column()).size() >= codes.size()
+                    && of(codes.column()).digest(codes.size()) == codes.digest());
   }
 
   public List<StringDictionary> all() {

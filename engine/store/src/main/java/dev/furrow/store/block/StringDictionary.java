@@ -11,12 +11,16 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A dictionary that the store's one writer extends while others read it.
  *
  * <p>It takes a field's first values as they come. After those, each value that is seen again earns
  * room for a few more, so a field whose values never repeat does not fill it.
+ *
+ * <p>So while memory lasts, the log alone decides the codes, and all copies have the same. For that
+ * a store saves the {@link State} of exactly the entry that it saves.
  *
  * <p>All its memory counts toward a budget. While that has room, it is also {@linkplain #furnish
  * furnished} for speed.
@@ -56,6 +60,7 @@ public final class StringDictionary implements Dictionary {
   private volatile byte[] values = NO_VALUES;
   private volatile int[] starts = {};
   private volatile int size;
+  private volatile int savedSize;
 
   /** Open addressing. A slot is where a value starts, above some bits of its hash; or 0. */
   private volatile int[] slots = NO_SLOTS;
@@ -66,6 +71,21 @@ public final class StringDictionary implements Dictionary {
   private int end = 1;
   private long stringBytes;
   private int room = FIRST_VALUES;
+  private final BitSet repeated = new BitSet(0);
+  private State lastState = State.EMPTY;
+
+  // The last answer of digest, from which the next is seldom far.
+  private int digested;
+  private long digest;
+
+  /**
+   * All that decides which values it takes next.
+   *
+   * @param repeated the codes that were seen again
+   */
+  public record State(int size, int room, BitSet repeated) {
+    public static final State EMPTY = new State(0, FIRST_VALUES, new BitSet());
+  }
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private int prefetched;
@@ -141,10 +161,36 @@ public final class StringDictionary implements Dictionary {
     }
     byte[] known = values;
     if ((known[start] & SEEN_AGAIN) == 0) {
-      known[start] |= (byte) SEEN_AGAIN;
-      room += EARNED_BY_REPEAT;
+      markRepeated(codeAt(known, start));
     }
     return codeAt(known, start);
+  }
+
+  /** For the writer only, and once for each code. */
+  public void markRepeated(int code) {
+    values[starts[code]] |= (byte) SEEN_AGAIN;
+    repeated.set(code);
+    room += EARNED_BY_REPEAT;
+  }
+
+  /** For the writer only. */
+  public State state() {
+    if (lastState.size() != size || lastState.room() != room) {
+      lastState = new State(size, room, (BitSet) repeated.clone());
+    }
+    return lastState;
+  }
+
+  /** Sums up its first so many values and their codes. */
+  public synchronized long digest(int count) {
+    for (; digested < count; digested++) {
+      digest += HashCommon.murmurHash3(hashOf(digested) + digested);
+    }
+    while (digested > count) {
+      digested--;
+      digest -= HashCommon.murmurHash3(hashOf(digested) + digested);
+    }
+    return digest;
   }
 
   private boolean admits(int length, int maxSize) {
@@ -152,7 +198,7 @@ public final class StringDictionary implements Dictionary {
   }
 
   /** For any thread: the value's code, or {@link #NO_CODE}. */
-  int codeOf(byte[] bytes, int offset, int length) {
+  private int codeOf(byte[] bytes, int offset, int length) {
     int start = find(bytes, offset, length);
     return start == 0 ? NO_CODE : codeAt(values, start);
   }
@@ -282,22 +328,17 @@ public final class StringDictionary implements Dictionary {
     SLOTS.setRelease(index, at, start << TAG_BITS | (hash & TAG));
   }
 
-  /** Writes the values from a code on, and returns the size that they reach. */
-  public int save(int firstCode, Bytes.Writer out) {
-    int count = size;
+  /** Writes the values from a code on, up to a size. */
+  public void save(int firstCode, int count, Bytes.Writer out) {
     out.varint(count - firstCode);
     for (int code = firstCode; code < count; code++) {
       int start = starts[code];
       out.varint(lengthAt(values, start)).raw(values, start + HEADER, lengthAt(values, start));
     }
-    return count;
   }
 
-  /**
-   * Catches up with saved values, and returns the size that they reach. Of any two states of a
-   * dictionary, one starts the other.
-   */
-  public int restore(int firstCode, Bytes.Reader in) {
+  /** Catches up with saved values. Of any two states of a dictionary, one starts the other. */
+  public void restore(int firstCode, Bytes.Reader in) {
     int count = firstCode + in.count();
     for (int code = firstCode; code < count; code++) {
       byte[] value = in.sized();
@@ -305,8 +346,6 @@ public final class StringDictionary implements Dictionary {
         add(value, 0, value.length);
       }
     }
-    room = Math.max(room, size);
-    return count;
   }
 
   /** For the writer only: the memory that it takes for its values. */
@@ -319,6 +358,15 @@ public final class StringDictionary implements Dictionary {
   @Override
   public int size() {
     return size;
+  }
+
+  @Override
+  public int savedSize() {
+    return savedSize;
+  }
+
+  public void markSaved(State state) {
+    savedSize = state.size();
   }
 
   /** Filters intern their literals, and finding one among a few references touches no string. */

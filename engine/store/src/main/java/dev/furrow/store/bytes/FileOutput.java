@@ -1,11 +1,16 @@
 package dev.furrow.store.bytes;
 
+import dev.furrow.core.FileDigests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a new file from start to end, through a buffer that callers fill directly. */
 public final class FileOutput implements AutoCloseable {
@@ -18,6 +23,7 @@ public final class FileOutput implements AutoCloseable {
   private final FileChannel channel;
   private final Buffer buffer = new Buffer();
   private final CRC32C checksum = new CRC32C();
+  private @Nullable MessageDigest sha256;
   private boolean isDirect = DirectFiles.areWanted();
   private long written;
   private long synced;
@@ -25,6 +31,13 @@ public final class FileOutput implements AutoCloseable {
   public FileOutput(Path path) throws IOException {
     this.path = path;
     channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+  }
+
+  /** One that also knows its {@link #sha256}. */
+  public static FileOutput identified(Path path) throws IOException {
+    FileOutput out = new FileOutput(path);
+    out.sha256 = FileDigests.newSha256();
+    return out;
   }
 
   public Buffer buffer() {
@@ -38,6 +51,17 @@ public final class FileOutput implements AutoCloseable {
   /** Of everything up to the last {@link #sync}. */
   public long checksum() {
     return checksum.getValue();
+  }
+
+  /** Of everything so far, in hexadecimal. */
+  public String sha256() {
+    try {
+      MessageDigest soFar = (MessageDigest) Objects.requireNonNull(sha256).clone();
+      soFar.update(buffer.bytes(), 0, buffer.size());
+      return HexFormat.of().formatHex(soFar.digest());
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("the JDK's SHA-256 can be cloned", e);
+    }
   }
 
   public void alignTo(int boundary) {
@@ -69,14 +93,21 @@ public final class FileOutput implements AutoCloseable {
   private void drainPages() {
     int length = DirectFiles.write(path, written, buffer.bytes(), DirectFiles.MAX_BYTES);
     isDirect = length > 0;
-    checksum.update(buffer.bytes(), 0, length);
+    sum(length);
     System.arraycopy(buffer.bytes(), length, buffer.bytes(), 0, buffer.size() - length);
     buffer.truncate(buffer.size() - length);
     written += length;
   }
 
+  private void sum(int length) {
+    checksum.update(buffer.bytes(), 0, length);
+    if (sha256 != null) {
+      sha256.update(buffer.bytes(), 0, length);
+    }
+  }
+
   private void drain() throws IOException {
-    checksum.update(buffer.bytes(), 0, buffer.size());
+    sum(buffer.size());
     ByteBuffer pending = ByteBuffer.wrap(buffer.bytes(), 0, buffer.size());
     while (pending.hasRemaining()) {
       written += channel.write(pending, written);

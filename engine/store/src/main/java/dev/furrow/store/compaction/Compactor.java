@@ -1,8 +1,10 @@
 package dev.furrow.store.compaction;
 
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.compaction.Merge.Purpose;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,7 @@ public final class Compactor {
   private final Jobs jobs;
   private final Health health;
   private final Loads loads;
+  private final Rounds rounds;
   private final Function<Merge, Executor> threads;
   private final Set<Run> busy = new HashSet<>();
   private final Map<Merge, CompletableFuture<Void>> running = new HashMap<>();
@@ -57,12 +61,14 @@ public final class Compactor {
       Jobs jobs,
       Health health,
       Loads loads,
+      Rounds rounds,
       Function<Merge, Executor> threads) {
     this.segments = segments;
     this.tables = tables;
     this.jobs = jobs;
     this.health = health;
     this.loads = loads;
+    this.rounds = rounds;
     this.threads = threads;
     closingAt = segments.closedAt();
   }
@@ -121,6 +127,32 @@ public final class Compactor {
         : CompletableFuture.allOf(awaited).thenComposeAsync(_ -> mergeAcceptedBy(time));
   }
 
+  /**
+   * The runs that all copies come to have and that last for days, unless they are being rewritten.
+   */
+  public synchronized List<Run> lasting(Table table) {
+    return new Planner(table, table.loads(loads), busy).lasting(segments.closedAt(), rounds);
+  }
+
+  /** Gives one of the {@link #lasting} runs to a job, and merges it with no other meanwhile. */
+  public synchronized CompletableFuture<Void> rewrite(
+      Table table, Predicate<Run> wanted, Function<Run, Jobs.Job> job) {
+    return lasting(table).stream()
+        .filter(wanted)
+        .findAny()
+        .map(
+            run ->
+                submit(
+                    table,
+                    new Merge(Purpose.AGEING, List.of(run.info())),
+                    List.of(run),
+                    job.apply(run)))
+        .orElseGet(
+            () ->
+                CompletableFuture.failedFuture(
+                    FurrowException.unavailable("the run is being merged")));
+  }
+
   /** A load in one run and in short lists is read quickly, and not worth an early flush. */
   private static boolean awaitsFlush(Table table, LoadIndex index) {
     Map<Long, Integer> runsOfSealed = new HashMap<>();
@@ -143,9 +175,14 @@ public final class Compactor {
     Merge abandoned = new Merge(Purpose.ROUTINE, planner.abandoned());
     if (!abandoned.inputs().isEmpty()) {
       List<Run> runs = planner.runsOf(abandoned);
-      submit(table, abandoned, runs, () -> segments.commit(swap(table, runs, List.of()), null));
+      var _ =
+          submit(
+              table,
+              abandoned,
+              runs,
+              () -> segments.commit(List.of(new Segments.Swap(table, runs, List.of())), null));
     }
-    for (Merge merge : planner.plan(segments.closedAt(), closingAt, thorough)) {
+    for (Merge merge : planner.plan(segments.closedAt(), closingAt, rounds, thorough)) {
       List<Run> runs = planner.runsOf(merge);
       // History can be most of a disk, and filling that would stop writes.
       if (merge.purpose() == Purpose.AGEING && freeBytesBeside(runs) < 2 * merge.bytes()) {
@@ -155,7 +192,7 @@ public final class Compactor {
             2 * merge.bytes());
         continue;
       }
-      submit(table, merge, runs, () -> merge(table, runs, merge.purpose()));
+      var _ = submit(table, merge, runs, () -> merge(table, runs, merge.purpose()));
     }
   }
 
@@ -164,20 +201,10 @@ public final class Compactor {
   }
 
   private void merge(Table table, List<Run> inputs, Purpose purpose) throws IOException {
-    Run merged = segments.write(table, inputs, purpose != Purpose.ROUTINE);
-    try {
-      segments.commit(swap(table, inputs, List.of(merged)), null);
-    } catch (IOException | RuntimeException e) {
-      segments.discardLater(merged);
-      throw e;
-    }
+    segments.install(table, inputs, segments.write(table, inputs, purpose != Purpose.ROUTINE));
   }
 
-  private static List<Segments.Swap> swap(Table table, List<Run> from, List<Run> to) {
-    return List.of(new Segments.Swap(table, from, to));
-  }
-
-  private void submit(Table table, Merge merge, List<Run> inputs, Jobs.Job job) {
+  private CompletableFuture<Void> submit(Table table, Merge merge, List<Run> inputs, Jobs.Job job) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     busy.addAll(inputs);
     running.put(merge, done);
@@ -196,6 +223,7 @@ public final class Compactor {
                   }
                   done.completeExceptionally(failure);
                 });
+    return done;
   }
 
   private synchronized void finished(Table table, Merge merge, List<Run> inputs, boolean failed) {

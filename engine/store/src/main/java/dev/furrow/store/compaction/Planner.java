@@ -3,6 +3,7 @@ package dev.furrow.store.compaction;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.compaction.Merge.Purpose;
 import dev.furrow.store.segment.Run;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes one table's runs, as they are now, to the policy that each falls under. */
@@ -61,7 +63,7 @@ final class Planner {
     return abandoned;
   }
 
-  List<Merge> plan(long closedAt, long closingAt, boolean thorough) {
+  List<Merge> plan(long closedAt, long closingAt, Rounds rounds, boolean thorough) {
     Visibility now = new Visibility().reset(loads, Times.NEVER - 1, Times.NEVER - 1);
     List<Merge> merges = new ArrayList<>(SizePolicy.planDecisions(idleDecisions));
     merges.addAll(
@@ -70,8 +72,32 @@ final class Planner {
     if (merges.isEmpty()) {
       upgradeOne(merges);
     }
-    merges.addAll(StreamPolicy.plan(stream, run -> busy.contains(runOf(run)), closedAt, closingAt));
+    merges.addAll(
+        StreamPolicy.plan(stream, run -> busy.contains(runOf(run)), closedAt, closingAt, rounds));
     return merges;
+  }
+
+  List<Run> lasting(long closedAt, Rounds rounds) {
+    Map<List<Long>, Long> runsOfLoads =
+        idleLoads.stream().collect(Collectors.groupingBy(RunInfo::loadIds, Collectors.counting()));
+    return Stream.concat(
+            stream.stream()
+                .filter(
+                    run -> rounds.endOf(run.accepted().max(), StreamPolicy.FIRST_TIER) <= closedAt),
+            idleLoads.stream()
+                .filter(
+                    run ->
+                        runsOfLoads.getOrDefault(run.loadIds(), 0L) == 1
+                            && isWholeAndPublished(run.loadIds().getFirst())))
+        .map(this::runOf)
+        .filter(run -> !busy.contains(run))
+        .toList();
+  }
+
+  private boolean isWholeAndPublished(long loadId) {
+    return !unfinishedLoads.contains(loadId)
+        && loads.find(loadId) instanceof LoadState load
+        && LoadIndex.isPublished(load);
   }
 
   /** One at a time, so that the rest stay free to merge. */

@@ -2,16 +2,22 @@ package dev.furrow.store.compaction;
 
 import dev.furrow.core.Miniature;
 import dev.furrow.core.Times;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.compaction.Merge.Purpose;
 import dev.furrow.store.segment.RunInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Chooses which of a table's streamed runs to merge, so that their number depends on time and not
  * on bytes. It merges only neighbours, so each run holds all that was accepted in some period.
+ * Periods end at the instants of {@link Rounds}, so all copies of a shard come to the same runs.
  */
 public final class StreamPolicy {
   /** This many open runs are left alone. */
@@ -22,10 +28,24 @@ public final class StreamPolicy {
    */
   private static final int OPEN_RATIO = 3;
 
-  /** Closed runs merge into tiers of this length, of a quarter of it, and so on. */
-  private static final long LONGEST_TIER = 64 * Times.DAY;
+  /** The shortest period of several rounds that becomes one run: two days. */
+  public static final long FIRST_TIER = 8 * Rounds.LENGTH;
 
-  private static final int TIER_RATIO = 4;
+  /**
+   * Closed runs merge into periods of these lengths. Each divides the one before. Those under a
+   * round matter only while loads keep closing runs early.
+   */
+  private static final long[] TIERS = {
+    32 * FIRST_TIER,
+    4 * FIRST_TIER,
+    FIRST_TIER,
+    Rounds.LENGTH,
+    Rounds.LENGTH / 3,
+    Rounds.LENGTH / 9,
+    Rounds.LENGTH / 18,
+    Rounds.LENGTH / 54,
+    Rounds.LENGTH / 108
+  };
 
   /** A table that is this small is not worth a file for each tier. */
   private static final long TINY_BYTES = Miniature.scale(1 << 20);
@@ -40,20 +60,31 @@ public final class StreamPolicy {
    * @param closingAt those accepted after it and by this time are to be closed
    */
   public static List<Merge> plan(
-      List<RunInfo> runs, Predicate<RunInfo> busy, long closedAt, long closingAt) {
+      List<RunInfo> runs, Predicate<RunInfo> busy, long closedAt, long closingAt, Rounds rounds) {
     List<RunInfo> closed = acceptedIn(runs, Long.MIN_VALUE, closedAt);
-    List<RunInfo> closing = acceptedIn(runs, closedAt, closingAt);
     List<Merge> merges = new ArrayList<>();
     if (closed.stream().noneMatch(busy)) {
-      merges.add(new Merge(Purpose.AGEING, dueToAge(closed)));
+      merges.add(new Merge(Purpose.AGEING, dueToAge(closed, closedAt, rounds)));
     }
-    if (closing.size() > 1 && closing.stream().noneMatch(busy)) {
-      merges.add(new Merge(Purpose.CLOSING, closing));
+    for (List<RunInfo> closing :
+        byEnd(acceptedIn(runs, closedAt, closingAt), rounds::flushOf).values()) {
+      if (closing.size() > mostLeftInRound(rounds) && closing.stream().noneMatch(busy)) {
+        merges.add(new Merge(Purpose.CLOSING, closing));
+      }
     }
-    merges.add(
-        new Merge(Purpose.ROUTINE, dueWhileOpen(acceptedIn(runs, closingAt, Times.NEVER), busy)));
+    for (List<RunInfo> open :
+        byEnd(acceptedIn(runs, closingAt, Times.NEVER), rounds::flushOf).values()) {
+      merges.add(new Merge(Purpose.ROUTINE, dueWhileOpen(open, busy)));
+    }
     merges.removeIf(merge -> merge.inputs().isEmpty());
     return merges;
+  }
+
+  /**
+   * If memory forces one flush just before a round ends, that is no reason to write it all again.
+   */
+  private static int mostLeftInRound(Rounds rounds) {
+    return rounds.flushes() ? 2 : 1;
   }
 
   /** From the oldest to the newest. */
@@ -62,6 +93,16 @@ public final class StreamPolicy {
         .filter(run -> run.accepted().max() > after && run.accepted().max() <= by)
         .sorted(Comparator.comparingLong(run -> run.accepted().max()))
         .toList();
+  }
+
+  private static NavigableMap<Long, List<RunInfo>> byEnd(
+      List<RunInfo> runs, LongUnaryOperator endOfPeriod) {
+    return runs.stream()
+        .collect(
+            Collectors.groupingBy(
+                run -> endOfPeriod.applyAsLong(run.accepted().max()),
+                TreeMap::new,
+                Collectors.toList()));
   }
 
   private static List<RunInfo> dueWhileOpen(List<RunInfo> open, Predicate<RunInfo> busy) {
@@ -82,33 +123,31 @@ public final class StreamPolicy {
     return OPEN_RATIO + (run.id() & 0xFF) / 256.0;
   }
 
-  private static List<RunInfo> dueToAge(List<RunInfo> closed) {
+  private static List<RunInfo> dueToAge(List<RunInfo> closed, long closedAt, Rounds rounds) {
     // Format 1 merged by size, so its runs overlap in acceptance time, and have to go together.
     for (int end = closed.size(); end > 0; end--) {
       if (closed.get(end - 1).hasOldFormat()) {
         return closed.subList(0, end);
       }
     }
-    if (closed.size() > 1 && RunInfo.bytes(closed) <= TINY_BYTES) {
-      return closed;
+    // A copy that lags may miss these merges, so they stay within a period that all will merge.
+    for (List<RunInfo> period : byEnd(closed, time -> rounds.endOf(time, TIERS[0])).values()) {
+      if (period.size() > 1 && RunInfo.bytes(period) <= TINY_BYTES) {
+        return period;
+      }
     }
-    for (long tier = LONGEST_TIER; tier > 0; tier /= TIER_RATIO) {
-      // Closings are not exactly a day apart.
-      long full = tier - Math.min(tier / 8, Times.DAY / 2);
-      for (int first = 0, last = 0; last < closed.size(); last++) {
-        if (period(closed, last, last) >= full) {
-          first = last + 1;
-        } else if (period(closed, first, last) >= full) {
-          return closed.subList(first, last + 1);
+    for (long tier : TIERS) {
+      for (List<RunInfo> ended :
+          byEnd(closed, time -> rounds.endOf(time, tier)).headMap(closedAt, true).values()) {
+        // A run from before release 0.4.0 may reach far back into earlier periods.
+        boolean skipsFirst =
+            ended.getFirst().accepted().min() < ended.getLast().accepted().max() - 2 * tier;
+        List<RunInfo> due = ended.subList(skipsFirst ? 1 : 0, ended.size());
+        if (due.size() > (tier < FIRST_TIER ? mostLeftInRound(rounds) : 1)) {
+          return due;
         }
       }
     }
     return List.of();
-  }
-
-  /** How long some neighbours took to arrive. */
-  private static long period(List<RunInfo> runs, int first, int last) {
-    long start = first == 0 ? runs.get(0).accepted().min() : runs.get(first - 1).accepted().max();
-    return runs.get(last).accepted().max() - start;
   }
 }

@@ -10,11 +10,13 @@ import dev.furrow.store.LoadComparison;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Note;
 import dev.furrow.store.Progress;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.Segment;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Snapshot;
+import dev.furrow.store.StoreFiles;
 import dev.furrow.store.StoreListener;
 import dev.furrow.store.StoreStats;
 import dev.furrow.store.Summary;
@@ -28,6 +30,7 @@ import dev.furrow.store.manifest.Folder;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.segment.SegmentFile;
+import dev.furrow.store.sharing.FolderFiles;
 import dev.furrow.store.summary.Drafts;
 import dev.furrow.store.summary.SummaryShelf;
 import dev.furrow.store.table.Companion;
@@ -64,8 +67,10 @@ public final class FolderStore implements ShardStore {
   private final WatermarkHistory keptWatermarks;
   private final Compactor compactor;
   private final SummaryShelf summaries;
+  private final StoreFiles files;
 
-  FolderStore(Storage storage, Path path, Loads loads, StoreListener listener) throws IOException {
+  FolderStore(Storage storage, Path path, Loads loads, Rounds rounds, StoreListener listener)
+      throws IOException {
     this.storage = storage;
     this.loads = loads;
     tables = new Tables(storage::loadCache);
@@ -78,7 +83,8 @@ public final class FolderStore implements ShardStore {
             storage.upkeep(),
             storage.fileBytes());
     Flusher flusher = new Flusher(segments, jobs, health, loads, storage.flushThreads());
-    applier = new LogApplier(segments.state(), tables, loads, flusher, storage.budget(), health);
+    applier =
+        new LogApplier(segments.state(), tables, loads, rounds, flusher, storage.budget(), health);
     try {
       segments.readSpills(applier::restore);
     } catch (IOException | RuntimeException e) {
@@ -88,8 +94,9 @@ public final class FolderStore implements ShardStore {
     }
     recentWatermarks = new LaneWatermarks(applier, false);
     keptWatermarks = new LaneWatermarks(applier, true);
-    compactor = new Compactor(segments, tables, jobs, health, loads, storage::threadsFor);
+    compactor = new Compactor(segments, tables, jobs, health, loads, rounds, storage::threadsFor);
     summaries = new SummaryShelf(path, flushed().time(), storage.fileBytes(), health);
+    files = new FolderFiles(this, tables, segments, compactor, summaries, loads, health);
     health.reportTo(listener);
     for (SegmentFile segment : tables.segments()) {
       var _ = jobs.submit(storage.compactionThreads(0), () -> visit(segment, segments::runHook));
@@ -138,6 +145,15 @@ public final class FolderStore implements ShardStore {
   @Override
   public CompletableFuture<Progress> flush() {
     return applier.request(true);
+  }
+
+  @Override
+  public CompletableFuture<Progress> flushThrough(long time) {
+    return applier
+        .lastFlush()
+        .thenComposeAsync(
+            last ->
+                segments.flushedTime() >= time ? CompletableFuture.completedFuture(last) : flush());
   }
 
   @Override
@@ -335,6 +351,11 @@ public final class FolderStore implements ShardStore {
   @Override
   public void dropSummariesExcept(Set<Integer> tableIds) {
     jobs.run(() -> summaries.retain(tableIds));
+  }
+
+  @Override
+  public StoreFiles files() {
+    return files;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.furrow.store.engine;
 
 import dev.furrow.store.Loads;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.StoreListener;
@@ -87,19 +88,24 @@ public final class Storage implements AutoCloseable {
    *
    * @throws CorruptStoreException if it is damaged; the listener hears only of later damage
    */
-  public ShardStore open(Path folder, Loads loads, StoreListener listener) {
-    return budget.restoring(Spills.bytesIn(folder), () -> openNow(folder, loads, listener));
+public ShardStore open(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
+    return budget.restoring(Spills.bytesIn(folder), () -> openNow(folder, loads, rounds, listener));
   }
 
-  private ShardStore openNow(Path folder, Loads loads, StoreListener listener) {
+  private ShardStore openNow(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
     try {
-      FolderStore store = new FolderStore(this, folder, loads, listener);
+      FolderStore store = new FolderStore(this, folder, loads, rounds, listener);
       stores.add(store);
       flushIfFull();
       return store;
     } catch (IOException e) {
       throw new UncheckedIOException("Could not open the store in " + folder, e);
     }
+  }
+
+  /** Opens a store that has no other copies. */
+  public ShardStore open(Path folder, Loads loads, StoreListener listener) {
+    return open(folder, loads, Rounds.NONE, listener);
   }
 
   /** Whether flushes have fallen so far behind that {@link ShardStore#apply} would wait. */

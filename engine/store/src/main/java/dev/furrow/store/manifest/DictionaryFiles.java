@@ -1,7 +1,6 @@
 package dev.furrow.store.manifest;
 
 import dev.furrow.core.Bytes;
-import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.DiskReads;
@@ -14,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -24,13 +23,18 @@ import java.util.Map;
  * {@link Segments}.
  *
  * <p>A file is, for each dictionary that is new or has grown: its table, its column, the first new
- * code and the number of new values, as varints, and each value after its length.
+ * code and the number of new values, as varints, and each value after its length. For each that has
+ * seen values again, it has: its table, 0, its column, how many, and the distances between their
+ * codes.
  */
 final class DictionaryFiles {
   static final String SUFFIX = ".dict";
 
   private static final SecureRandom UIDS = new SecureRandom();
   private static final int MAX_FILES = 64;
+
+  /** In the place of a column, since the first is never a text. */
+  private static final int REPEATS = 0;
 
   /** Up to this size, it is simpler to write everything again than to add to the chain. */
   private static final long SMALL_BYTES = 64 << 10;
@@ -47,8 +51,10 @@ final class DictionaryFiles {
   private final Health health;
   private List<Entry> chain = List.of();
 
-  /** How many values of each dictionary the chain has. */
-  private Map<StringDictionary, Integer> saved = new HashMap<>();
+  /** What the chain has of each dictionary. */
+  private Map<StringDictionary, StringDictionary.State> saved = Map.of();
+
+  private Map<StringDictionary, StringDictionary.State> due = Map.of();
 
   DictionaryFiles(Path folder, Tables tables, Health health) {
     this.folder = folder;
@@ -60,11 +66,31 @@ final class DictionaryFiles {
     for (Entry entry : listed) {
       for (Bytes.Reader in = new Bytes.Reader(read(entry)); in.remaining() > 0; ) {
         Table table = tables.getOrCreate((int) Buffer.unzigzag(in.varint()));
-        StringDictionary dictionary = table.dictionaries().declare(in.count());
-        saved.put(dictionary, dictionary.restore(in.count(), in));
+        int column = in.count();
+        if (column == REPEATS) {
+          StringDictionary dictionary = table.dictionaries().of(in.count());
+          for (int left = in.count(), code = 0; left > 0; left--) {
+            code += in.count();
+            dictionary.markRepeated(code);
+          }
+        } else {
+          table.dictionaries().declare(column).restore(in.count(), in);
+        }
       }
     }
     chain = listed;
+    saved = tables.dictionaryStates();
+    confirm();
+  }
+
+  /** Says what every {@link #save} is to write from now on. */
+  void advanceTo(Map<StringDictionary, StringDictionary.State> states) {
+    due = states;
+  }
+
+  /** Call it once a manifest on disk lists the chain. */
+  void confirm() {
+    saved.forEach(StringDictionary::markSaved);
   }
 
   /** Reads a file, and verifies it. */
@@ -77,41 +103,50 @@ final class DictionaryFiles {
     return bytes;
   }
 
-  /** Makes every code given so far durable, and returns the files for the next manifest. */
+  /** Makes what is due durable, and returns the files for the next manifest. */
   List<Entry> save() throws IOException {
-    Map<StringDictionary, Integer> sizes = new HashMap<>(saved);
-    byte[] news = encodeBeyond(sizes);
+    byte[] news = encodeBeyond(saved);
     if (news.length > 0) {
       List<Entry> files = new ArrayList<>(chain);
       if (files.size() >= MAX_FILES || files.stream().mapToLong(Entry::bytes).sum() < SMALL_BYTES) {
         files.clear();
-        sizes.clear();
-        news = encodeBeyond(sizes);
+        news = encodeBeyond(Map.of());
       }
       files.add(write(news));
       chain = List.copyOf(files);
-      saved = sizes;
+      saved = due;
     }
     return chain;
   }
 
-  /** Encodes what lies beyond some sizes, and raises them. */
-  private byte[] encodeBeyond(Map<StringDictionary, Integer> sizes) {
+  private byte[] encodeBeyond(Map<StringDictionary, StringDictionary.State> known) {
     Bytes.Writer out = new Bytes.Writer();
     for (Table table : tables.all()) {
-      Dictionaries dictionaries = table.dictionaries();
-      for (int column = 0; column < dictionaries.width(); column++) {
-        if (dictionaries.isString(column)) {
-          StringDictionary dictionary = dictionaries.of(column);
-          if (dictionary.size() > sizes.getOrDefault(dictionary, -1)) {
-            int firstCode = sizes.getOrDefault(dictionary, 0);
-            out.varint(Buffer.zigzag(table.id())).varint(column).varint(firstCode);
-            sizes.put(dictionary, dictionary.save(firstCode, out));
-          }
+      for (int column = 0; column < table.dictionaries().width(); column++) {
+        StringDictionary dictionary = table.dictionaries().of(column);
+        if (due.get(dictionary) instanceof StringDictionary.State to
+            && !to.equals(known.get(dictionary))) {
+          StringDictionary.State from =
+              known.getOrDefault(dictionary, StringDictionary.State.EMPTY);
+          out.varint(Buffer.zigzag(table.id())).varint(column).varint(from.size());
+          dictionary.save(from.size(), to.size(), out);
+          encodeRepeats(
+              from, to, out.varint(Buffer.zigzag(table.id())).varint(REPEATS).varint(column));
         }
       }
     }
     return out.toArray();
+  }
+
+  private static void encodeRepeats(
+      StringDictionary.State from, StringDictionary.State to, Bytes.Writer out) {
+    BitSet news = (BitSet) to.repeated().clone();
+    news.andNot(from.repeated());
+    out.varint(news.cardinality());
+    for (int last = 0, code = news.nextSetBit(0); code >= 0; code = news.nextSetBit(code + 1)) {
+      out.varint(code - last);
+      last = code;
+    }
   }
 
   private Entry write(byte[] bytes) throws IOException {

@@ -3,10 +3,12 @@ package dev.furrow.store.manifest;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Json;
 import dev.furrow.store.Progress;
+import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.segment.SegmentInfo;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that a store is, besides the files that it describes. On disk, version 2 is a
  * checksum, a version byte, the state as JSON, the closing time, a count of {@link SegmentInfo}s,
- * and a count of {@link DictionaryFiles}. Version 3 adds the time of the last flush, and a count of
- * {@link SpillFile}s.
+ * and a count of {@link DictionaryFiles}. Version 3 adds the time of the last flush, a count of
+ * {@link SpillFile}s, and the SHA-256 of each segment.
  *
  * @param closedAt the streamed runs accepted by this time are closed
  * @param segments those of a run together, in hash order
@@ -49,7 +51,11 @@ public record Manifest(
    *
    * @param endsTails whether the rows of all spills are in runs now
    */
-  public record Save(State state, boolean endsTails, @Nullable SpillFile spill) {}
+  public record Save(
+      State state,
+      boolean endsTails,
+      @Nullable SpillFile spill,
+      Map<StringDictionary, StringDictionary.State> dictionaries) {}
 
   /** What a save or a flush keeps along with its rows. */
   public record State(
@@ -76,13 +82,15 @@ public record Manifest(
   }
 
   byte[] encode() {
-    Bytes.Writer out = new Bytes.Writer().int8(VERSION).sized(Json.bytes(state));
+    Bytes.Writer out =
+        new Bytes.Writer(256 * (segments.size() + 4)).int8(VERSION).sized(Json.bytes(state));
     out.int64(closedAt).varint(segments.size());
     segments.forEach(segment -> segment.write(out));
     out.varint(dictionaries.size());
     dictionaries.forEach(file -> out.int64(file.uid()).varint(file.bytes()).int32(file.checksum()));
     out.int64(flushedAt).varint(spills.size());
     spills.forEach(spill -> out.int64(spill.uid()).varint(spill.bytes()));
+    segments.forEach(segment -> out.sized(HexFormat.of().parseHex(segment.sha256())));
     byte[] body = out.toArray();
     int checksum = Buffer.checksum(body, 0, body.length);
     return new Bytes.Writer().int32(checksum).raw(body, 0, body.length).toArray();
@@ -120,6 +128,9 @@ public record Manifest(
     List<SpillFile> spills = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       spills.add(new SpillFile(in.int64(), in.varint()));
+    }
+    for (int i = 0; in.remaining() > 0; i++) {
+      segments.set(i, segments.get(i).withSha256(HexFormat.of().formatHex(in.sized())));
     }
     return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills);
   }

@@ -3,6 +3,7 @@ package dev.furrow.store.manifest;
 import dev.furrow.core.Miniature;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.FileSet;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.Upkeep;
@@ -10,7 +11,9 @@ import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.ByteSource;
+import dev.furrow.store.bytes.Downloads;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.memory.SpilledBatch;
 import dev.furrow.store.segment.PartMerger;
@@ -21,6 +24,8 @@ import dev.furrow.store.segment.SegmentInfo;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -78,6 +83,7 @@ public final class Segments {
       for (var ofTable : group(manifest.segments(), SegmentInfo::tableId)) {
         openTable(tables.getOrCreate(ofTable.getFirst().tableId()), ofTable);
       }
+      dictionaries.advanceTo(tables.dictionaryStates()); // with those in segments of format 1
       folder.sweep(manifest);
     } catch (IOException | RuntimeException e) {
       close();
@@ -94,18 +100,19 @@ public final class Segments {
     List<Run> runs = new ArrayList<>();
     try {
       for (List<SegmentInfo> ofRun : group(files, SegmentInfo::run)) {
-        runs.add(open(table, ofRun, table.dictionaries()));
+        runs.add(open(table, ofRun, table.dictionaries(), health));
       }
     } finally {
       table.replace(List.of(), runs);
     }
   }
 
-  private Run open(Table table, List<SegmentInfo> infos, Dictionaries saved) throws IOException {
+  private Run open(Table table, List<SegmentInfo> infos, Dictionaries saved, Health blamed)
+      throws IOException {
     List<SegmentFile> files = new ArrayList<>();
     try {
       for (SegmentInfo info : infos) {
-        files.add(new SegmentFile(folder.require(info), info, table.dictionaries(), saved, health));
+        files.add(new SegmentFile(folder.require(info), info, table.dictionaries(), saved, blamed));
       }
       return new Run(files);
     } catch (IOException | RuntimeException e) {
@@ -181,13 +188,64 @@ public final class Segments {
     try (writer;
         Table.Pinned earlier = table.pin(health, isEarlier)) {
       PartMerger.write(parts, settles ? earlier.parts() : null, writer, isStreamed && !isClosed);
-      Run run = open(table, writer.finish(), new Dictionaries());
-      run.files().forEach(SegmentFile::records); // so that no request has to open them
-      run.files().forEach(this::runHook);
+      Run run = openNew(table, writer.finish());
       upkeep.countSettled(writer.settledRows());
       return run;
     } catch (IOException | RuntimeException e) {
       folder.deleteSegments(writer.paths());
+      throw e;
+    }
+  }
+
+  private Run openNew(Table table, List<SegmentInfo> infos) throws IOException {
+    Run run = open(table, infos, new Dictionaries(), health);
+    run.files().forEach(SegmentFile::records); // so that no request has to open them
+    run.files().forEach(this::runHook);
+    return run;
+  }
+
+  /** Fetches another copy's run, and puts it in the place of one if it passes a check. */
+  public boolean replace(
+      Table table, Run own, FileSet files, FileSet.Source source, Predicate<Run> check)
+      throws IOException {
+    // Damage in these files says nothing of this store.
+    Health foreign = new Health();
+    long id = new SecureRandom().nextLong();
+    List<Path> paths = new ArrayList<>();
+    Run checked = null;
+    try {
+      List<SegmentInfo> infos = new ArrayList<>();
+      for (FileSet.File file : files.files()) {
+        paths.add(folder.segment(table.id(), id + paths.size()));
+        long checksum = Downloads.fetch(file, source, paths.getLast(), health);
+        try (ByteSource bytes = new LocalFile(paths.getLast(), file.bytes(), foreign)) {
+          infos.add(
+              SegmentFile.describe(bytes, table.id(), id, own.info().accepted(), checksum, 0)
+                  .withSha256(file.sha256()));
+        }
+      }
+      try (var fetched =
+          new Table.Pinned(List.of(open(table, infos, new Dictionaries(), foreign)))) {
+        if (!check.test((Run) fetched.parts().getFirst())) {
+          return false;
+        }
+      }
+      checked = openNew(table, infos);
+    } finally {
+      if (checked == null) {
+        folder.deleteSegments(paths);
+      }
+    }
+    install(table, List.of(own), checked);
+    return true;
+  }
+
+  /** Commits a run in the place of others. */
+  public void install(Table table, List<Run> inputs, Run run) throws IOException {
+    try {
+      commit(List.of(new Swap(table, inputs, List.of(run))), null);
+    } catch (IOException | RuntimeException e) {
+      discardLater(run);
       throw e;
     }
   }
@@ -225,11 +283,16 @@ public final class Segments {
         swap.added().forEach(run -> run.files().forEach(file -> entries.add(file.info())));
       }
       entries.removeIf(entry -> removed.contains(entry.run()));
-      Manifest saved = save == null ? manifest : manifest.with(save);
+      Manifest saved = manifest;
+      if (save != null) {
+        saved = manifest.with(save);
+        dictionaries.advanceTo(save.dictionaries());
+      }
       Manifest next = saved.with(manifest.closedAt(), entries, dictionaries.save());
       ended = save != null && save.endsTails() ? manifest.spills() : List.of();
       folder.writeManifest(next);
       if (!next.dictionaries().equals(manifest.dictionaries())) {
+        dictionaries.confirm();
         folder.sweepDictionaries(next);
       }
       swaps.forEach(swap -> swap.table().replace(swap.removed(), swap.added()));
@@ -250,17 +313,18 @@ public final class Segments {
     }
   }
 
-  /** Records that the streamed runs accepted by a time are closed. */
-  public synchronized void closeAt(long time) throws IOException {
-    if (time > manifest.closedAt()) {
-      Manifest next = manifest.with(time, manifest.segments(), manifest.dictionaries());
-      folder.writeManifest(next);
-      manifest = next;
-    }
+  /**
+   * Notes that the streamed runs accepted by a time are closed. A crash before the next commit only
+   * has them closed again.
+   */
+  public synchronized void closeAt(long time) {
+    manifest =
+        manifest.with(
+            Math.max(time, manifest.closedAt()), manifest.segments(), manifest.dictionaries());
   }
 
   /** Takes over a run whose commit failed. It can go once a later manifest is surely on disk. */
-  public synchronized void discardLater(Run run) {
+  private synchronized void discardLater(Run run) {
     undecided.addAll(run.files());
   }
 

@@ -18,7 +18,9 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -291,22 +293,51 @@ public final class Scans {
   /** A sum of one hash per version, so that neither order nor layout matters. */
   public long digest(Sight sight) {
     try (Table.Pinned pinned = table.pin(health, part -> true)) {
-      EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL);
-      Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
-      long sum = 0;
-      while (walk.next()) {
-        for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
-          for (int row = versions.from(); row < versions.to(); row++) {
-            if (versions.isAccepted(row)) {
-              long seed = mix(mix(table.id(), walk.hash()), versions.loadId(row));
-              sum += hashRow(seed, versions.rows(), row);
-            }
-          }
-          health.check();
-        }
-      }
-      return sum;
+      return digest(pinned.parts(), sight);
     }
+  }
+
+  /** The same for some parts that stay open. A run that is wholly accepted is read only once. */
+  public long digest(List<Part> parts, Sight sight) {
+    List<Part> others = new ArrayList<>();
+    long sum = 0;
+    for (Part part : parts) {
+      if (part instanceof Run run && isWhollyAccepted(run, sight)) {
+        sum += run.rowDigest(() -> readDigest(new Table.Pinned(List.of(run)), sight));
+      } else {
+        others.add(part);
+      }
+    }
+    return others.isEmpty() ? sum : sum + readDigest(new Table.Pinned(others), sight);
+  }
+
+  private boolean isWhollyAccepted(Run run, Sight sight) {
+    LoadIndex loads = table.loads(sight.loads());
+    return run.isStreamed()
+        ? run.maxAccepted() <= sight.acceptedBy()
+        : Arrays.stream(run.loadIds())
+            .allMatch(
+                id ->
+                    loads.find(id) instanceof LoadState load
+                        && load.publishedAt() <= sight.acceptedBy());
+  }
+
+  private long readDigest(Table.Pinned pinned, Sight sight) {
+    EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL);
+    Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
+    long sum = 0;
+    while (walk.next()) {
+      for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
+        for (int row = versions.from(); row < versions.to(); row++) {
+          if (versions.isAccepted(row)) {
+            long seed = mix(mix(table.id(), walk.hash()), versions.loadId(row));
+            sum += hashRow(seed, versions.rows(), row);
+          }
+        }
+        health.check();
+      }
+    }
+    return sum;
   }
 
   /** A UUID counts as its text, and its second column as no column, whatever the format. */

@@ -38,8 +38,10 @@ final class KeptBlocks {
     }
     blocks.sort(BY_MIN_TIME);
     keeps = keeps.length < blocks.size() ? Arrays.copyOf(keeps, 2 * blocks.size()) : keeps;
+    long latestDay = Long.MIN_VALUE;
     for (int i = 0; i < blocks.size(); i++) {
-      keeps[i] = isGrown(blocks, i);
+      keeps[i] = isGrown(blocks, i, latestDay);
+      latestDay = Math.max(latestDay, BlockCutter.dayOf(blocks.get(i).maxTime));
     }
     for (int i = 0; i < blocks.size(); i++) {
       BlockView block = blocks.get(i);
@@ -69,7 +71,7 @@ final class KeptBlocks {
     return false;
   }
 
-  private boolean isGrown(List<BlockView> blocks, int index) {
+  private boolean isGrown(List<BlockView> blocks, int index, long latestDayBefore) {
     BlockView block = blocks.get(index);
     long day = BlockCutter.dayOf(block.minTime);
     if (block.segment() == null
@@ -81,7 +83,7 @@ final class KeptBlocks {
       return false;
     }
     boolean sharesDay =
-        (index > 0 && BlockCutter.dayOf(blocks.get(index - 1).maxTime) == day)
+        latestDayBefore >= day
             || (index + 1 < blocks.size()
                 && BlockCutter.dayOf(blocks.get(index + 1).minTime) == day);
     return !sharesDay || block.rows >= (isClosed ? CLOSED_ROWS : OPEN_ROWS);

@@ -1,5 +1,6 @@
 package dev.furrow.store.segment;
 
+import dev.furrow.store.FileSet;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.FileOutput;
 import java.io.IOException;
@@ -13,7 +14,7 @@ public final class RecordWriter implements AutoCloseable {
   private int start;
 
   public RecordWriter(Path path, long magic) throws IOException {
-    out = new FileOutput(path);
+    out = FileOutput.identified(path);
     index = new HashIndexWriter(path.resolveSibling(path.getFileName() + ".index"));
     out.buffer().fixed(magic, Long.BYTES);
   }
@@ -25,6 +26,10 @@ public final class RecordWriter implements AutoCloseable {
 
   public long position() {
     return out.position();
+  }
+
+  public FileSet.File describe() {
+    return new FileSet.File(out.sha256(), out.position());
   }
 
   /** Starts a record, and returns the buffer to append the rest to. */

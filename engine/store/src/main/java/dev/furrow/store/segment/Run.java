@@ -7,6 +7,8 @@ import dev.furrow.store.bytes.Buffer;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one flush or merge wrote: entities in hash order, cut into files. No hash is in two files,
@@ -25,6 +27,8 @@ public final class Run implements Part {
   private final long maxAccepted;
   private final long[] loadIds;
 
+  private volatile @Nullable Long rowDigest;
+
   /**
    * @param files in hash order
    */
@@ -42,6 +46,13 @@ public final class Run implements Part {
 
   public RunInfo info() {
     return info;
+  }
+
+  /** Remembers the digest of all its rows. A scrub finds any change to the files themselves. */
+  public long rowDigest(LongSupplier reader) {
+    long digest = rowDigest instanceof Long known ? known : reader.getAsLong();
+    rowDigest = digest;
+    return digest;
   }
 
   public List<SegmentFile> files() {

@@ -37,8 +37,6 @@ public final class RunWriter implements AutoCloseable {
   private final List<SegmentInfo> finished = new ArrayList<>();
   private @Nullable SegmentWriter file;
   private @Nullable IdentityFilter filter;
-  private long uid;
-
   private long lastHash;
   private long settledRows;
 
@@ -78,9 +76,7 @@ public final class RunWriter implements AutoCloseable {
       finishFile(null);
     }
     if (file == null) {
-      uid = UIDS.nextLong();
-
-      paths.add(pathOfUid.apply(uid));
+      paths.add(pathOfUid.apply(UIDS.nextLong()));
       file = new SegmentWriter(paths.getLast());
     }
     lastHash = hash;
@@ -114,13 +110,13 @@ public final class RunWriter implements AutoCloseable {
   private void finishFile(@Nullable IdentityFilter ofRun) throws IOException {
     try (SegmentWriter writer = file()) {
       file = null;
-      writer.finish(uid, width, ofRun);
+      writer.finish(tableId, width, ofRun);
       settledRows += writer.settledRows();
       FileOutput out = writer.out();
       try (ByteSource written = new LocalFile(paths.getLast(), out.position(), health)) {
         finished.add(
-            SegmentFile.describe(
-                written, tableId, run, accepted, out.checksum(), writer.entities()));
+            SegmentFile.describe(written, tableId, run, accepted, out.checksum(), writer.entities())
+                .withSha256(out.sha256()));
       }
     }
   }

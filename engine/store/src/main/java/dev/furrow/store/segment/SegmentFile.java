@@ -126,7 +126,8 @@ public final class SegmentFile implements StoredPart {
         LongStream.of(footer.loadIds()).boxed().toList(),
         footer.width(),
         footer.rows(),
-        entities > 0 ? entities : Math.min(footer.rows(), 9 * index.homeLines() / 2));
+        entities > 0 ? entities : Math.min(footer.rows(), 9 * index.homeLines() / 2),
+        "");
   }
 
   public SegmentInfo info() {

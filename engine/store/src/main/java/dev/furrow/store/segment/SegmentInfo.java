@@ -8,13 +8,15 @@ import java.util.List;
  * What the manifest says of one file. It is enough to plan compaction, and to tell whether a read
  * needs the file.
  *
+ * @param uid from its table and bytes, or random in a file from before release 0.4.0
  * @param run shared by the files of one sorted run
  * @param location the file's name in the store's folder
  * @param checksum the CRC-32C of the whole file, or {@link #NO_CHECKSUM}
  * @param hashes unsigned
  * @param accepted of the whole run
  * @param loadIds in order, with 0 for the stream
- * @param entities only an estimate, for a file from a manifest of version 1
+ * @param entities only an estimate, for a file from another copy or a manifest of version 1
+ * @param sha256 of the whole file, in hexadecimal; empty for one from before release 0.4.0
  */
 public record SegmentInfo(
     int tableId,
@@ -30,7 +32,8 @@ public record SegmentInfo(
     List<Long> loadIds,
     int width,
     long rows,
-    long entities) {
+    long entities,
+    String sha256) {
   /** A manifest of version 1 has none. */
   public static final long NO_CHECKSUM = -1;
 
@@ -45,6 +48,13 @@ public record SegmentInfo(
     }
   }
 
+  public SegmentInfo withSha256(String digest) {
+    return new SegmentInfo(
+        tableId, uid, run, location, format, bytes, checksum, hashes, times, accepted, loadIds,
+        width, rows, entities, digest);
+  }
+
+  /** Without its SHA-256. */
   public void write(Bytes.Writer out) {
     out.int32(tableId).int64(uid).int64(run).string(location);
     out.varint(format).varint(bytes).int64(checksum);
@@ -69,7 +79,8 @@ public record SegmentInfo(
         readLoadIds(in),
         in.count(),
         in.varint(),
-        in.varint());
+        in.varint(),
+        "");
   }
 
   private static List<Long> readLoadIds(Bytes.Reader in) {

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the format that {@link SegmentFile} describes. Entities must come in order. */
@@ -114,7 +115,9 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   /** Ends the file and syncs it. */
-  void finish(long uid, int width, @Nullable IdentityFilter filter) throws IOException {
+  void finish(int tableId, int width, @Nullable IdentityFilter filter) throws IOException {
+    // Nothing in a file is random, so copies that write the same rows write the same bytes.
+    long uid = HexFormat.fromHexDigitsToLong(out.sha256(), 0, 2 * Long.BYTES) + tableId;
     IdentityFilter.Place place = filter == null ? IdentityFilter.Place.NONE : filter.writeTo(out);
     long[] loads = loadIds.toLongArray();
     boolean areRare = busyRecords.size() <= Math.min(MAX_LISTED, entities / ENTITIES_PER_LISTED);

@@ -1,12 +1,15 @@
 package dev.furrow.store.summary;
 
+import dev.furrow.store.FileSet;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.segment.RecordWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Writes the files of one {@link SummaryRun}, as drafts. Entities must come in order. */
 final class SummaryRunWriter implements AutoCloseable {
@@ -14,6 +17,7 @@ final class SummaryRunWriter implements AutoCloseable {
   private final SummaryFile.Label label;
   private final byte[] layout;
   private final List<Path> paths = new ArrayList<>();
+  private final Map<Path, FileSet.File> finished = new LinkedHashMap<>();
   private RecordWriter file;
   private long firstHash;
   private long lastHash;
@@ -44,9 +48,9 @@ final class SummaryRunWriter implements AutoCloseable {
   }
 
   /** Syncs the last file, and lists them all. */
-  List<Path> finish() throws IOException {
+  Map<Path, FileSet.File> finish() throws IOException {
     finishFile(/* isLast= */ true);
-    return paths;
+    return finished;
   }
 
   private RecordWriter beginFile() throws IOException {
@@ -57,6 +61,7 @@ final class SummaryRunWriter implements AutoCloseable {
   private void finishFile(boolean isLast) throws IOException {
     int number = paths.size() - 1;
     file.finish(index -> SummaryFile.footer(label, number, isLast, firstHash, layout, index));
+    finished.put(paths.getLast(), file.describe());
     file.close();
   }
 

@@ -1,8 +1,11 @@
 package dev.furrow.store.summary;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.store.FileSet;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Summary;
+import dev.furrow.store.SummaryOffer;
+import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Health;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -44,6 +47,11 @@ public final class SummaryShelf {
 
   /** Without the supplements, which each has with it. */
   private final Map<Integer, List<SummaryRun>> byTable = new ConcurrentHashMap<>();
+
+  /** By table, the last that this copy wrote. */
+  private final Map<Integer, Offered> offered = new ConcurrentHashMap<>();
+
+  private record Offered(SummaryOffer offer, List<Path> paths) {}
 
   /**
    * Opens the sound summaries of what was flushed by a time, and deletes the others.
@@ -118,6 +126,41 @@ public final class SummaryShelf {
     return null;
   }
 
+  /** Takes the drafts of the offer's files, which are on the shelf by now. */
+  void offer(SummaryOffer offer, List<Path> drafts) {
+    offered.put(
+        offer.files().tableId(),
+        new Offered(offer, drafts.stream().map(SummaryShelf::published).toList()));
+  }
+
+  public List<SummaryOffer> offers(long asOf) {
+    return offered.values().stream()
+        .map(Offered::offer)
+        .filter(offer -> offer.asOf() == asOf)
+        .toList();
+  }
+
+  /** A file of an offer, unless it has been replaced. */
+  public @Nullable ByteSource offered(String sha256) {
+    for (Offered each : offered.values()) {
+      FileSet files = each.offer().files();
+      int number = files.files().stream().map(FileSet.File::sha256).toList().indexOf(sha256);
+      if (number >= 0) {
+        return byTable.getOrDefault(files.tableId(), List.of()).stream()
+            .flatMap(SummaryRun::files)
+            .map(file -> file.records().file())
+            .filter(file -> file.path().equals(each.paths().get(number)))
+            .findAny()
+            .orElse(null);
+      }
+    }
+    return null;
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
   long fileBytes() {
     return fileBytes;
   }
@@ -129,6 +172,7 @@ public final class SummaryShelf {
   /** Puts finished drafts, perhaps none, in the place of a table's summaries, but for some. */
   synchronized void replace(int tableId, List<Path> drafts, Predicate<SummaryRun> stays)
       throws IOException {
+    offered.remove(tableId);
     Map<Boolean, List<SummaryRun>> earlier =
         byTable.getOrDefault(tableId, List.of()).stream().collect(Collectors.partitioningBy(stays));
     byTable.put(
@@ -151,10 +195,14 @@ public final class SummaryShelf {
     health.check();
     List<SummaryFile> files = new ArrayList<>();
     for (Path draft : drafts) {
-      Path path = draft.resolveSibling(draft.getFileName().toString().replace(DRAFT, ""));
-      files.add(SummaryFile.open(Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE)));
+      files.add(
+          SummaryFile.open(Files.move(draft, published(draft), StandardCopyOption.ATOMIC_MOVE)));
     }
     return assemble(files);
+  }
+
+  private static Path published(Path draft) {
+    return draft.resolveSibling(draft.getFileName().toString().replace(DRAFT, ""));
   }
 
   private static void delete(SummaryRun summary) throws IOException {

@@ -165,6 +165,14 @@ public final class Table {
     return Arrays.stream(parts).filter(Part::isStreamed).toList();
   }
 
+  /** How many rows the streamed runs that end by a time have, counting every version. */
+  public long streamedRowsInRuns(long acceptedBy) {
+    return streamedParts().stream()
+        .filter(part -> part instanceof Run && part.maxAccepted() <= acceptedBy)
+        .mapToLong(Part::rows)
+        .sum();
+  }
+
   List<SegmentFile> segments() {
     List<SegmentFile> segments = new ArrayList<>();
     for (Part part : parts) {

@@ -1,11 +1,14 @@
 package dev.furrow.store.table;
 
+import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.segment.SegmentFile;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,15 @@ public final class Tables {
 
   public List<SegmentFile> segments() {
     return all().stream().flatMap(table -> table.segments().stream()).toList();
+  }
+
+  public List<StringDictionary> dictionaries() {
+    return all().stream().flatMap(table -> table.dictionaries().all().stream()).toList();
+  }
+
+  /** For the writer only. */
+  public Map<StringDictionary, StringDictionary.State> dictionaryStates() {
+    return dictionaries().stream().collect(Collectors.toMap(each -> each, StringDictionary::state));
   }
 
   public List<Table> all() {

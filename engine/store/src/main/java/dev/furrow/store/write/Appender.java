@@ -42,6 +42,7 @@ final class Appender {
 
   private final RowRun run = new RowRun();
   private final MemoryBudget budget;
+  private final Tables allTables;
   private long dictionaryBytes;
 
   // The sums of what the memory tables say of themselves.
@@ -55,8 +56,8 @@ final class Appender {
 
   Appender(MemoryBudget budget, Tables tables) {
     this.budget = budget;
-    List<StringDictionary> saved =
-        tables.all().stream().flatMap(table -> table.dictionaries().all().stream()).toList();
+    allTables = tables;
+    List<StringDictionary> saved = tables.dictionaries();
     saved.forEach(dictionary -> chargeDictionaries(dictionary.bytes()));
     saved.forEach(dictionary -> furnishAndCharge(dictionary, dictionary.bytes()));
   }
@@ -160,6 +161,24 @@ final class Appender {
     furnishAndCharge(dictionary, before);
   }
 
+  /** Does to the dictionaries what appending the rows would. */
+  void learnTexts(Table table, RowBatch batch) {
+    for (int field = 0; batch.size() > 0 && field < batch.fieldCount(); field++) {
+      if (batch.types().get(field).kind() == FieldType.Kind.STRING) {
+        StringDictionary dictionary = table.dictionaries().declare(Columns.FIRST_FIELD + field);
+        Texts texts = batch.texts(field);
+        int maxSize = budget.maxDictionarySize();
+        long before = dictionary.bytes();
+        for (int row = 0; row < batch.size(); row++) {
+          if (!batch.isNull(field, row)) {
+            var _ = dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row), maxSize);
+          }
+        }
+        furnishAndCharge(dictionary, before);
+      }
+    }
+  }
+
   private void furnishAndCharge(StringDictionary dictionary, long before) {
     if (budget.haveDictionariesRoom()) {
       dictionary.furnish();
@@ -244,7 +263,9 @@ final class Appender {
 
   /** Hands over all that is not on disk yet. */
   Flusher.Work freeze(boolean withTails) {
-    Flusher.Work work = new Flusher.Work(new LinkedHashMap<>(), new LinkedHashMap<>(), withTails);
+    Flusher.Work work =
+        new Flusher.Work(
+            new LinkedHashMap<>(), new LinkedHashMap<>(), withTails, allTables.dictionaryStates());
     filling.forEach(
         (target, tables) -> {
           tables.forEach(memory -> count(memory, -1));

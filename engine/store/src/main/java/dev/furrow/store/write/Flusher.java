@@ -2,6 +2,7 @@ package dev.furrow.store.write;
 
 import dev.furrow.core.LoadState;
 import dev.furrow.store.Loads;
+import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.compaction.Jobs;
 import dev.furrow.store.manifest.Manifest;
@@ -43,7 +44,8 @@ public final class Flusher {
   record Work(
       Map<Appender.Target, List<MemTable>> frozen,
       Map<UnsavedRows, Table> unsaved,
-      boolean endsTails) {}
+      boolean endsTails,
+      Map<StringDictionary, StringDictionary.State> dictionaries) {}
 
   public Flusher(Segments segments, Jobs jobs, Health health, Loads loads, Executor threads) {
     this.segments = segments;
@@ -101,7 +103,8 @@ public final class Flusher {
       if (spill == null && !work.unsaved().isEmpty()) {
         spill = segments.spills().write(work.unsaved());
       }
-      segments.commit(swaps, new Manifest.Save(state, work.endsTails(), spill));
+      segments.commit(
+          swaps, new Manifest.Save(state, work.endsTails(), spill, work.dictionaries()));
     }
 
     void abandon() {

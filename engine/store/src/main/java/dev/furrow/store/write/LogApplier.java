@@ -7,6 +7,7 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.Sight;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.manifest.Manifest;
@@ -38,6 +39,7 @@ public final class LogApplier {
 
   private final Tables tables;
   private final Loads loads;
+  private final Rounds rounds;
   private final Flusher flusher;
   private final MemoryBudget budget;
   private final Health health;
@@ -60,11 +62,13 @@ public final class LogApplier {
       Manifest.State state,
       Tables tables,
       Loads loads,
+      Rounds rounds,
       Flusher flusher,
       MemoryBudget budget,
       Health health) {
     this.tables = tables;
     this.loads = loads;
+    this.rounds = rounds;
     this.flusher = flusher;
     this.budget = budget;
     this.health = health;
@@ -103,6 +107,7 @@ public final class LogApplier {
     if (closed) {
       throw Health.closed();
     }
+    endRoundBy(acceptedAt - 1);
     lastAcceptedAt = acceptedAt;
     boolean stored = store(acceptedAt, write);
     position = newPosition;
@@ -132,7 +137,10 @@ public final class LogApplier {
     if (!moveLanes(write, acceptedAt)) {
       return false;
     }
-    if (write.rows().size() > 0 && (load == null || !load.abandoned())) {
+    if (load != null && load.abandoned()) {
+      // A copy that applied this sooner did not know, and its dictionaries must stay the same.
+      appender.learnTexts(table, write.rows());
+    } else if (write.rows().size() > 0) {
       append(table, write, acceptedAt);
     }
     if (load == null && write.rows().size() > 0) {
@@ -209,12 +217,28 @@ public final class LogApplier {
 
   public synchronized void advance(long time) {
     if (time > readableAt) {
+      endRoundBy(time);
       readableAt = time;
       if (time - LONGEST_DOUBT > lateRowsSince) {
         var _ = request(false);
       }
       freezeIfRequested();
     }
+  }
+
+  /**
+   * Flushes at exactly the end of a round, given that all entries accepted by a time are applied.
+   */
+  private void endRoundBy(long time) {
+    long end = rounds.lastDue(time);
+    if (rounds.flushes() && end > readableAt && end >= lastAcceptedAt && position > 0) {
+      readableAt = end;
+      var _ = request(true);
+    }
+  }
+
+  public synchronized CompletableFuture<Progress> lastFlush() {
+    return lastFlush;
   }
 
   /** Frees what it can of {@link MemoryBudget#others}, and spares the tails if that is enough. */

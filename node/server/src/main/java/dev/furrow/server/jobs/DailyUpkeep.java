@@ -6,12 +6,15 @@ import dev.furrow.core.Times;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Summaries;
+import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -24,11 +27,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Closes the runs of each of this node's copies and writes its summaries: in {@link Rounds}, and
+ * Closes the runs of each of this node's copies and renews its summaries: in {@link Rounds}, and
  * sooner if they no longer serve. It takes a few copies at a time, so the work rolls through the
  * node's hashes.
  */
@@ -43,8 +49,8 @@ public final class DailyUpkeep implements AutoCloseable {
 
   /** Where a copy stands. One upkeep at a time holds its lock. */
   private static final class Turn {
-    long closedAt = Times.NEVER;
-    long restsUntilNanos = System.nanoTime();
+    final AtomicLong closedAt = new AtomicLong(Times.NEVER);
+    volatile long restsUntilNanos = System.nanoTime();
   }
 
   /** Why an upkeep is asked for. */
@@ -63,10 +69,14 @@ public final class DailyUpkeep implements AutoCloseable {
   private final Executor threads;
   private final Map<ShardStore, Turn> turns = Collections.synchronizedMap(new WeakHashMap<>());
   private final Periodic schedule;
+  private final SummaryBuilders builders;
+  private final Counter fetchedSummaries;
 
   public DailyUpkeep(
+      Transport transport,
       Timeline timeline,
       Shards shards,
+      PeerFiles peers,
       MeterRegistry metrics,
       Checkpoints checkpoints,
       Upkeep upkeep,
@@ -81,6 +91,13 @@ public final class DailyUpkeep implements AutoCloseable {
     threads = upkeep.counting(pool);
     FunctionCounter.builder("furrow.summary.scans", this, _ -> Evaluator.summarisedScans())
         .register(metrics);
+    fetchedSummaries = metrics.counter("furrow.summaries.fetched");
+    builders =
+        new SummaryBuilders(
+            transport,
+            shards,
+            peers,
+            (shard, store, due) -> endRound(shard, store, due, SummaryBuilders.Offers.NONE));
     schedule = new Periodic("daily-upkeep", PAUSE, () -> tendAll(Urgency.WHEN_RESTED));
   }
 
@@ -99,17 +116,71 @@ public final class DailyUpkeep implements AutoCloseable {
             .flatMap(
                 copy ->
                     Stream.ofNullable(shards.local(copy.shard()))
-                        .map(store -> tend(copy.shard(), store, urgency)))
+                        .map(store -> Futures.attempt(() -> tend(copy.shard(), store, urgency))))
             .toList());
   }
 
   CompletableFuture<Void> tend(int shard, ShardStore store, Urgency urgency) {
+    Rounds rounds = Rounds.of(shard);
+    if (urgency == Urgency.NOW) {
+      return inTurn(store, turn -> renewNow(store, rounds, turn));
+    }
+    long due = rounds.lastDue(store.readableAt());
+    CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
+    if (mayWork(store, urgency) && closedAt(store) < due) {
+      round =
+          (summaries.areWanted(store)
+                  ? builders.offersFor(shard, due)
+                  : CompletableFuture.completedFuture(SummaryBuilders.Offers.NONE))
+              .thenCompose(offers -> endRound(shard, store, due, offers));
+    }
+    BooleanSupplier isLacking =
+        () ->
+            mayWork(store, urgency)
+                && closedAt(store) >= rounds.lastDue(store.readableAt())
+                && summaries.areLacking(store);
+    return round.thenCompose(
+        _ ->
+            isLacking.getAsBoolean()
+                ? inTurn(
+                    store,
+                    turn -> {
+                      if (isLacking.getAsBoolean()) {
+                        renewNow(store, rounds, turn);
+                      }
+                    })
+                : CompletableFuture.completedFuture(null));
+  }
+
+  /** Every copy has flushed at the same instant, so they can share summaries as of it. */
+  private CompletableFuture<Void> endRound(
+      int shard, ShardStore store, long due, SummaryBuilders.Offers offers) {
     return inTurn(
         store,
         turn -> {
-          if (urgency == Urgency.NOW || isDue(store, roundsOf(shard), turn, urgency)) {
-            run(store, roundsOf(shard), turn);
+          if (closedAt(store) < due) {
+            renew(
+                store.flushThrough(due),
+                turn,
+                () -> {
+                  var _ = closeRuns(store);
+                  long until = Rounds.of(shard).servedUntil(due);
+                  fetchedSummaries.increment(
+                      summaries.takeOrWrite(store, due, until, offers.all(), offers.source()));
+                  return due;
+                });
           }
+        });
+  }
+
+  private void renewNow(ShardStore store, Rounds rounds, Turn turn) {
+    renew(
+        store.flush(),
+        turn,
+        () -> {
+          long closedAt = closeRuns(store);
+          summaries.write(store, closedAt, rounds.servedUntil(closedAt));
+          return closedAt;
         });
   }
 
@@ -139,7 +210,7 @@ public final class DailyUpkeep implements AutoCloseable {
         _ -> {
           long closedAt = closeRuns(store);
           summaries.foresee(
-              store, load.tableId(), load.id(), closedAt, roundsOf(shard).servedUntil(closedAt));
+              store, load.tableId(), load.id(), closedAt, Rounds.of(shard).servedUntil(closedAt));
         });
   }
 
@@ -149,12 +220,8 @@ public final class DailyUpkeep implements AutoCloseable {
     return closedAt;
   }
 
-  private Rounds roundsOf(int shard) {
-    return Rounds.of(shard, Math.max(1, timeline.catalog().placements().size()), dayStart);
-  }
-
   private CompletableFuture<Void> inTurn(ShardStore store, Consumer<Turn> work) {
-    Turn turn = turns.computeIfAbsent(store, _ -> new Turn());
+    Turn turn = turnOf(store);
     return CompletableFuture.runAsync(
         () -> {
           synchronized (turn) {
@@ -164,25 +231,30 @@ public final class DailyUpkeep implements AutoCloseable {
         threads);
   }
 
-  private boolean isDue(ShardStore store, Rounds rounds, Turn turn, Urgency urgency) {
-    long now = store.readableAt();
-    if (now < timeline.time() - Times.MINUTE) {
-      return false; // A copy that is catching up would summarise a round that is over.
-    }
-    if (turn.closedAt == Times.NEVER) {
-      turn.closedAt = summaries.madeAt(store);
-    }
-    boolean isRested = urgency == Urgency.IF_DUE || System.nanoTime() - turn.restsUntilNanos >= 0;
-    return isRested && (turn.closedAt < rounds.lastDue(now) || summaries.areLacking(store));
+  private Turn turnOf(ShardStore store) {
+    return turns.computeIfAbsent(store, _ -> new Turn());
   }
 
-  private void run(ShardStore store, Rounds rounds, Turn turn) {
+  /** A copy that is catching up would summarise a round that is over. */
+  private boolean mayWork(ShardStore store, Urgency urgency) {
+    return store.readableAt() >= timeline.time() - Times.MINUTE
+        && (urgency == Urgency.IF_DUE || System.nanoTime() - turnOf(store).restsUntilNanos >= 0);
+  }
+
+  private long closedAt(ShardStore store) {
+    return turnOf(store)
+        .closedAt
+        .updateAndGet(known -> known == Times.NEVER ? summaries.madeAt(store) : known);
+  }
+
+  /**
+   * @param work follows the flush, and returns the time of the new summaries
+   */
+  private static void renew(CompletableFuture<?> flush, Turn turn, LongSupplier work) {
     long started = System.nanoTime();
     try {
-      Futures.await(store.flush().copy().orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS));
-      long closedAt = closeRuns(store);
-      summaries.write(store, closedAt, rounds.servedUntil(closedAt));
-      turn.closedAt = closedAt;
+      Futures.await(flush.orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS));
+      turn.closedAt.set(work.getAsLong());
     } finally {
       long ended = System.nanoTime();
       turn.restsUntilNanos = ended + Math.min(REST * (ended - started), LONGEST_REST.toNanos());

@@ -1,4 +1,4 @@
-package dev.furrow.server.jobs;
+package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +14,7 @@ class RoundsTest {
     for (long now = 9 * Times.DAY; now < 10 * Times.DAY; now += 7 * Times.SECOND) {
       long ages = 0;
       for (int shard = 0; shard < SHARDS; shard++) {
-        Rounds rounds = Rounds.of(shard, SHARDS, 2 * Times.HOUR);
+        Rounds rounds = Rounds.of(shard);
         ages += now - rounds.lastDue(now);
         assertThat(rounds.servedUntil(rounds.lastDue(now))).isGreaterThan(now + Times.HOUR);
       }

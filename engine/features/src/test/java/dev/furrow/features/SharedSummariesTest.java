@@ -1,0 +1,154 @@
+package dev.furrow.features;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Times;
+import dev.furrow.store.FileSet;
+import dev.furrow.store.SummaryOffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy takes the builder's summaries if they are right, and otherwise writes its own. */
+class SharedSummariesTest {
+  private static final int BORROWERS = 3;
+  private static final String VIEWS =
+      """
+      sources:
+        - {name: events, team: cards, entity: borrower, id: id, time: at, watermark: caught_up,
+           complete_from: 2020-01-01T00:00:00Z, fields: {amount: long, shop: string}}
+      views:
+        - name: spend
+          version: 1
+          team: cards
+          source: events
+          features:
+            total: {agg: sum, of: amount, window: 7d}
+            last: {agg: last, of: shop, window: 24h}
+            shops: {agg: count_distinct, of: shop, window: 7d}
+      """;
+
+  @TempDir private Path root;
+  @AutoClose private Shard builder;
+  @AutoClose private Shard copy;
+
+  @BeforeEach
+  void open() {
+    builder = new Shard(root.resolve("builder"), Shard.START, 1);
+    copy = new Shard(root.resolve("copy"));
+    builder.define(VIEWS);
+    copy.define(VIEWS);
+    fill(builder, 1, "shop");
+  }
+
+  @Test
+  void takesThemWhateverItsOwnRunsAreAndKeepsThemThroughARestart() {
+    fill(copy, 1, "shop");
+    assertThat(take(builder.store.files())).isEqualTo(1);
+    copy.restart();
+    assertServes(1, "shop");
+  }
+
+  @Test
+  void writesItsOwnWheneverTheBuilderDies() {
+    fill(copy, 1, "shop");
+    for (int reads = 0; reads < BORROWERS; reads++) {
+      AtomicInteger left = new AtomicInteger(reads);
+      FileSet.Source dying =
+          (sha256, offset) -> {
+            if (left.getAndDecrement() == 0) {
+              builder.restart();
+            }
+            return builder.store.files().read(sha256, offset);
+          };
+      assertThat(take(dying)).isZero();
+      assertServes(1, "shop");
+    }
+  }
+
+  @Test
+  void refusesSoundFilesOfOtherValues() {
+    fill(copy, 2, "shop");
+    assertThat(take(builder.store.files())).isZero();
+    assertServes(2, "shop");
+  }
+
+  @Test
+  void refusesEqualBytesOfOtherDictionaries() {
+    fill(copy, 1, "bank");
+    assertThat(take(builder.store.files())).isZero();
+    assertServes(1, "bank");
+  }
+
+  @Test
+  void refusesABuilderWithRowsThatItLacks() {
+    fill(copy, 1, "shop");
+    copy.advanceTo(builder.stream("events", event(99, 0, 1, "shop")));
+    assertThat(take(builder.store.files())).isZero();
+  }
+
+  @Test
+  void refusesABuilderThatHasOtherViews() {
+    fill(copy, 1, "shop");
+    copy.define(
+        "views: [{name: more, version: 1, team: cards, source: events, features: {most: {agg: max, of: amount, window: 7d}}}]");
+    builder.advanceTo(copy.now());
+    assertThat(take(builder.store.files())).isZero();
+  }
+
+  private int take(FileSet.Source source) {
+    long asOf = builder.now();
+    builder.flush();
+    copy.flush();
+    builder.summaries.write(builder.store, asOf, asOf + 7 * Times.HOUR);
+    List<SummaryOffer> offers = builder.store.files().offers(asOf);
+    assertThat(offers).hasSize(1);
+    int taken = copy.summaries.takeOrWrite(copy.store, asOf, asOf + 7 * Times.HOUR, offers, source);
+    assertThat(root.resolve("copy").toFile().list()).noneMatch(name -> name.endsWith("-draft"));
+    return taken;
+  }
+
+  private void assertServes(int amount, String shop) {
+    Plan plan = copy.plan("spend@v1:total", "spend@v1:last", "spend@v1:shops");
+    long before = Evaluator.summarisedScans();
+    for (int borrower = 0; borrower < BORROWERS; borrower++) {
+      assertThat(Shard.shown(copy.readWaiting(plan, borrower)))
+          .containsExactly("" + 2_000 * amount, shop + 0, "40");
+    }
+    assertThat(Evaluator.summarisedScans()).isEqualTo(before + BORROWERS);
+  }
+
+  /** Only the copy flushes on the way. */
+  private void fill(Shard shard, int amount, String shop) {
+    for (int part = 0; part < 2; part++) {
+      int first = part;
+      shard.stream(
+          "events",
+          IntStream.range(0, 1_000 * BORROWERS)
+              .mapToObj(i -> event(i % BORROWERS, first + 2 * (i / BORROWERS), amount, shop))
+              .collect(Collectors.joining("\n")));
+      if (shard.equals(copy)) {
+        shard.flush();
+      }
+    }
+  }
+
+  private static String event(int borrower, int id, int amount, String shop) {
+    return """
+        {"borrower": %d, "id": %d, "at": "%s", "amount": %d, "shop": "%s%d"}\
+        """
+        .formatted(
+            borrower,
+            id,
+            Times.format(Shard.START - 1 - 5 * Times.MINUTE * id),
+            amount,
+            shop,
+            id % 40);
+  }
+}

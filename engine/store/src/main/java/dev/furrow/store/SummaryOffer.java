@@ -1,0 +1,11 @@
+package dev.furrow.store;
+
+import java.util.List;
+
+/**
+ * The summaries that one copy wrote of a table, for the others to take.
+ *
+ * @param streamedRows how many its runs had by {@code asOf}
+ * @param sample the keys of some of its entities, chosen at random
+ */
+public record SummaryOffer(FileSet files, long asOf, long streamedRows, List<byte[]> sample) {}

@@ -1,0 +1,186 @@
+package dev.furrow.store.sharing;
+
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.store.FileSet;
+import dev.furrow.store.ListedRun;
+import dev.furrow.store.Loads;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.Sight;
+import dev.furrow.store.StoreFiles;
+import dev.furrow.store.SummaryOffer;
+import dev.furrow.store.SummaryWriter;
+import dev.furrow.store.block.Dictionaries;
+import dev.furrow.store.bytes.ByteSource;
+import dev.furrow.store.bytes.DirectFiles;
+import dev.furrow.store.bytes.DirectScan;
+import dev.furrow.store.bytes.Downloads;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.compaction.Compactor;
+import dev.furrow.store.manifest.Segments;
+import dev.furrow.store.read.Scans;
+import dev.furrow.store.segment.Run;
+import dev.furrow.store.summary.Inspection;
+import dev.furrow.store.summary.SummaryShelf;
+import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The one {@link StoreFiles}. */
+public final class FolderFiles implements StoreFiles {
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final Tables tables;
+  private final Segments segments;
+  private final Compactor compactor;
+  private final SummaryShelf summaries;
+  private final Loads loads;
+  private final Health health;
+  private final ShardStore store;
+
+  public FolderFiles(
+      ShardStore store,
+      Tables tables,
+      Segments segments,
+      Compactor compactor,
+      SummaryShelf summaries,
+      Loads loads,
+      Health health) {
+    this.store = store;
+    this.tables = tables;
+    this.segments = segments;
+    this.compactor = compactor;
+    this.summaries = summaries;
+    this.loads = loads;
+    this.health = health;
+  }
+
+  @Override
+  public List<ListedRun> runs() {
+    health.check();
+    List<ListedRun> listed = new ArrayList<>();
+    for (Table table : tables.all()) {
+      List<FileSet.Codes> codes = table.dictionaries().savedCodes();
+      for (Run run : compactor.lasting(table)) {
+        List<FileSet.File> files =
+            run.files().stream()
+                .map(file -> new FileSet.File(file.info().sha256(), file.bytes()))
+                .toList();
+        if (!files.getFirst().sha256().isEmpty()) {
+          listed.add(new ListedRun(contentsOf(table, run), new FileSet(table.id(), files, codes)));
+        }
+      }
+    }
+    return listed;
+  }
+
+  private static ListedRun.Contents contentsOf(Table table, Run run) {
+    return new ListedRun.Contents(
+        table.id(), run.info().loadIds(), run.minAccepted(), run.maxAccepted(), run.rows());
+  }
+
+  @Override
+  public byte[] read(String sha256, long offset) {
+    health.check();
+    ByteSource file =
+        summaries.offered(sha256) instanceof ByteSource summary
+            ? summary
+            : tables.segments().stream()
+                .filter(segment -> segment.info().sha256().equals(sha256))
+                .findAny()
+                .orElseThrow(
+                    () -> FurrowException.unavailable("the file " + sha256 + " has been replaced"))
+                .file();
+    byte[] chunk = new byte[Math.clamp(file.size() - offset, 0, CHUNK_BYTES)];
+    DirectScan scan = new DirectScan(file, CHUNK_BYTES);
+    if (chunk.length == CHUNK_BYTES && DirectFiles.areWanted()) {
+      scan.hold(offset, offset + chunk.length);
+    }
+    scan.copy(offset, chunk, 0, chunk.length);
+    return chunk;
+  }
+
+  @Override
+  public boolean canRead(FileSet files) {
+    return tables.get(files.tableId()).dictionaries().startWith(files.codes());
+  }
+
+  /** A file may be kept only once the codes in it outlast a crash. */
+  private void prepareFor(FileSet files) {
+    if (!canRead(files)) {
+      throw FurrowException.refused(
+          "the copies' dictionaries of table " + files.tableId() + " differ");
+    }
+    Downloads.requireRoom(files, summaries.folder());
+    Dictionaries own = tables.get(files.tableId()).dictionaries();
+    if (files.codes().stream()
+        .anyMatch(codes -> own.of(codes.column()).savedSize() < codes.size())) {
+      Futures.await(store.save().orTimeout(1, TimeUnit.MINUTES));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> replace(ListedRun theirs, FileSet.Source source) {
+    Table table = tables.get(theirs.contents().tableId());
+    CompletableFuture<Boolean> isSame = new CompletableFuture<>();
+    return compactor
+        .rewrite(
+            table,
+            run -> contentsOf(table, run).equals(theirs.contents()),
+            own ->
+                () -> {
+                  try {
+                    prepareFor(theirs.files());
+                    isSame.complete(
+                        segments.replace(
+                            table,
+                            own,
+                            theirs.files(),
+                            source,
+                            other -> haveSameRows(table, own, other)));
+                  } catch (FurrowException e) {
+                    isSame.completeExceptionally(
+                        e); // A peer's failure must not pause the merges here.
+                  }
+                })
+        .thenCompose(_ -> isSame);
+  }
+
+  private boolean haveSameRows(Table table, Run own, Run other) {
+    Scans scans = new Scans(table, health);
+    // The catalog may know of a publication that this copy has not reached.
+    Sight sight = Sight.at(Times.NEVER - 1, loads);
+    return contentsOf(table, other).equals(contentsOf(table, own))
+        && scans.digest(List.of(other), sight) == scans.digest(List.of(own), sight);
+  }
+
+  @Override
+  public List<SummaryOffer> offers(long asOf) {
+    health.check();
+    return summaries.offers(asOf);
+  }
+
+  @Override
+  public SummaryWriter receive(
+      SummaryOffer offer, SummaryWriter.Order order, FileSet.Source source) {
+    Table table = tables.get(offer.files().tableId());
+    if (order.asOf() > segments.flushedTime()
+        || table.streamedRowsInRuns(order.asOf()) != offer.streamedRows()) {
+      throw FurrowException.refused(
+          "the copies' runs of table " + table.id() + " end at other rows");
+    }
+    prepareFor(offer.files());
+    Inspection inspection = new Inspection(summaries, table, order, loads, health, offer.sample());
+    try {
+      inspection.fetch(offer.files(), source);
+      return inspection;
+    } catch (RuntimeException e) {
+      inspection.close();
+      throw e;
+    }
+  }
+}

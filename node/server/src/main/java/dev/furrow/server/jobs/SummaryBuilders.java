@@ -1,0 +1,113 @@
+package dev.furrow.server.jobs;
+
+import dev.furrow.core.Bytes;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
+import dev.furrow.net.MessageType;
+import dev.furrow.net.Transport;
+import dev.furrow.replication.Shards;
+import dev.furrow.store.FileSet;
+import dev.furrow.store.Rounds;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.SummaryOffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has one copy of a shard write a round's summaries, and tells the others where to fetch them.
+ *
+ * <p>Members take turns. A copy asks the round's builder, which starts if it has not, and asks
+ * again while that is at work. It writes its own if the builder fails, is silent or takes too long,
+ * so two copies that pick different builders lose only CPU. No thread is held while waiting, since
+ * the builder may be waiting for this node in another shard.
+ */
+final class SummaryBuilders {
+  private static final Logger LOG = LoggerFactory.getLogger(SummaryBuilders.class);
+  private static final MessageType BUILD = new MessageType(99, MessageType.Lane.BULK);
+  private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(2);
+  private static final int ANSWER_WITHIN_SECONDS = 5;
+
+  /** Half of the time for which the last round's summaries still serve. */
+  private static final int MOST_ASKS = 30 * 60 / ANSWER_WITHIN_SECONDS;
+
+  /** What a builder has written, and where. */
+  record Offers(List<SummaryOffer> all, FileSet.Source source) {
+    static final Offers NONE = new Offers(List.of(), (_, _) -> Transport.EMPTY);
+  }
+
+  /** Ends a round of this node's copy with summaries of its own, unless it has ended. */
+  interface Builder {
+    CompletableFuture<Void> build(int shard, ShardStore store, long due);
+  }
+
+  private record Round(int shard, long due) {}
+
+  private final Shards shards;
+  private final PeerFiles peers;
+  private final Builder builder;
+  private final Map<Round, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
+
+  SummaryBuilders(Transport transport, Shards shards, PeerFiles peers, Builder builder) {
+    this.shards = shards;
+    this.peers = peers;
+    this.builder = builder;
+    transport.on(BUILD, (_, body) -> buildHere(new Bytes.Reader(body)));
+  }
+
+  /** Never fails, and has no offers if this copy is to write its own. */
+  CompletableFuture<Offers> offersFor(int shard, long due) {
+    List<String> members = peers.liveMembers(shard);
+    if (members.isEmpty()) {
+      return CompletableFuture.completedFuture(Offers.NONE);
+    }
+    String node = members.get(Math.floorMod(shard + due / Rounds.LENGTH, members.size()));
+    return ask(node, new Round(shard, due), peers.isSelf(node) ? 0 : MOST_ASKS)
+        .exceptionally(
+            failure -> {
+              LOG.info(
+                  "Shard {}: {} gave no summaries. {}",
+                  shard,
+                  node,
+                  FurrowException.of(failure).getMessage());
+              return Offers.NONE;
+            });
+  }
+
+  private CompletableFuture<Offers> ask(String node, Round round, int asksLeft) {
+    if (asksLeft == 0) {
+      return CompletableFuture.completedFuture(Offers.NONE);
+    }
+    return peers
+        .call(node, BUILD, new Bytes.Writer().varint(round.shard()).int64(round.due()))
+        .thenComposeAsync(
+            reply ->
+                reply.length == 0
+                    ? ask(node, round, asksLeft - 1)
+                    : CompletableFuture.completedFuture(
+                        new Offers(
+                            List.of(Json.read(reply, SummaryOffer[].class)),
+                            peers.at(node, round.shard()))),
+            Thread::startVirtualThread);
+  }
+
+  /** An empty answer means that it is still at work. */
+  private CompletableFuture<byte[]> buildHere(Bytes.Reader in) {
+    Round round = new Round(in.count(), in.int64());
+    underWay.values().removeIf(CompletableFuture::isDone);
+    return shards
+        .awaitReadable(round.shard(), round.due(), CATCH_UP_WAIT)
+        .thenComposeAsync(
+            store ->
+                underWay
+                    .computeIfAbsent(round, _ -> builder.build(round.shard(), store, round.due()))
+                    .thenApply(_ -> Json.bytes(store.files().offers(round.due()))),
+            Thread::startVirtualThread)
+        .completeOnTimeout(Transport.EMPTY, ANSWER_WITHIN_SECONDS, TimeUnit.SECONDS);
+  }
+}
