@@ -83,8 +83,8 @@ final class WholeDay {
       meter.read();
       meanMemory += meter.memoryTableBytes() / steps;
     }
-    // Whenever rounds are due, one now flushes the last events.
-    simulation.stepTo(Clock.now() + Times.DAY);
+    // On whichever date this runs, the last events are now flushed, and the day's runs merged.
+    simulation.stepTo(Clock.now() + Times.DAY + Times.HOUR);
     simulation.finishUpkeep();
     Usage day = meter.read().minus(before);
     double stored = (double) stream.count() * options.nodes;
