@@ -88,7 +88,7 @@ public final class Storage implements AutoCloseable {
    *
    * @throws CorruptStoreException if it is damaged; the listener hears only of later damage
    */
-public ShardStore open(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
+  public ShardStore open(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
     return budget.restoring(Spills.bytesIn(folder), () -> openNow(folder, loads, rounds, listener));
   }
 

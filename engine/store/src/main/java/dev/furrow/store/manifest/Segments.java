@@ -313,14 +313,13 @@ public final class Segments {
     }
   }
 
-  /**
-   * Notes that the streamed runs accepted by a time are closed. A crash before the next commit only
-   * has them closed again.
-   */
-  public synchronized void closeAt(long time) {
-    manifest =
-        manifest.with(
-            Math.max(time, manifest.closedAt()), manifest.segments(), manifest.dictionaries());
+  /** Records that the streamed runs accepted by a time are closed. */
+  public synchronized void closeAt(long time) throws IOException {
+    if (time > manifest.closedAt()) {
+      Manifest next = manifest.with(time, manifest.segments(), manifest.dictionaries());
+      folder.writeManifest(next);
+      manifest = next;
+    }
   }
 
   /** Takes over a run whose commit failed. It can go once a later manifest is surely on disk. */
