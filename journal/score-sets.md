@@ -23,3 +23,7 @@ start at a hash, which would have made paging quadratic; they do now.
 | `score-set --all` | 3.8, 2.8, 2.9 s | 0.4 GB | |
 
 Python took 2.2 s for all, 0.6 s for a table of 300,000 keys, and 0.03 s for 100. Hundreds of trees would add their own microseconds to each row; that was not timed.
+
+One run with 40 M keys of two features, on the same shared cores: a file of keys took 30 s and 1.6 GB, and `--all` 164 s and 0.75 GB. So the listing does not scale as the
+scoring does. The cause was not profiled. That run came straight after the import, while the load may still have been merging; and each page sorts all of a memory table's
+entities again before it skips to its hash. Sorting only the next range of hashes is the thing to try.
