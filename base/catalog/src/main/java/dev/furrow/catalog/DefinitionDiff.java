@@ -34,6 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** How two catalogs differ in what some definitions name, in the keys of a definition file. */
 public final class DefinitionDiff {
   /**
+   * One key whose value differs.
+   *
    * @param object a source's name, {@code view@vN}, or {@code gate}, {@code policy} or {@code
    *     monitor} with a name
    * @param key a path with dots, such as {@code features.total_30d}

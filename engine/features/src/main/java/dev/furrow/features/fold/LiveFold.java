@@ -40,6 +40,8 @@ public final class LiveFold {
   }
 
   /**
+   * The bounds of a fold's work and memory.
+   *
    * @param stretchRows about the least that are read again to make up for a lost row
    * @param buildRows how many one read takes in, besides as many as it would have to fold anyway
    */

@@ -176,7 +176,7 @@ final class ValueCounts {
 
   private static int hash(long key, int mask) {
     return (int)
-        ((key ^ (key >>> 32)) * 0x9E37_79B9_7F4A_7C15L >>> Long.numberOfLeadingZeros(mask));
+        (((key ^ (key >>> 32)) * 0x9E37_79B9_7F4A_7C15L) >>> Long.numberOfLeadingZeros(mask));
   }
 
   private void resize(int wanted) {

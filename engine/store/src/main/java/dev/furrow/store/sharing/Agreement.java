@@ -56,9 +56,7 @@ public final class Agreement {
   /** Versions whose rows are not this copy's. The audit finds out whose are wrong. */
   private final Set<String> refused = new HashSet<>();
 
-  /**
-   * @param peers the other members that have answered
-   */
+  /** The {@code peers} are the other members that have answered. */
   public Outcome reconcile(StoreFiles files, List<Peer> peers, int majority) {
     List<ListedRun> own = files.runs();
     Map<ListedRun.Contents, List<Held>> versions =

@@ -94,7 +94,7 @@ public final class MonitorRun {
     return new MonitorResult(
         check.name(),
         contest.candidate().version(),
-        found.passed() && !measured ? null : found.passed(),
+        (found.passed() && !measured) ? null : found.passed(),
         requests.size(),
         found.metrics(),
         found.evidence(),

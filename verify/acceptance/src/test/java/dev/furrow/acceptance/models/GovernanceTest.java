@@ -264,15 +264,31 @@ class GovernanceTest extends ModelFixture {
 
       Object search = Map.of("entity", 7, "caller", "analyst");
       Map<String, Integer> callsByWay =
-          Map.of("read", 2, "score", 3, "history", 1, "decision", 1, "training_set", 1, "explanation", 1);
+          Map.of(
+              "read",
+              2,
+              "score",
+              3,
+              "history",
+              1,
+              "decision",
+              1,
+              "training_set",
+              1,
+              "explanation",
+              1);
       await()
           .untilAsserted(
               () -> {
-                List<String> ways = admin.post("/v1/disclosures/search", search).findValuesAsString("way");
+                List<String> ways =
+                    admin.post("/v1/disclosures/search", search).findValuesAsString("way");
                 assertThat(ways).hasSameElementsAs(callsByWay.keySet());
                 // A slow copy is raced against the other two, and each that answers logs it.
                 callsByWay.forEach(
-                    (way, count) -> assertThat(Collections.frequency(ways, way)).as(way).isBetween(count, 3 * count));
+                    (way, count) ->
+                        assertThat(Collections.frequency(ways, way))
+                            .as(way)
+                            .isBetween(count, 3 * count));
               });
       assertThat(admin.post("/v1/disclosures/search", Map.of("team", "ads")).get("disclosures"))
           .isEmpty();

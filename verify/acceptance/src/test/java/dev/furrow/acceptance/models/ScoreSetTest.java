@@ -34,17 +34,18 @@ class ScoreSetTest extends ModelFixture {
   /** More than a page of keys. */
   private static final int BORROWERS = 70_000;
 
-  private static final Instant YESTERDAY = Instant.now().minus(Duration.ofDays(1));
+  private static Instant yesterday;
 
   @BeforeAll
   static void fill() {
+    yesterday = Instant.now().minus(Duration.ofDays(1));
     for (int from = 0; from < BORROWERS; from += 10_000) {
       owner
           .client()
           .post(
               "/v1/sources/payments/events",
               IntStream.range(from, from + 10_000)
-                  .mapToObj(i -> Map.of("borrower", i, "id", 1, "at", YESTERDAY, "amount", i))
+                  .mapToObj(i -> Map.of("borrower", i, "id", 1, "at", yesterday, "amount", i))
                   .toList());
     }
   }
@@ -66,14 +67,14 @@ class ScoreSetTest extends ModelFixture {
     String asOf =
         client
             .post(
-                events, List.of(Map.of("borrower", 0, "id", 1, "at", YESTERDAY, "_deleted", true)))
+                events, List.of(Map.of("borrower", 0, "id", 1, "at", yesterday, "_deleted", true)))
             .get("accepted_at")
             .asString();
     client.post(
         events,
         List.of(
-            Map.of("borrower", "too-late", "id", 1, "at", YESTERDAY, "amount", 1),
-            Map.of("borrower", 1, "id", 2, "at", YESTERDAY, "amount", 1)));
+            Map.of("borrower", "too-late", "id", 1, "at", yesterday, "amount", 1),
+            Map.of("borrower", 1, "id", 2, "at", yesterday, "amount", 1)));
 
     Process run =
         cli.command(
@@ -87,7 +88,7 @@ class ScoreSetTest extends ModelFixture {
                 "--as-of",
                 asOf,
                 "--event-time",
-                YESTERDAY.plusSeconds(60),
+                yesterday.plusSeconds(60),
                 "--out",
                 "book.jsonl")
             .redirectErrorStream(true)
@@ -129,7 +130,7 @@ class ScoreSetTest extends ModelFixture {
     FurrowClient client = owner.client();
     client.write(
         "pairs@v1",
-        Body.json(List.of(Map.of("borrower", 7, "shop", "a|b", "at", YESTERDAY, "visits", 3))));
+        Body.json(List.of(Map.of("borrower", 7, "shop", "a|b", "at", yesterday, "visits", 3))));
     owner.promote(
         "paired",
         """
@@ -217,7 +218,7 @@ class ScoreSetTest extends ModelFixture {
     assertThat(set.remove("rows").asInt()).isZero();
     set.put("model", "termed").putArray("keys").addObject().put("borrower", 1).put("term", 12);
     owner.client().send(Request.post("/v1/score-sets/rows", Body.json(set))).orThrow();
-    set.put("event_time", YESTERDAY.toString());
+    set.put("event_time", yesterday.toString());
     assertThatThrownBy(() -> owner.client().post("/v1/score-sets/rows", set))
         .hasMessageContaining("no such score set");
   }
