@@ -18,6 +18,14 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [unknown-keys](unknown-keys.md) | Saying that no table knows a key |
 | | [gate-evidence](gate-evidence.md) | Which evidence a gate accepts |
 | | [rollback-rehearsal](rollback-rehearsal.md) | Rehearsing a rollback |
+| | [entities](entities.md) | Several entity types in a model |
+| | [more-aggregates](more-aggregates.md) | Percentiles, modes, sketches, the newest events and computed values |
+| | [loan-query](loan-query.md) | How much of a real loan model can be expressed |
+| | [draft-features](draft-features.md) | Trying features before they are applied |
+| | [policies-and-readers](policies-and-readers.md) | A floor under every gate, and who may read |
+| | [canaries](canaries.md) | Canaries and withdrawal |
+| | [reasons](reasons.md) | Reasons for a score |
+| | [monitors](monitors.md) | Monitors |
 | Cluster | [timeline](timeline.md) | One Raft group as the clock, and a feed |
 | | [registry-state-machine](registry-state-machine.md) | A pure function, and a catalog that holds its own past |
 | | [recovery-gate](recovery-gate.md) | Registry members on old and empty disks |
@@ -46,6 +54,8 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [reading-files](reading-files.md) | Which library reads users' files |
 | | [console-and-api](console-and-api.md) | The console, and an API description that stays true |
 | | [console-freshness](console-freshness.md) | Nothing stale looks current in the console |
+| | [nested-fields-and-protobuf](nested-fields-and-protobuf.md) | Nested fields and Protobuf |
+| | [score-sets](score-sets.md) | Score sets |
 | Speed | [baseline](baseline.md) | The first figures |
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while events are in flight |
 | | [read-speed](read-speed.md) | Cheaper reads |
@@ -69,6 +79,13 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [cold-caches](cold-caches.md) | A score on a cold core |
 | | [ingest-cost](ingest-cost.md) | What an event costs, from Kafka to a merged run |
 | | [stricter-benchmark](stricter-benchmark.md) | Charging a whole day, and the baseline for speed work |
+| | [tails](tails.md) | Recent events in tails, saved by spills |
+| | [shared-files](shared-files.md) | Files that copies share |
+| | [stream-beat](stream-beat.md) | One beat for all streams |
+| | [tree-models](tree-models.md) | Scoring trees in Java |
+| | [score-path](score-path.md) | From the socket to the evaluator |
+| | [busy-keys](busy-keys.md) | Busy keys |
+| | [fraud-benchmark](fraud-benchmark.md) | The fraud benchmark |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
@@ -280,6 +297,8 @@ and the rest were found by testers, which were models.
 | [608](bugs/608-yaml-changes-expressions.md) | YAML changed expressions |
 | [609](bugs/609-stray-quotes.md) | Two stray quotes swallowed rows |
 | [610](bugs/610-redated-row.md) | A change feed's event counted twice once its time was updated |
+| [610](bugs/610-doubled-by-release-030.md) | Events that release 0.3.0 counted twice stayed so after the upgrade |
+| [610](bugs/610-row-given-to-another-entity.md) | A change feed's update gave a row to another entity, and the first kept it |
 | [611](bugs/611-mistaken-time-units.md) | Seconds under `time_unit: ms` landed in 1970 |
 | [612](bugs/612-nulls-of-exports.md) | An export's nulls were stored as text |
 | [613](bugs/613-history-mixes-entity-types.md) | History mixed entity types |
@@ -288,6 +307,9 @@ and the rest were found by testers, which were models.
 | [616](bugs/616-silence-as-agreement.md) | An audit and a clock both took silence for consent |
 | [620](bugs/620-partitions-never-settle.md) | Kafka partitions changed owners for ever |
 | [621](bugs/621-catalog-stalls-cluster.md) | Encoding the catalog paused all writes |
+| [622](bugs/622-catalog-growth.md) | The catalog filled up on day 308 |
+| [623](bugs/623-silent-topics.md) | Silent topics took five cores |
+| [624](bugs/624-full-cluster.md) | Empty nodes could not rescue a full cluster |
 | [631](bugs/631-wrong-token-gets-503.md) | A healthy cluster answered a wrong token with 503 |
 | [632](bugs/632-slow-score-blames-copies.md) | A slow score said that writes were lost |
 | [637](bugs/637-open-metrics-and-zones.md) | `/metrics` named models to anyone, and the Kubernetes manifest set no zones |
