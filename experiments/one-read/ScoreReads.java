@@ -47,6 +47,7 @@ public class ScoreReads {
       stores.add(storage.open(Path.of(args[0], "s" + i), id -> catalog.loadStates(id), Throwable::printStackTrace));
     }
     play();
+    Thread.sleep(1500); // for the tails to settle
     new ProcessBuilder("sh", "-c", "for f in $0/*/*.summary; do dd if=$f iflag=nocache count=0; done", args[0]).start().waitFor();
     measure();
     System.exit(0);
@@ -76,7 +77,9 @@ public class ScoreReads {
         new Summaries(() -> catalog).write(store, store.compact().join(), END);
       }
     }
-    stream(new TimeRange(round, END));
+    for (long from = round; from < END; from += 2 * Times.MINUTE) {
+      stream(new TimeRange(from, from + 2 * Times.MINUTE));
+    }
   }
 
   void measure() {
@@ -96,20 +99,18 @@ public class ScoreReads {
     DirectReads device = DirectReads.open();
     Fetcher fetcher = new Fetcher(device, cache, Runnable::run);
     SplittableRandom random = new SplittableRandom(1);
-    long[] litter = new long[1 << 18]; // twice the core's own cache
-    for (int round = 0; round < Integer.getInteger("rounds", 8); round++) {
-      int count = 10_000;
+    for (int round = 0; round < Integer.getInteger("rounds", 16); round++) {
+      int count = 6_000;
+      int planCount = round % 2 == 0 ? plans.length : 1;
+      int borrowers = round % 4 < 2 ? data.borrowers() : 1;
       int restarts = 0;
       long[] nanos = new long[3];
       long readsBefore = device.startedReads();
       long bytesBefore = device.startedBytes();
       long allocated = THREAD.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < count; i++) {
-        for (int at = 0; round % 2 == 1 && at < litter.length; at += 8) {
-          litter[at]++;
-        }
-        Plan plan = plans[random.nextInt(plans.length)];
-        EntityKey key = data.key(random.nextInt(data.borrowers()));
+        Plan plan = plans[random.nextInt(planCount)];
+        EntityKey key = data.key(random.nextInt(borrowers));
         ShardStore store = stores.get(key.shard(SHARDS));
         fetcher.noteNeed();
         long began = System.nanoTime();
@@ -136,8 +137,8 @@ public class ScoreReads {
         fetch.release();
       }
       System.out.printf(
-          "%s: locate %.1f us, submit %.1f, evaluate %.1f; %.2f reads of %d bytes; %d restarts; %d bytes allocated%n",
-          round % 2 == 1 ? "cold caches" : "in a loop  ",
+          "%2d plans, %3d borrowers: locate %.1f us, submit %.1f, evaluate %.1f; %.2f reads of %d bytes; %d restarts; %d bytes allocated%n",
+          planCount, borrowers,
           nanos[0] / 1e3 / count, nanos[1] / 1e3 / count, nanos[2] / 1e3 / count,
           (device.startedReads() - readsBefore) / (double) count,
           (device.startedBytes() - bytesBefore) / count,
