@@ -74,6 +74,11 @@ final class AggregateResults {
     fieldTypes = Arrays.stream(columns).map(Expr::type).toArray(FieldType[]::new);
   }
 
+  void addUsedTo(List<Object> used) {
+    used.addAll(List.of(this, packed, aggregators, fieldTypes));
+    used.addAll(List.of(aggregators));
+  }
+
   /** Sets the values whose places are wanted. */
   void write(Fold fold, long time, IntPredicate wanted, Values values) {
     Cursor cursor = new Cursor(fold, packed, time, values);

@@ -31,6 +31,9 @@ public final class Evaluator {
   private final BitSet simulatedTables = new BitSet();
   private Aggregates aggregates;
 
+  @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
+  private long touched;
+
   /** Whether the last read met a row that is sure to be visible. */
   private boolean metARow;
 
@@ -239,6 +242,9 @@ public final class Evaluator {
 
   private Availability begin(Read read, Inputs inputs) {
     Plan plan = read.plan();
+    if (!values.areOf(plan)) {
+ touched += plan.footprint.touch();
+}
     modes.reset(plan);
     metARow = false;
     effort.beginRead();

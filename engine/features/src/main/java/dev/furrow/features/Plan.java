@@ -1,5 +1,7 @@
 package dev.furrow.features;
 
+import java.util.ArrayList;
+import dev.furrow.features.fold.Footprint;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.views.View;
@@ -95,6 +97,7 @@ public final class Plan {
   /** The places of the values that its parts give. */
   final int[] gatheredIndexes;
 
+  final Footprint footprint;
   final int[] inputIndexes;
   final Inputs.Readers inputReaders;
 
@@ -134,6 +137,20 @@ public final class Plan {
     inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
     characters = compiled.characters();
+    footprint = footprintOf(lookups, scans);
+  }
+
+  private static Footprint footprintOf(Lookup[] lookups, Scan[] scans) {
+    List<Object> used = new ArrayList<>(List.of(lookups, scans));
+    for (Lookup lookup : lookups) {
+      used.addAll(List.of(lookup, lookup.indexes, lookup.fields));
+    }
+    for (Scan scan : scans) {
+      used.add(scan);
+      scan.fold.addUsedTo(used);
+      scan.results.addUsedTo(used);
+    }
+    return new Footprint(used);
   }
 
   /** A plan whose subject is the type of the first feature. Refuses unknown features. */

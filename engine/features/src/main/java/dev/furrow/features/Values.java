@@ -189,6 +189,10 @@ public final class Values implements Numbers {
     return hasDegraded;
   }
 
+  boolean areOf(Plan plan) {
+    return types == plan.types;
+  }
+
   void reset(Plan plan) {
     if (hasDegraded) {
       Arrays.fill(degraded, 0, types.length, false);

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import java.util.List;
 import dev.furrow.features.expr.Condition;
 import java.util.Map;
 
@@ -44,6 +45,18 @@ record Circuit(
 
   /** Any other condition, which is evaluated row by row. */
   record RowTest(Condition condition, int wire) {}
+
+  /** See {@link Footprint}. */
+  void addUsedTo(List<Object> used) {
+    used.addAll(List.of(this, presences, thresholds, literals, rowTests, gates));
+    used.addAll(List.of(presences));
+    for (Thresholds input : thresholds) {
+      used.addAll(List.of(input, input.keys, input.wires));
+    }
+    for (Literals input : literals) {
+      used.addAll(List.of(input, input.texts, input.wires));
+    }
+  }
 
   /** Sets every wire. Bits past the batch's last row are undefined. */
   void run(Batch batch, Comparer comparer, Wires wires) {

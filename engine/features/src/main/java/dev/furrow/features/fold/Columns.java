@@ -31,6 +31,12 @@ final class Columns {
     return bySlot[slot - LOWEST_SLOT];
   }
 
+  /** See {@link Footprint}. */
+  void addUsedTo(List<Object> used) {
+    used.addAll(List.of(this, columns));
+    used.addAll(columns);
+  }
+
   int size() {
     return columns.size();
   }

@@ -86,6 +86,17 @@ public final class FoldPlan {
     return partials;
   }
 
+  /** See {@link Footprint}. */
+  public void addUsedTo(List<Object> used) {
+    used.addAll(List.of(this, windows, steps, emptyCells, summaryUses));
+    used.addAll(List.of(windows));
+    columns.addUsedTo(used);
+    circuit.addUsedTo(used);
+    for (Steps ofWindow : steps) {
+      ofWindow.addUsedTo(used);
+    }
+  }
+
   /** The earliest event time that a read at {@code time} needs. */
   public long start(long time) {
     long start = time;

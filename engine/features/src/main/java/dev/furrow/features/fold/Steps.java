@@ -98,6 +98,11 @@ final class Steps {
     return packed[step + 2];
   }
 
+  /** See {@link Footprint}. */
+  void addUsedTo(List<Object> used) {
+    used.addAll(List.of(this, packed));
+  }
+
   List<Slot> slots() {
     return slots;
   }
