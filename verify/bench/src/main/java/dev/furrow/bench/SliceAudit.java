@@ -36,6 +36,7 @@ final class SliceAudit {
   private final Meter wholeRun;
   private final double storedBytesPerEvent;
   private double cachedPerBorrower = Double.NaN;
+  private double ownPerBorrower = Double.NaN;
   private double dataOverCache = Double.NaN;
   private double memoryTableBytes;
   private double busyBytes;
@@ -86,6 +87,7 @@ final class SliceAudit {
     double perBorrower = cached / data.borrowers() / copiesOn(nodes);
     if (Double.isNaN(cachedPerBorrower) || perBorrower > cachedPerBorrower) {
       cachedPerBorrower = perBorrower;
+      ownPerBorrower = wholeRun.cacheBytes() / data.borrowers() / copiesOn(nodes);
       dataOverCache = caches.stream().mapToLong(Cache::storedBytes).sum() / cached;
     }
   }
@@ -148,6 +150,7 @@ final class SliceAudit {
             Math.max(day.bytesPerEvent(), daily.streamBytes() / storedPerDay))
         .put("data_over_cache", dataOverCache)
         .put("cached_bytes_per_borrower", cachedPerBorrower)
+        .put("own_cache_bytes_per_borrower", ownPerBorrower)
         .put("live_bytes_per_borrower", day.mostLiveBytes())
         .put("live_mb_per_node", memoryTableBytes / 1e6)
         .put("busy_mb_per_node", busyBytes / 1e6)
