@@ -60,3 +60,12 @@ Two columns equalled pandas' `merge_asof` on every row. Writing Parquet took the
 **Twice DuckDB is still missed;** warm nodes do about five sixths of it. Of a label's 18 µs, copying, checking and parsing ten blocks of up
 to 16 rows takes 4.7, fetching index lines and records 1.8, the rest of the look-ups 6, and making columns and Arrow 1.6. Fetching the ten blocks
 together might save 2, where the goal needs 10, so it was not built.
+
+## Atomics had undone the prefetch
+
+[A script](../experiments/asof-join/README.md) now repeats the comparison. On a machine with a load of 25, the nodes did 24,700, 37,100 and, under a profiler, 32,100 labels per CPU-second on their three
+millions. DuckDB did 51,400 for 250,000 labels, but **119,500 for the same million,** since reading the tables is a fixed cost. The earlier five sixths flattered us.
+
+An eighth of the samples were on a mapping's count of its readers. Each touch of an index line or record updated it atomically, which waits for the load before it, so the ten tables' misses no longer overlapped.
+All mappings are now entered first, then touched, then left. With that came three small changes: a block's back is not parsed to learn what its header says, a row's cells are copied
+in one loop, and a table's extent is found without a boxed key.

@@ -1,5 +1,9 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.block.Part;
+import dev.furrow.store.segment.SegmentFile;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
 import dev.furrow.store.ShardStore;
@@ -73,28 +77,48 @@ public final class CacheFiller {
         .retainAll(views.stream().map(view -> view.edition.owner()).collect(Collectors.toSet()));
     long room = cache.room() - filled.values().stream().mapToLong(Long::longValue).sum();
     for (View view : views) {
-      if (room > 0 && !filled.containsKey(view.edition.owner())) {
+      long owner = view.edition.owner();
+      if (!filled.containsKey(owner) && leastBytesOf(view) < room) {
         long taken = fill(view, room);
-        filled.put(view.edition.owner(), taken);
+        filled.put(owner, taken);
         room -= taken;
+      }
+      if (filled.containsKey(owner)) {
+        // A small file that was read whole would have the same rows in memory twice.
+        segmentsAmong(Stream.of(view.table.parts()))
+            .forEach(segment -> ((LocalFile) segment.file()).dropCopy());
       }
     }
   }
 
-  private long fill(View view, long room) {
+  /** Roughly. A sliver of a large view would only push out rows that are wanted. */
+  private static long leastBytesOf(View view) {
+    return Stream.of(view.table.parts())
+        .filter(newestParts(view))
+        .mapToLong(part -> entitiesIn(part) * part.width())
+        .sum();
+  }
+
+  private static long entitiesIn(Part part) {
+    return part instanceof Run run
+        ? run.files().stream().mapToLong(file -> file.info().entities()).sum()
+        : part.rows();
+  }
+
+  private static Stream<SegmentFile> segmentsAmong(Stream<Part> parts) {
+    return parts.flatMap(part -> part instanceof Run run ? run.files().stream() : Stream.empty());
+  }
+
+  private static Predicate<Part> newestParts(View view) {
     long from = view.edition.newestRangeFrom();
     Visibility visibility = new Visibility().reset(view.table, view.sight);
-    try (Table.Pinned pinned =
-        view.table.pin(
-            view.store.health(), part -> part.maxTime() >= from && visibility.maySee(part))) {
-      long taken =
-          new LatestRows(cache).putAll(view.table, view.edition, pinned, from, view.sight, room);
-      for (var part : pinned.parts()) {
-        if (part instanceof Run run) {
-          run.files().forEach(segment -> ((LocalFile) segment.file()).dropCopy());
-        }
-      }
-      return taken;
+    return part -> part.maxTime() >= from && visibility.maySee(part);
+  }
+
+  private long fill(View view, long room) {
+    try (Table.Pinned pinned = view.table.pin(view.store.health(), newestParts(view))) {
+      long from = view.edition.newestRangeFrom();
+      return new LatestRows(cache).putAll(view.table, view.edition, pinned, from, view.sight, room);
     }
   }
 }
