@@ -69,3 +69,4 @@ millions. DuckDB did 51,400 for 250,000 labels, but **119,500 for the same milli
 An eighth of the samples were on a mapping's count of its readers. Each touch of an index line or record updated it atomically, which waits for the load before it, so the ten tables' misses no longer overlapped.
 All mappings are now entered first, then touched, then left. With that came three small changes: a block's back is not parsed to learn what its header says, a row's cells are copied
 in one loop, and a table's extent is found without a boxed key.
+**Their gain has not been timed,** and by the profile it is at most a third. Twice DuckDB is still missed.

@@ -243,8 +243,8 @@ public final class Evaluator {
   private Availability begin(Read read, Inputs inputs) {
     Plan plan = read.plan();
     if (!values.areOf(plan)) {
- touched += plan.footprint.touch();
-}
+      touched += plan.footprint.touch();
+    }
     modes.reset(plan);
     metARow = false;
     effort.beginRead();

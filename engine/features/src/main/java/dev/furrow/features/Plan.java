@@ -1,7 +1,5 @@
 package dev.furrow.features;
 
-import java.util.ArrayList;
-import dev.furrow.features.fold.Footprint;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.views.View;
@@ -11,7 +9,9 @@ import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.FoldPlan;
+import dev.furrow.features.fold.Footprint;
 import dev.furrow.features.fold.Window;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;

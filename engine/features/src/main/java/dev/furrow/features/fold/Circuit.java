@@ -1,7 +1,7 @@
 package dev.furrow.features.fold;
 
-import java.util.List;
 import dev.furrow.features.expr.Condition;
+import java.util.List;
 import java.util.Map;
 
 /**

@@ -1,10 +1,10 @@
 package dev.furrow.features.fold;
 
-import java.util.Set;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /**

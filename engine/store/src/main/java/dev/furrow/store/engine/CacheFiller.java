@@ -1,17 +1,15 @@
 package dev.furrow.store.engine;
 
-import dev.furrow.store.block.Part;
-import dev.furrow.store.segment.SegmentFile;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.segment.Run;
+import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.summary.SummaryRun;
 import dev.furrow.store.table.Edition;
 import dev.furrow.store.table.Table;
@@ -20,7 +18,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Brings into memory, in a few long reads, what scores would otherwise fetch with two short ones
