@@ -58,7 +58,9 @@ class Files(Model[State]):
     def choice(self, copy: Copy, heard: State) -> File:
         versions = [other.listed for other in heard if self.suits(copy, other.listed)]
         prefers_own = self.broken == "tie"
-        return min(versions, key=lambda file: (-versions.count(file), prefers_own and file != copy.listed, file))
+        return min(
+            versions, key=lambda file: (-versions.count(file), prefers_own and file != copy.listed, file)
+        )
 
     def steps(self, s: State) -> Iterator[tuple[str, State]]:
         for n in COPIES:
