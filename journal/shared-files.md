@@ -64,7 +64,19 @@ by our count, where release 0.3.0 had about eight, and the chosen one has nine.
 
 ## What it gained
 
-Not measured on its own yet.
+`harrow` with 1,000 borrowers on three nodes, one set-up each, an hour apart. The machine was far busier for the second, with a load of 35 to 65.
+
+| | Before | After |
+|---|---|---|
+| Daily upkeep, µs a request | 92 | 89 |
+| Bytes written for each event and copy | 122 | 163 |
+| Bytes stored | 42.3 | 42.4 |
+
+So no gain is shown. In a profile of two simulated days, building summaries was 19% of the upkeep, and fetching and checking them 6%, where two more
+builds would have been 38%. Sending them runs on the network's threads, which that figure does not count.
+
+The written bytes probably rose because shards now take turns at the merges of 8 and 64 days, so any two measured days have their share. Before, all
+shards made the longer merges together, and the benchmark could miss them. We did not confirm that. The aims of 120 and 42 are both missed.
 
 ## Wrong guesses, and what is left
 
