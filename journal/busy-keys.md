@@ -70,8 +70,9 @@ A read whose live fold proved too large now goes straight to the heavy threads. 
 
 ## Still missed
 
-- `--hot` with 300 borrowers missed half of all requests, with no wrong answer. The machine's load was 85, so that proves little. But its 60 models each
-  read the million events from disk to build their folds, which one shared pass would spare.
+- `--hot` with 300 borrowers missed up to 8% of all requests for 50 s, while its 60 models each read the million events from disk, and then had a p99 of 26 ms.
+  Answering the usual way meanwhile took twice the CPU of building, so a read now builds 262,144 rows, not 32,768. That has not been measured.
+  One pass for all models would spare most of the rest.
 - The first seconds of a node's first busy key, and of a giant that was never read.
 - A live fold's read runs on the event loop, so others can wait for it, though for a few milliseconds at most.
 - While a fold of millions of rows in memory is built, its readers hold the slow threads, and an exact count's refusal waits behind them.

@@ -71,7 +71,7 @@ public final class BusyKeys {
   }
 
   static BusyKeys usual() {
-    LiveFold.Sizes each = new LiveFold.Sizes(2048, 32_768, Math.min(BYTES / 4, 16 << 20));
+    LiveFold.Sizes each = new LiveFold.Sizes(2048, 262_144, Math.min(BYTES / 4, 16 << 20));
     return new BusyKeys(new Limits(256, 4096, 2 * Times.SECOND, BYTES, each));
   }
 
