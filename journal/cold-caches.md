@@ -35,6 +35,11 @@ A fixed small number of loops would cap a node, so `Crew` keeps them between 45%
 is kept from its core counts as busy too. On this machine that kept two or three at work, and gave up much of the gain. A first rule added a loop after any one bad
 tenth of a second, and never got below four.
 
+That band held a trap. A load that kept one loop half busy took a second loop in a burst, cost more there, and so never fell under the 45% that would let it go.
+Two loops now become one under 60%. Larger crews keep the old mark, since their shares are uneven. In one run of `harrow` at 10,000 requests/s, two nodes differed only in this,
+and both took a second loop in the same burst. One gave it back within 10 s, and its loops then took 152 to 161 µs a request. The other kept it to the end, and took 173 to 191.
+Before the burst they were within 3%. We did not measure latency for each node.
+
 ## Smaller steps
 
 | Step | Why |

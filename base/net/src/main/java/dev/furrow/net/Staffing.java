@@ -8,6 +8,12 @@ final class Staffing {
   private static final double PRESSED = 0.65;
   static final double COMFORTABLE = 0.45;
 
+  /**
+   * Two loops with less load than this become one. That one gets no uneven share, and does the same
+   * work in about a seventh less time, since its caches stay warm.
+   */
+  private static final double FITS_ONE = 0.6;
+
   /** The weight of the last review in what is usual. */
   private static final double SMOOTHING = 0.2;
 
@@ -43,7 +49,7 @@ final class Staffing {
       change(2 * working); // Nothing shows how much more is waiting.
     } else if (mayStep && usualBusiest > PRESSED) {
       change(working + 1);
-    } else if (mayStep && usualLoad < COMFORTABLE * (working - 1)) {
+    } else if (mayStep && usualLoad < (working == 2 ? FITS_ONE : COMFORTABLE * (working - 1))) {
       change(working - 1);
     }
     wasSaturated = busiest > SATURATED;

@@ -32,6 +32,15 @@ class StaffingTest {
   }
 
   @Test
+  void aLoadThatOneLoopCarriedGoesBackToItAfterABurst() {
+    after(100, 0);
+    assertThat(after(100, 0.5)).isOne();
+    assertThat(after(10, 0.9)).isEqualTo(2);
+    assertThat(after(100, 0.63)).isEqualTo(2);
+    assertThat(after(20, 0.57)).as("the first load, at what it costs on two loops").isOne();
+  }
+
+  @Test
   void oneStallMovesNobody() {
     after(100, 0.3);
     after(1, 1);
