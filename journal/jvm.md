@@ -48,6 +48,33 @@ had lost, in one pair of runs on a busy machine. Part of the gain is the compile
 
 A tick of 40 ms in place of 20 gained 8%, but took freshness at p99 to 122-145 ms, so it stayed.
 
+## The compiler again, on `harrow`
+
+The compilers took 30 to 50 µs of a request 45 to 85 s after traffic began. In each run below the three nodes had different options (2 cores each, 1,000 borrowers,
+10,000 requests/s), and we read each thread's CPU time every 5 s. A row is one node of one run.
+
+| Run | Options | C2's CPU-seconds until 45 s | C2, µs a request at 45-85 s | Serving loops, µs a request at 65-85 s |
+|---|---|---|---|---|
+| 1 | **As above** | 21.8 | 29 | 143 |
+| 1 | Sooner: C1 after 60 calls, and C2 after 500 | 32.0 | 41 | 146 |
+| 1 | Sooner and tighter: `FreqInlineSize=70`, `InlineSmallCode=700`, `MaxInlineLevel=6` | 20.4 | 21 | 154 |
+| 2 | **As above** | 22.7 | 29 | 141 |
+| 2 | `InlineSmallCode=500` | 18.4 | 24 | 146 |
+| 2 | Tighter | 15.4 | 19 | 170 on [two loops](cold-caches.md); earlier, on one, 6% over the control |
+
+**We kept the options.** What tighter inlining saves the compiler for a few minutes, the loops lose for good.
+
+We guessed that lower thresholds would get the work over with. They only brought rarer methods in: that node still compiled more than the control after two minutes.
+Much of the late work follows a path's first use. In one second, 51 s into the traffic, about 50 optimized methods were thrown away, many of the read path, probably
+as the first load was published. The first spill did the same to the write path. A rehearsal of scores reaches neither. By 100 s C2 takes 12 to 18 µs.
+
+**The Remark.** The JVM marks the heap whenever compiled code has grown by 15% of its cache. Both controls did so, 138 and 168 s after they started; the first paused for 52 ms.
+With `SweeperThreshold=50` none of the other four did, so heaps of 1 GiB or more now get that. Unlike `-ClassUnloadingWithConcurrentMark`, it still lets old code be freed.
+A marking that the heap itself needs pauses as long as before.
+
+**Allocation** is about 48 KB a request: Kafka's threads 29%, serving loops 18%, peer loops 18%, applying 11%, and scraping the metrics 12% of that 8 s profile. Most of it is a batch of events,
+copied at each step from the broker to a tail. Collecting it takes under 1% of the CPU, so we left it.
+
 ## Cold starts
 
 A node rehearses scores until its compilers are quiet, for at most 15 s, and only then says that it is ready. After a restart of all

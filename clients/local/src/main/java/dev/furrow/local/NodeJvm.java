@@ -176,6 +176,9 @@ public final class NodeJvm {
               "-XX:+UnlockExperimentalVMOptions",
               "-XX:G1NewSizePercent=30",
               "-XX:MaxTenuringThreshold=1"));
+      // A node's first minutes of compiling would set off a marking of the heap, with a pause of 40
+      // to 50 ms, only to free old code. That can wait until half of the code cache has been taken.
+      options.add("-XX:SweeperThreshold=50");
     }
     return options;
   }
