@@ -14,6 +14,15 @@ export class Refusal extends Error {
 }
 
 /**
+ * Whether the cluster has decided against a request, and not just failed to answer it.
+ * @param {unknown} error
+ * @returns {error is Refusal}
+ */
+export const isVerdict = (error) =>
+  error instanceof Refusal &&
+  ["refused", "bad_input", "forbidden", "not_found"].includes(error.code);
+
+/**
  * A template tag that escapes each value as one part of a URL.
  * @param {TemplateStringsArray} text
  * @param {(string | number)[]} values

@@ -17,11 +17,14 @@ import {
   select,
   slot,
   submitButton,
+  trimmedInput,
 } from "./parts.js";
 import { legend, plot, seriesClass, timeAxis } from "./plot.js";
 import { isVisible, rowTable } from "./rows.js";
 
+/** @import { Child } from "./dom.js" */
 /** @import { Catalog, Decision, DecisionPage, History, Row, Visit } from "./types.js" */
+/** @typedef {{entity: string, entity_type?: string, target?: string, from?: string, to?: string, as_of?: string}} Query */
 
 const MOST_ROWS = 5000;
 const MOST_DECISIONS = 100;
@@ -41,7 +44,7 @@ const PERIODS = [
 export async function borrowerPage({ state }) {
   /** @type {Catalog} */
   const { tables } = await get("/v1/catalog");
-  const entity = input({
+  const entity = trimmedInput({
     type: "search",
     required: true,
     value: state.entity,
@@ -57,6 +60,9 @@ export async function borrowerPage({ state }) {
   const asOf = input({ value: state.asOf, placeholder: "Now, or an RFC 3339 time", size: 28 });
   const results = slot();
 
+  /** @type {(query: Query) => Promise<void>} */
+  const show = (query) => results.show(historyOf(query, show));
+
   function search() {
     remember({
       entity: entity.value,
@@ -66,17 +72,15 @@ export async function borrowerPage({ state }) {
       asOf: asOf.value,
     });
     const end = Date.parse(asOf.value) || Date.now();
-    return results.show(
-      historyOf({
-        entity: entity.value,
-        entity_type:
-          entityType.value ||
-          tables.find(({ schema }) => schema.name === target.value)?.schema.entity_column,
-        target: target.value || undefined,
-        from: period.value ? new Date(end - milliseconds(period.value)).toISOString() : undefined,
-        as_of: asOf.value.trim() || undefined,
-      }),
-    );
+    return show({
+      entity: entity.value,
+      entity_type:
+        entityType.value ||
+        tables.find(({ schema }) => schema.name === target.value)?.schema.entity_column,
+      target: target.value || undefined,
+      from: period.value ? new Date(end - milliseconds(period.value)).toISOString() : undefined,
+      as_of: asOf.value.trim() || undefined,
+    });
   }
 
   if (entity.value) {
@@ -101,28 +105,66 @@ export async function borrowerPage({ state }) {
   ];
 }
 
-/** @param {{entity: string, entity_type?: string, target?: string, from?: string, as_of?: string}} query */
-async function historyOf(query) {
-  /** @type {History} */
-  const { rows, truncated, withheld, as_of } = await post(
-    "/v1/history",
-    { ...query, limit: MOST_ROWS },
-    { exact: true },
-  );
+/**
+ * The API cuts an answer's newest rows off, so this bisects for a start from which none is cut.
+ * @param {Query} query
+ * @returns {Promise<History & {since?: string}>} with `since` if earlier rows were left out
+ */
+async function newestRows(query) {
+  /** @type {(more: Partial<Query>) => Promise<History>} */
+  const ask = (more) =>
+    post("/v1/history", { ...query, ...more, limit: MOST_ROWS }, { exact: true });
+  const all = await ask({});
+  if (!all.truncated) {
+    return all;
+  }
+  /** @type {History & {since?: string}} */
+  let best = all;
+  let early = Math.min(...all.rows.map((row) => Date.parse(row.event_time)));
+  let late = Date.parse(query.to ?? all.as_of) + 1;
+  while (late - early > 1 && (best.truncated || best.rows.length < MOST_ROWS / 2)) {
+    const middle = Math.floor((early + late) / 2);
+    const since = new Date(middle).toISOString();
+    const found = await ask({ from: since, as_of: all.as_of });
+    if (found.truncated) {
+      early = middle;
+    } else {
+      late = middle;
+    }
+    if (found.rows.length > 0 && (best.truncated || !found.truncated)) {
+      best = { ...found, since };
+    }
+  }
+  return best;
+}
+
+/**
+ * @param {Query} query
+ * @param {(query: Query) => unknown} show
+ * @returns {Promise<Child>}
+ */
+async function historyOf(query, show) {
+  const { rows, truncated, withheld, as_of, since } = await newestRows(query);
+  const earlier = () => show({ ...query, as_of, to: since });
   /** @type {DecisionPage} */
   const { decisions, next } = await post("/v1/decisions/search", {
     entity: query.entity,
     entity_type: query.entity_type,
-    from: query.from,
-    to: query.as_of,
+    from: since ?? query.from,
+    to: query.to ?? query.as_of,
     limit: MOST_DECISIONS,
   });
   return [
     withheld && notice("warn", "Left out, as your team may not read them:", withheld),
+    (since || query.to) &&
+      notice("warn", [
+        `This borrower has too many rows for one page. These are the events${since ? ` from ${since}` : ""}${query.to ? ` before ${query.to}` : ""}. `,
+        since && h("button", { type: "button", click: earlier }, "Earlier rows"),
+      ]),
     truncated &&
       notice(
         "warn",
-        `These are only the first ${count(MOST_ROWS)} rows. Choose a table or a shorter period.`,
+        `These are only the first ${count(rows.length)} rows. Choose a table or a shorter period.`,
       ),
     card(
       "Event time against acceptance time",

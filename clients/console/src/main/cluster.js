@@ -1,9 +1,10 @@
-// Nodes, shards, loads and backfills, kept up to date.
+// Nodes, shards, streams, loads and backfills, kept up to date.
 
 import { h } from "./dom.js";
 import { capitalized, count, plural, words } from "./format.js";
 import { badge, card, code, figures, heading, muted, notice, table, time } from "./parts.js";
 import { legend } from "./plot.js";
+import { loadStreams, openGapsCard, streamsCard } from "./streams.js";
 
 /** @import { Backfill, Copy, Load, NodeStatus, ShardProblem, Status, Visit } from "./types.js" */
 
@@ -13,8 +14,10 @@ const FINISHED_LOADS_SHOWN = 10;
 /** @param {Visit} visit */
 export async function clusterPage({ live }) {
   return [
-    heading("Cluster", "Nodes, shards and work in progress."),
+    heading("Cluster", "Streams, nodes, shards and work in progress."),
+    live.region(() => loadStreams(live), streamsCard),
     live.region(() => live.get("/v1/status"), overview),
+    live.region(() => loadStreams(live), openGapsCard),
     // These need a majority of the registry, and this page matters most when there is none.
     live.region(
       () => Promise.all([live.get(`/v1/loads?limit=${LOADS_SEARCHED}`), live.get("/v1/backfills")]),

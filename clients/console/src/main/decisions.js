@@ -2,7 +2,7 @@
 
 import { get, post } from "./api.js";
 import { h } from "./dom.js";
-import { measure, span } from "./format.js";
+import { measure, milliseconds, span } from "./format.js";
 import { address, borrowerLink, go, link, remember } from "./navigation.js";
 import {
   badge,
@@ -17,6 +17,7 @@ import {
   submitButton,
   table,
   time,
+  trimmedInput,
 } from "./parts.js";
 
 /** @import { Tone } from "./parts.js" */
@@ -41,6 +42,9 @@ export const entityTypeFilter = (tables, chosen) =>
     chosen,
   );
 
+/** @param {number} ms NaN from an empty field */
+const instant = (ms) => (Number.isNaN(ms) ? undefined : new Date(ms).toISOString());
+
 /** @param {Visit} visit */
 export async function decisionsPage({ state }) {
   /** @type {{models: ModelSummary[]}} */
@@ -48,15 +52,20 @@ export async function decisionsPage({ state }) {
   /** @type {Catalog} */
   const { tables } = await get("/v1/catalog");
   const id = input({ type: "search", required: true });
-  const entity = input({ value: state.entity });
+  const entity = trimmedInput({ value: state.entity });
   const entityType = entityTypeFilter(tables, state.entityType);
-  const reference = input({ value: state.reference });
+  const reference = trimmedInput({ value: state.reference });
   const model = filter(
     "All models",
     models.map(({ name }) => name),
     state.model,
   );
   const outcome = filter("All outcomes", Object.keys(OUTCOMES), state.outcome);
+  const firstDay = input({ type: "date", value: state.firstDay });
+  const lastDay = input({ type: "date", value: state.lastDay, min: state.firstDay });
+  firstDay.addEventListener("change", () => {
+    lastDay.min = firstDay.value;
+  });
   const results = slot();
 
   function search() {
@@ -66,6 +75,8 @@ export async function decisionsPage({ state }) {
       reference: reference.value,
       model: model.value,
       outcome: outcome.value,
+      firstDay: firstDay.value,
+      lastDay: lastDay.value,
     });
     return results.show(
       find({
@@ -74,6 +85,8 @@ export async function decisionsPage({ state }) {
         reference: reference.value || undefined,
         model: model.value || undefined,
         outcomes: outcome.value ? [outcome.value] : undefined,
+        from: instant(firstDay.valueAsNumber),
+        to: instant(lastDay.valueAsNumber + milliseconds("1d")),
       }),
     );
   }
@@ -125,6 +138,7 @@ export async function decisionsPage({ state }) {
       field("Reference", reference),
       field("Model", model),
       field("Outcome", outcome),
+      h("div", { class: "actions" }, field("First day", firstDay), field("Last day", lastDay)),
       submitButton("Search"),
     ),
     results.element,

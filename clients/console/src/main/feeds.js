@@ -75,6 +75,9 @@ function shareOfAllowance({ table, lag_ms }) {
   return lag_ms === undefined ? Infinity : lag_ms / (table.stream ? STRICT_LAG_MS : batchAllowance);
 }
 
+/** @param {Feed} feed */
+export const isBehind = (feed) => shareOfAllowance(feed) > 1;
+
 /**
  * The lag of the slowest feed. A faster one may be allowed far less, and is named if it is behind.
  * @param {Feed[]} feeds
@@ -89,7 +92,7 @@ export function lagOf(feeds) {
   return [
     ownLag(slowest),
     others
-      .filter((feed) => feed.stoppedAt || shareOfAllowance(feed) > 1)
+      .filter((feed) => feed.stoppedAt || isBehind(feed))
       .map((feed) => h("div", {}, muted(`${feed.table.schema.name}: `), ownLag(feed))),
   ];
 }
@@ -102,9 +105,7 @@ function ownLag(feed) {
   if (feed.lag_ms === undefined) {
     return badge("warn", "unknown");
   }
-  return shareOfAllowance(feed) > 1
-    ? badge("bad", `${span(feed.lag_ms)} behind`)
-    : span(feed.lag_ms);
+  return isBehind(feed) ? badge("bad", `${span(feed.lag_ms)} behind`) : span(feed.lag_ms);
 }
 
 /**

@@ -148,7 +148,7 @@ export const judgedBy = (result) =>
   result.limits && `Judged by ${limits(result.limits).join(", ")}`;
 
 /** @param {Check} check */
-function limits(check) {
+export function limits(check) {
   return Object.entries(check)
     .filter(([key]) => !["kind", "metric", "name"].includes(key))
     .map(([key, value]) => `${words(key)} ${value}`);

@@ -17,7 +17,7 @@ import { failure, input, muted, notice, time } from "./parts.js";
  * @property {string} [doubt] why that may not hold now
  */
 
-const REFRESH_MS = 5000;
+export const REFRESH_MS = 5000;
 const STALE_MS = 10_000;
 const FOCUSABLE = "a, button, summary";
 
@@ -118,7 +118,7 @@ export function watch(signal) {
     }
   }
 
-  /** Call it once the page is in the document. */
+  /** Starts the rounds, which drop any region that is not in the document. */
   function start() {
     const timers = [setInterval(nextRound, REFRESH_MS), setInterval(mark, 1000)];
     document.addEventListener("visibilitychange", nextRound, { signal });
@@ -149,7 +149,7 @@ const isStale = ({ shown, doubt }) =>
   doubt !== undefined || Math.abs(Date.now() - (shown?.began ?? 0)) > STALE_MS;
 
 /**
- * Keeps the reader's place: how far each table was unfolded, and the focus.
+ * Keeps the reader's place: what was opened, how far each table was unfolded, and the focus.
  * @param {HTMLElement} element
  * @param {Child} content
  */
@@ -158,7 +158,13 @@ function redraw(element, content) {
   const controls = () => [...element.querySelectorAll(FOCUSABLE)];
   const unfolded = tables().map((table) => table.querySelectorAll("tr").length);
   const focused = controls().find((control) => control === document.activeElement);
+  const opened = [...element.querySelectorAll("details[open] > summary")].map(
+    (summary) => summary.textContent,
+  );
   fill(element, content);
+  for (const details of element.querySelectorAll("details")) {
+    details.open ||= opened.includes(details.querySelector("summary")?.textContent ?? "");
+  }
   for (const [index, table] of tables().entries()) {
     const more = table.querySelector("button.more");
     while (

@@ -1,6 +1,6 @@
 // Signing in, the frame around every page, and which page an address opens.
 
-import { get } from "./api.js";
+import { get, isVerdict } from "./api.js";
 import { auditPage } from "./audit.js";
 import { borrowerPage } from "./borrower.js";
 import { clusterPage } from "./cluster.js";
@@ -10,7 +10,7 @@ import { fill, h } from "./dom.js";
 import { featurePage } from "./feature.js";
 import { featuresPage } from "./features.js";
 import { capitalized, words } from "./format.js";
-import { watch } from "./live.js";
+import { REFRESH_MS, watch } from "./live.js";
 import { modelPage, modelsPage } from "./models.js";
 import { address, currentPath, link, remembered } from "./navigation.js";
 import {
@@ -51,14 +51,56 @@ async function start() {
   if (!session.isOpen()) {
     return showSignIn();
   }
-  try {
-    actor = await get("/v1/whoami");
-    await showPage();
-  } catch (error) {
-    if (session.isOpen()) {
-      showSignIn(failure(error));
-    }
+  const signal = newVisit();
+  const answer = await get("/v1/whoami").catch((error) => error);
+  if (signal.aborted) {
+    return;
   }
+  if (answer instanceof Error) {
+    showOutage(answer);
+    return retry(start, signal);
+  }
+  actor = answer;
+  await showPage();
+}
+
+function newVisit() {
+  visit.abort();
+  visit = new AbortController();
+  return visit.signal;
+}
+
+/**
+ * @param {() => unknown} attempt
+ * @param {AbortSignal} signal
+ */
+function retry(attempt, signal) {
+  setTimeout(() => signal.aborted || attempt(), REFRESH_MS);
+}
+
+/** @param {Error} error */
+function showOutage(error) {
+  fill(
+    document.body,
+    h(
+      "main",
+      { class: "sign-in" },
+      form(
+        "card",
+        signOut,
+        brand(),
+        h("h1", {}, "Waiting for the cluster"),
+        failure(error),
+        muted("You are still signed in. This page tries again by itself."),
+        h("button", { type: "submit" }, "Sign out"),
+      ),
+    ),
+  );
+}
+
+function signOut() {
+  history.replaceState(null, "", address());
+  showSignIn();
 }
 
 /**
@@ -108,27 +150,33 @@ async function showPage() {
   if (!actor || !session.isOpen()) {
     return;
   }
-  visit.abort();
-  visit = new AbortController();
-  const { signal } = visit;
+  const signal = newVisit();
   const [name = "features", ...path] = currentPath();
   const section = SECTIONS.get(name);
   const page = (path.length > 0 ? section?.detail : section?.list) ?? missingPage;
   const content = slot();
   const live = watch(signal);
   fill(document.body, sidebar(actor, name), h("main", {}, live.header, content.element));
-  await content.show(
-    page({ path, state: remembered(), actor, live }).catch((error) => [
-      heading(capitalized(name), "This page could not be shown."),
-      failure(error),
-    ]),
-  );
-  if (!signal.aborted) {
-    live.start();
-    const title = document.querySelector("h1");
-    document.title = `${title?.textContent} · Furrow`;
-    title?.focus();
+  const opening = { path, state: remembered(), actor, live };
+  async function draw() {
+    await content.show(
+      page(opening).catch((error) => {
+        if (!isVerdict(error)) {
+          retry(draw, signal);
+        }
+        return [heading(capitalized(name), "This page could not be shown."), failure(error)];
+      }),
+    );
+    if (!signal.aborted) {
+      const title = document.querySelector("h1");
+      document.title = `${title?.textContent} · Furrow`;
+      if (document.activeElement === document.body) {
+        title?.focus();
+      }
+    }
   }
+  live.start();
+  await draw();
 }
 
 async function missingPage() {
@@ -158,10 +206,6 @@ function sidebar(actor, current) {
     document.documentElement.dataset.theme,
     { "aria-label": "Theme", change: () => useTheme(theme.value) },
   );
-  const signOut = () => {
-    history.replaceState(null, "", address());
-    showSignIn();
-  };
   return h(
     "aside",
     { class: "sidebar" },

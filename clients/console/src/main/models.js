@@ -4,6 +4,7 @@ import { url } from "./api.js";
 import { h } from "./dom.js";
 import { capitalized, measure, plural } from "./format.js";
 import { gateReport, resultsCard } from "./gate.js";
+import { monitorCard } from "./monitors.js";
 import { featureLink, link } from "./navigation.js";
 import { badge, card, code, facts, figures, heading, muted, notice, table, time } from "./parts.js";
 import {
@@ -16,7 +17,7 @@ import {
 } from "./rollback.js";
 
 /** @import { Child } from "./dom.js" */
-/** @import { Model, ModelSummary, ModelVersion, Move, Readiness, Status, Verdict, Visit } from "./types.js" */
+/** @import { Model, ModelSummary, ModelVersion, Monitor, Move, Readiness, Status, Verdict, Visit } from "./types.js" */
 
 /** @param {Visit} visit */
 export async function modelsPage({ live }) {
@@ -112,6 +113,8 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
     );
     return { model: { ...model, rollbacks: [] }, moves, version, verdict };
   }
+  /** @type {() => Promise<{monitors: Monitor[]}>} */
+  const loadMonitors = () => live.get(url`/v1/monitors?model=${name}`);
   await loadVersion();
   return [
     heading(
@@ -120,8 +123,8 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
         loadModel,
         ({ team, versions }) => `Owned by ${team} · ${plural(versions.length, "version")}`,
       ),
-      live.region(loadModel, (model) =>
-        model.rollbacks.map((readiness) => rollbackButton(model, readiness, actor, live)),
+      live.region(loadAliases, ({ model, moves }) =>
+        model.rollbacks.map((readiness) => rollbackButton(model, readiness, moves, actor, live)),
       ),
     ),
     live.region(loadAliases, ({ model, moves, override }) => [
@@ -135,8 +138,10 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
           `: ${override.reason}`,
         ]),
       aliasFigures(model, moves),
+      model.rollbacks.map((held) => canaryFigures(held, moves)),
       model.rollbacks.map(readinessNotice),
     ]),
+    live.region(loadMonitors, ({ monitors }) => monitors.map(monitorCard)),
     live.region(loadVersion, ({ model, moves, version, verdict }) => [
       h(
         "nav",
@@ -202,6 +207,34 @@ function aliasFigures(model, moves) {
 }
 
 /**
+ * @param {Readiness} held
+ * @param {Move[]} moves
+ */
+function canaryFigures({ model, alias, version, canary }, moves) {
+  const own = moves.filter((move) => move.alias === alias);
+  const steps = own.slice(
+    own.findLastIndex((move) => move.canary?.version !== canary?.version) + 1,
+  );
+  const [first] = steps;
+  return (
+    canary &&
+    figures([
+      [
+        "Canary",
+        link(["models", model, canary.version], `v${canary.version}`),
+        `Beside the ${alias}, v${version}`,
+      ],
+      ["Canary since", first && time(first.accepted_at), first && `Started by ${first.author}`],
+      [
+        "Share of keys",
+        `${measure(canary.share * 100)}%`,
+        first?.canary && `Began at ${measure(first.canary.share * 100)}%`,
+      ],
+    ])
+  );
+}
+
+/**
  * @param {Model} model
  * @param {number} version
  * @param {number} current
@@ -212,6 +245,8 @@ function versionTab(model, version, current) {
     ["models", model.name, version],
     `v${version}`,
     aliases.map((alias) => muted(` ${alias}`)),
+    Object.values(model.canaries ?? {}).some((canary) => canary.version === version) &&
+      muted(" canary"),
   );
   tab.ariaCurrent = version === current ? "page" : null;
   return tab;

@@ -156,6 +156,18 @@ export const input = (attributes) =>
   h("input", { autocomplete: "off", spellcheck: "false", ...attributes });
 
 /**
+ * Drops the spaces around what is typed or pasted. A value that it is given stays exact.
+ * @param {Attributes} attributes
+ */
+export function trimmedInput(attributes) {
+  const control = input(attributes);
+  control.addEventListener("change", () => {
+    control.value = control.value.trim();
+  });
+  return control;
+}
+
+/**
  * @param {[value: string, label: string][]} options
  * @param {string} [chosen]
  * @param {Attributes} [attributes]

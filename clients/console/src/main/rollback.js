@@ -1,10 +1,11 @@
 // Rolling an alias back. Nothing moves until a dry run has shown the user what will happen.
 
-import { post, Refusal, url } from "./api.js";
+import { get, isVerdict, post, Refusal, url } from "./api.js";
 import { fill, h } from "./dom.js";
+import { toSecond, words } from "./format.js";
 import { address, go } from "./navigation.js";
 import { badge, failure, field, form, input, notice, select } from "./parts.js";
-import { randomId } from "./session.js";
+import { randomId, session } from "./session.js";
 
 /** @import { Watch } from "./live.js" */
 /** @import { Actor, Model, Move, Readiness, Rehearsal } from "./types.js" */
@@ -76,17 +77,18 @@ export function rolledBackNotice({ movedAt, warnings = "[]" }, moves) {
 /**
  * @param {Model} model
  * @param {Readiness} readiness
+ * @param {Move[]} moves
  * @param {Actor} actor
  * @param {Watch} live
  */
-export function rollbackButton(model, readiness, actor, live) {
+export function rollbackButton(model, readiness, moves, actor, live) {
   const allowed =
     actor.roles.includes("administrator") ||
     (actor.roles.includes("model_owner") && actor.team === model.team);
   const obstacle = allowed
     ? readiness.targets.length === 0 && readinessDetail(readiness)
     : `Only a model owner of ${model.team} may`;
-  const click = () => openDialog(readiness, live);
+  const click = () => openDialog(readiness, moves.length, live);
   return h(
     "button",
     { type: "button", disabled: Boolean(obstacle), title: obstacle, click },
@@ -96,9 +98,10 @@ export function rollbackButton(model, readiness, actor, live) {
 
 /**
  * @param {Readiness} readiness
+ * @param {number} movesSeen how many of the model's moves the page showed
  * @param {Watch} live
  */
-function openDialog({ model, alias, version, canary, target, targets }, live) {
+function openDialog({ model, alias, version, canary, target, targets }, movesSeen, live) {
   const expect = canary?.version ?? version;
   const path = url`/v1/models/${model}/rollback`;
   const to = select(
@@ -115,38 +118,56 @@ function openDialog({ model, alias, version, canary, target, targets }, live) {
   );
   const reason = input({ required: true, pattern: ".*\\S.*", maxlength: 500, autofocus: true });
   const confirm = h("button", { type: "submit", class: "danger" }, "Roll back");
+  const cancel = h("button", { type: "button", click: () => dialog.close() }, "Cancel");
+  const meanwhile = h("div");
   const plan = h("div");
   const problem = h("div");
   const order = () => ({ alias, expect, to: Number(to.value), force: force.checked });
   /**
-   * The key of each request that may have moved the alias, so that trying again moves nothing twice.
-   * @type {Map<string, string>}
+   * The key of a request that may have moved the alias. Until the cluster says whether it did, only
+   * that same request can be sent.
+   * @type {string | undefined}
    */
-  const unsettled = new Map();
+  let unsettled;
   let allowed = false;
   let sending = false;
 
-  // A move whose answer was lost makes its own dry run fail, and must still be confirmable.
   function offer() {
-    const isRetry = [...unsettled.keys()].some((sent) => JSON.parse(sent).to === order().to);
-    confirm.disabled = sending || !(allowed || isRetry);
+    const inDoubt = unsettled !== undefined;
+    for (const control of [to, force, reason]) {
+      control.disabled = inDoubt;
+    }
+    // A move that went through makes its own dry run fail.
+    plan.hidden = inDoubt;
+    confirm.disabled = sending || !(allowed || inDoubt);
+    fill(confirm, allowed || inDoubt ? `Roll back to v${to.value}` : "Roll back");
+    cancel.disabled = sending;
+    fill(cancel, inDoubt ? "Close" : "Cancel");
+    dialog.setAttribute("closedby", sending ? "none" : "closerequest");
+  }
+
+  // `expect` alone would miss an alias that moved away and came back.
+  async function laterMoves() {
+    /** @type {{moves: Move[]}} */
+    const { moves } = await get(url`/v1/models/${model}/history`);
+    return moves.slice(movesSeen).filter((move) => move.alias === alias);
   }
 
   function rehearse() {
     const asked = order();
     allowed = false;
-    fill(confirm, "Roll back");
     offer();
     const region = live.region(
-      () => dryRun(path, asked),
-      ({ move, refusal, forceHelps }) => {
+      async () => ({ ...(await dryRun(path, asked)), later: await laterMoves() }),
+      ({ move, refusal, forceHelps, later }) => {
+        const unmoved = later.length === 0;
         if (region.isConnected) {
-          allowed = move !== undefined;
-          forceField.hidden &&= !forceHelps;
-          fill(confirm, move ? `Roll back to v${move.version}` : "Roll back");
+          allowed = move !== undefined && unmoved;
+          forceField.hidden &&= !(forceHelps && unmoved);
+          fill(meanwhile, !unmoved && movedNotice(alias, later));
           offer();
         }
-        return move
+        return move && unmoved
           ? notice(
               move.warnings.length > 0 ? "warn" : "good",
               `Dry run: ${alias} would move from v${expect} to v${move.version}.`,
@@ -160,23 +181,42 @@ function openDialog({ model, alias, version, canary, target, targets }, live) {
 
   async function rollBack() {
     const body = { ...order(), reason: reason.value.trim() };
-    const request = JSON.stringify(body);
-    const idempotencyKey = unsettled.get(request) ?? randomId();
-    unsettled.set(request, idempotencyKey);
+    unsettled ??= randomId();
+    fill(problem, notice("plain", "Waiting for the cluster's answer…"));
     sending = true;
     offer();
     try {
       /** @type {Rehearsal} */
-      const { accepted_at = "", warnings } = await post(path, body, { idempotencyKey });
+      const { accepted_at = "", warnings } = await post(path, body, { idempotencyKey: unsettled });
       go(address("models", model), { movedAt: accepted_at, warnings: JSON.stringify(warnings) });
     } catch (error) {
       if (isVerdict(error)) {
-        unsettled.delete(request); // The cluster would repeat the refusal for this key.
+        unsettled = undefined; // The cluster would repeat the refusal for this key.
+        fill(problem, failure(error));
+      } else {
+        fill(
+          problem,
+          notice(
+            "warn",
+            `The ${alias} may have been rolled back. Confirm again to be sure: nothing moves twice.`,
+            [error instanceof Error ? error.message : String(error)],
+          ),
+        );
       }
-      fill(problem, failure(error));
       sending = false;
       offer();
+      // Back takes the dialog away, and the user is still owed the outcome.
+      if (!dialog.isConnected && session.isOpen()) {
+        show();
+      }
     }
+  }
+
+  function show() {
+    dialog.open = false;
+    document.body.append(dialog);
+    dialog.showModal();
+    rehearse();
   }
 
   /** @type {HTMLDialogElement} */
@@ -194,21 +234,29 @@ function openDialog({ model, alias, version, canary, target, targets }, live) {
       ),
       field("Return to", to),
       plan,
+      meanwhile,
       forceField,
       field("Reason, for the audit log", reason),
       problem,
-      h(
-        "div",
-        { class: "actions" },
-        h("button", { type: "button", click: () => dialog.close() }, "Cancel"),
-        confirm,
-      ),
+      h("div", { class: "actions" }, cancel, confirm),
     ),
   );
-  document.body.append(dialog);
-  dialog.showModal();
-  rehearse();
+  show();
 }
+
+/**
+ * @param {string} alias
+ * @param {Move[]} moves
+ */
+const movedNotice = (alias, moves) =>
+  notice(
+    "warn",
+    `The ${alias} has moved since this dialog opened. For another rollback, open it again.`,
+    moves.map(
+      ({ accepted_at, kind, author, version, reason }) =>
+        `${toSecond(accepted_at)}: ${words(kind)} by ${author}, leaving v${version}${reason ? ` (${reason})` : ""}`,
+    ),
+  );
 
 /**
  * Throws if the cluster gives no verdict.
@@ -231,12 +279,3 @@ async function dryRun(path, asked) {
     return { refusal: { code, message, reasons }, forceHelps };
   }
 }
-
-/**
- * Whether the cluster has decided against a request, and not just failed to answer it.
- * @param {unknown} error
- * @returns {error is Refusal}
- */
-const isVerdict = (error) =>
-  error instanceof Refusal &&
-  ["refused", "bad_input", "forbidden", "not_found"].includes(error.code);

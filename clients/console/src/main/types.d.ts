@@ -34,6 +34,7 @@ export interface TableStanding {
   stream_gaps: Gap[];
   watermark?: string;
   lag_ms?: number;
+  problems?: string[];
   kafka?: { problems: string[] };
 }
 
@@ -130,6 +131,29 @@ export interface Verdict {
 export interface Canary {
   version: number;
   share: number;
+}
+
+export interface Monitor {
+  name: string;
+  team: string;
+  alias: string;
+  every: string;
+  window: string;
+  checks: Check[];
+  on_fail: "alert" | "rollback";
+  status: "passing" | "failing" | "unmeasured" | "idle";
+  rolled_back: boolean;
+  results: MonitorResult[];
+}
+
+export interface MonitorResult {
+  check: string;
+  version: number;
+  passed?: boolean;
+  requests: number;
+  evidence: string;
+  measured_at: string;
+  action?: string;
 }
 
 export interface Readiness {

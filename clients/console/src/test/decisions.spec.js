@@ -1,6 +1,6 @@
 import { expect } from "@playwright/test";
 import { card, open, row, test } from "./browser.js";
-import { api, apply, decideThenCorrect, HUGE, holdout, register } from "./lending.js";
+import { api, apply, daysAgo, decideThenCorrect, HUGE, holdout, register } from "./lending.js";
 
 test("a decision is found, explained, and set against what was learnt later", async ({ page }) => {
   const { decision_id } = await decideThenCorrect("applicant-1");
@@ -97,4 +97,45 @@ test("a borrower without rows still has their decisions", async ({ page }) => {
   await page.keyboard.press("Enter");
   await expect(card(page, "Decisions")).toContainText("credit_risk v1");
   await expect(page.getByRole("main")).toContainText("no such rows");
+});
+
+test("decisions are found by a pasted key, and by their days", async ({ page }) => {
+  const { as_of } = await api("/v1/models/credit_risk/score", { entity: "dated", durable: true });
+  /** @param {number} offset */
+  const day = (offset) =>
+    new Date(Date.parse(as_of) + offset * 86_400_000).toISOString().slice(0, 10);
+  await open(page, "decisions");
+  await page.getByLabel("Borrower", { exact: true }).pressSequentially(" dated ");
+  await page.keyboard.press("Enter");
+  await expect(page.locator("tbody tr")).toHaveText([/dated/]);
+
+  for (const offset of [-1, 0, 1]) {
+    await page.getByLabel("First day").fill(day(offset));
+    await page.getByLabel("Last day").fill(day(offset));
+    await page.getByRole("button", { name: "Search" }).click();
+    await expect(page.locator("tbody tr")).toHaveCount(offset === 0 ? 1 : 0);
+    await expect(page.getByRole("alert")).toHaveCount(0);
+  }
+});
+
+test("a busy borrower's newest rows come first, and the rest follow", async ({ page }) => {
+  const events = Array.from({ length: 6000 }, (_, age) => ({
+    event_id: `age-${age}`,
+    borrower_id: "busy",
+    event_time: daysAgo(1 + age / 1000),
+    type: "purchase",
+    amount: 1,
+    account: null,
+  }));
+  await api("/v1/sources/account_events/events", events);
+  await open(page, "borrowers");
+  await page.getByLabel("Borrower", { exact: true }).fill("busy ");
+  await page.keyboard.press("Enter");
+  const newest = card(page, "Rows").locator("tbody tr").first();
+  await expect(newest).toContainText("age-0");
+
+  const shown = await page.locator(".dot").count();
+  await page.getByRole("button", { name: "Earlier rows" }).click();
+  await expect(newest).toContainText(`age-${shown}`);
+  await expect(page.locator(".dot")).toHaveCount(events.length - shown);
 });

@@ -20,6 +20,13 @@ test("a restore's gap is shown, open and then accepted", async ({ page }) => {
     await expect(page.getByRole("alert")).toContainText(/not available now.*restored/);
     await expect(card(page, "Gaps in the streams")).toContainText("Open");
 
+    await visit(page, "cluster");
+    await expect(
+      card(page, "Streams in trouble").getByRole("row", { name: /account_events/ }),
+    ).toContainText("1 open gap");
+    await expect(card(page, "Gaps in the streams")).toContainText("account_events");
+    await visit(page, "features/ratios@v1:daily");
+
     const { gaps } = await api("/v1/gaps?target=account_events");
     await api(`/v1/gaps/${gaps[0].id}/accept`, { reason: "nothing was sent meanwhile" });
     await expect(row(page, "nothing was sent meanwhile")).toContainText("Accepted");

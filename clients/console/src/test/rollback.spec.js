@@ -1,6 +1,6 @@
 import { expect } from "@playwright/test";
-import { card, open, test } from "./browser.js";
-import { api, apply, promoteEach, streamedView } from "./lending.js";
+import { card, open, test, visit } from "./browser.js";
+import { api, apply, MARKUP, promoteEach, streamedView } from "./lending.js";
 
 /** @import { Page, Route } from "@playwright/test" */
 
@@ -83,7 +83,9 @@ test("a move whose answer was lost can be confirmed again, and happens once", as
     await route.abort();
   });
   await confirm.click();
-  await expect(dialog).toContainText("was expected");
+  await expect(dialog).toContainText("may have been rolled back");
+  await expect(dialog).toContainText("leaving v2 (approvals fell)");
+  await expect(dialog.getByText("was not rolled back")).toBeHidden();
 
   await confirm.click();
   await expect(page.getByRole("main")).toContainText("Rolled champion back from v3 to v2");
@@ -96,7 +98,35 @@ test("a lost answer lets no other move pass untried", async ({ page }) => {
   await confirm.click();
   await expect(confirm).toBeEnabled();
 
-  await dialog.getByLabel("Return to").selectOption("1");
+  await expect(dialog.getByLabel("Return to")).toBeDisabled();
+  await expect(dialog.getByLabel("Reason")).toBeDisabled();
+  await expect(confirm).toContainText("v2");
+});
+
+test("a move's outcome is shown, whatever the user does while it is sent", async ({ page }) => {
+  await promoteEach("hasty", [TOTAL, TOTAL]);
+  const { dialog, confirm } = await openDialog(page, "hasty");
+  /** @type {Route[]} */
+  const held = [];
+  await onFirstMove(page, async (route) => void held.push(route));
+  await confirm.click();
+  await expect(dialog.getByRole("button", { name: /Cancel|Close/ })).toBeDisabled();
+  await page.keyboard.press("Escape");
+  await page.keyboard.press("Escape");
+  await expect(dialog).toBeVisible();
+
+  await visit(page, "models");
+  await held[0]?.abort();
+  await expect(dialog).toContainText("may have been rolled back");
+});
+
+test("an alias that moved away and back does not arm the dialog again", async ({ page }) => {
+  await promoteEach("returned", [TOTAL, TOTAL]);
+  const { dialog, confirm } = await openDialog(page, "returned");
+  await api("/v1/models/returned/rollback", {});
+  await api("/v1/models/returned/versions/2/gate-results", { check: "review", passed: true });
+  await api("/v1/models/returned/promote", { version: 2, reason: MARKUP });
+
+  await expect(dialog).toContainText(`leaving v2 (${MARKUP})`);
   await expect(confirm).toBeDisabled();
-  await expect(confirm).not.toContainText("v2");
 });

@@ -44,13 +44,29 @@ test("a sign-in that got no answer keeps no token", async ({ page }) => {
   expect(await stored(page)).not.toContain(process.env.FURROW_TOKEN);
 });
 
-test("a reload that ends at the sign-in form keeps no token", async ({ page }) => {
+test("a reload in an outage keeps the session, until the user signs out", async ({ page }) => {
+  async function reloadInOutage() {
+    await expect(card(page, "Registry")).toBeVisible();
+    await page.route("**/v1/whoami", (route) => route.abort());
+    await page.reload();
+    await expect(page.getByRole("main")).toContainText("still signed in");
+  }
   await open(page, "models");
-  await expect(card(page, "Registry")).toBeVisible();
-  await page.route("**/v1/whoami", (route) => route.abort());
-  await page.reload();
+  await reloadInOutage();
+  await page.unrouteAll();
+
+  await reloadInOutage();
+  await page.getByRole("button", { name: "Sign out" }).click();
   await expect(page.getByLabel("Token")).toBeVisible();
   expect(await stored(page)).not.toContain(process.env.FURROW_TOKEN);
+});
+
+test("a page that was opened in an outage recovers by itself", async ({ page }) => {
+  await page.route("**/v1/models/**", (route) => route.abort());
+  await open(page, "models/credit_risk");
+  await expect(page.getByRole("main")).toContainText("could not be shown");
+  await page.unrouteAll();
+  await expect(card(page, "Gate report for v1")).toBeVisible();
 });
 
 test("a mistyped token is not said to have been accepted once", async ({ page }) => {

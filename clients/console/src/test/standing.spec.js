@@ -85,3 +85,15 @@ test("a value that is withheld now does not pass for an unchanged one", async ({
   await expect(page.getByRole("main")).toContainText(/features? no longer available/);
   await expect(page.getByRole("main")).not.toContainText("Nothing was corrected since");
 });
+
+test("the cluster's page names a stream for as long as it lags", async ({ page }) => {
+  await apply({ views: [streamedView("tardy", "event_time")] });
+  await api("/v1/views/tardy@v1/heartbeat", { time: daysAgo(0.5) });
+  await open(page, "cluster");
+  await expect(row(page, "tardy@v1")).toContainText("12 h behind");
+
+  await expect(async () => {
+    await api("/v1/views/tardy@v1/heartbeat", { time: daysAgo(0) });
+    await expect(row(page, "tardy@v1")).toHaveCount(0, { timeout: 500 });
+  }).toPass({ timeout: 20_000 });
+});

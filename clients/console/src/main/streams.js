@@ -1,0 +1,75 @@
+// The streams that lag, lack rows, or are not being read in full.
+
+import { url } from "./api.js";
+import { h } from "./dom.js";
+import { howFed, isBehind, lagOf } from "./feeds.js";
+import { plural } from "./format.js";
+import { gapsCard } from "./gaps.js";
+import { badge, card, code, table } from "./parts.js";
+
+/** @import { Feed } from "./feeds.js" */
+/** @import { Watch } from "./live.js" */
+/** @import { Catalog, TableStanding } from "./types.js" */
+
+/**
+ * Leaves out the stored views that someone has stopped.
+ * @param {Watch} live
+ * @returns {Promise<Feed[]>}
+ */
+export async function loadStreams(live) {
+  /** @type {Catalog} */
+  const { tables, views } = await live.get("/v1/catalog");
+  const stopped = views
+    .filter((view) => view.definition.kind === "stored")
+    .filter((view) => view.pauses.some((pause) => !pause.resumed_at))
+    .map((view) => view.table_id);
+  return Promise.all(
+    tables
+      .filter(({ stream, schema }) => stream && !stopped.includes(schema.id))
+      .map(async (table) => {
+        /** @type {TableStanding} */
+        const standing = await live.get(url`/v1/tables/${table.schema.name}`);
+        return { table, ...standing };
+      }),
+  );
+}
+
+/** @param {Feed} feed */
+const openGaps = (feed) => feed.stream_gaps.filter(({ status }) => status === "open");
+
+/** @param {Feed} feed */
+function troubles(feed) {
+  const gaps = openGaps(feed).length;
+  const lag =
+    feed.lag_ms === undefined
+      ? "It has no watermark yet"
+      : "Models that tolerate less lag refuse to score";
+  return [
+    ...(gaps > 0 ? [plural(gaps, "open gap")] : []),
+    ...(isBehind(feed) ? [lag] : []),
+    ...(feed.kafka?.problems ?? []),
+    ...(feed.problems ?? []),
+  ];
+}
+
+/** @param {Feed[]} streams */
+export function streamsCard(streams) {
+  const troubled = streams.filter((feed) => troubles(feed).length > 0);
+  return (
+    troubled.length > 0 &&
+    card(
+      "Streams in trouble",
+      badge("bad", `${troubled.length} of ${plural(streams.length, "stream")}`),
+      table(troubled, [
+        ["Table", (feed) => code(feed.table.schema.name)],
+        ["Owner", (feed) => feed.table.team],
+        ["Fed by", (feed) => howFed(feed.table)],
+        ["Lag", (feed) => lagOf([feed])],
+        ["Trouble", (feed) => troubles(feed).map((why) => h("div", {}, why)), "wide"],
+      ]),
+    )
+  );
+}
+
+/** @param {Feed[]} streams */
+export const openGapsCard = (streams) => gapsCard(streams.flatMap(openGaps));
