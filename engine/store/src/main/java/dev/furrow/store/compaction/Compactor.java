@@ -46,6 +46,9 @@ public final class Compactor {
   /** What each table looked like when last planned, so that an idle store costs nothing. */
   private final Map<Table, Planned> planned = new HashMap<>();
 
+  /** The same for the thorough plans of closings, of tables that have only loads. */
+  private final Map<Table, Planned> tidied = new HashMap<>();
+
   private CompletableFuture<Long> lastClosing = CompletableFuture.completedFuture(0L);
 
   /** No merge takes runs from both sides of this acceptance time. */
@@ -87,13 +90,26 @@ public final class Compactor {
       if (table.parts().length == 0) {
         continue;
       }
-      Planned now = new Planned(table.changes(), table.loads(loads), segments.closedAt());
+      Planned now = describe(table);
       if (!now.equals(planned.put(table, now))) {
         start(table, false);
         awaitsFlush |= awaitsFlush(table, now.loads());
       }
     }
     return awaitsFlush;
+  }
+
+  /** Only streamed runs are ever closed. */
+  private Planned describe(Table table) {
+    return new Planned(
+        table.changes(), table.loads(loads), table.hasOnlyLoads() ? 0 : segments.closedAt());
+  }
+
+  private void startThoroughly(Table table) {
+    Planned now = describe(table);
+    if (!table.hasOnlyLoads() || !now.equals(tidied.put(table, now))) {
+      start(table, true);
+    }
   }
 
   /** Closes what is flushed, after any closing under way, and returns the time that it reaches. */
@@ -115,7 +131,7 @@ public final class Compactor {
   }
 
   private synchronized CompletableFuture<Void> mergeAcceptedBy(long time) {
-    tables.all().forEach(table -> start(table, true));
+    tables.all().forEach(this::startThoroughly);
     CompletableFuture<?>[] awaited =
         running.entrySet().stream()
             .filter(job -> job.getKey().purpose() != Purpose.AGEING)
@@ -190,6 +206,7 @@ public final class Compactor {
             "Table {} needs {} bytes of free disk to merge its old runs, and is read more slowly",
             table.id(),
             2 * merge.bytes());
+        tidied.remove(table); // so that the next closing tries again
         continue;
       }
       var _ = submit(table, merge, runs, () -> merge(table, runs, merge.purpose()));
@@ -230,6 +247,7 @@ public final class Compactor {
     inputs.forEach(busy::remove);
     running.remove(merge);
     planned.remove(table);
+    tidied.remove(table);
     if (failed) {
       pausedUntil = System.nanoTime() + PAUSE_AFTER_FAILURE_NANOS;
     }
