@@ -78,6 +78,25 @@ builds would have been 38%. Sending them runs on the network's threads, which th
 The written bytes probably rose because shards now take turns at the merges of 8 and 64 days, so any two measured days have their share. Before, all
 shards made the longer merges together, and the benchmark could miss them. We did not confirm that. The aims of 120 and 42 are both missed.
 
+## Fixed costs of a round
+
+In the profile of two simulated days, flushes, merges, summaries and the nightly check had about 3,600 samples.
+
+| Fixed cost | Samples |
+|---|---|
+| Manifests of saves and flushes | 437, of which encoding is 136 and the rest is creating, syncing and renaming the file |
+| Manifests of closings, and of merges | 73 and 48 |
+| Flushing anything but users' streams | 204 |
+| Planning merges | about 170 |
+| Writing dictionaries, and listing the folder for old ones | 43 and 37 |
+
+A closing now plans a table that has only loads just when its runs or loads have changed. With 500 such tables in one store, a closing
+took 6.8 ms of CPU before and 4.0 after, in one run each on a busy machine. By the profile that is at most 5% of the upkeep. It was not measured in `harrow`.
+
+We also tried deleting old dictionaries by name, and copying the encoded manifest less. A flush of that store took 6.3 ms before and 6.2 after
+(medians of five, between 4 and 9), so neither was kept. Keeping each segment's encoded description could save about 3%, for memory, and was not built.
+More needs fewer synced files: a manifest that is appended to, which is a new format.
+
 ## Wrong guesses, and what is left
 
 - We expected rolling a summary forward to pay. Merging 30 days of checkpoints is only a fifth of one. The rest is flat: folding the rows
