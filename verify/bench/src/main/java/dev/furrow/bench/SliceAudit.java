@@ -169,7 +169,7 @@ final class SliceAudit {
           "caches and recent events held %.0f bytes for each borrower and copy, over the %d allowed"
               .formatted(held, options.memoryPerBorrower()));
     }
-    if (busyBytes > 0 && !data.hasHotBorrower() && !options.trouble.any()) {
+    if (busyBytes > 0 && !data.hasHotBorrower() && !options.trouble.bringsBusyKeys()) {
       caveats.add(
           "nodes kept live folds of ordinary borrowers, which only a small slice has room for");
     }

@@ -60,6 +60,10 @@ final class TroubleOptions {
     return count() > 0;
   }
 
+  boolean bringsBusyKeys() {
+    return busyKeys || merchantSales > 0 || neighbour != null;
+  }
+
   private long count() {
     return Stream.of(burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0)
         .filter(is -> is)

@@ -19,7 +19,7 @@ import dev.furrow.core.Times;
 final class WholeDay {
   private static final long STEP = 15 * Times.MINUTE;
 
-  /** A node's default {@code --nightly-at}. */
+  /** When shard 0's first round of a day ends. */
   private static final long FIRST_ROUND = 30 * Times.MINUTE;
 
   private static final long SENDING = Times.MINUTE;
