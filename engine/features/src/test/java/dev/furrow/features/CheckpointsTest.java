@@ -5,9 +5,12 @@ import static dev.furrow.features.Shard.START;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
+import dev.furrow.store.engine.Reader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -180,6 +183,13 @@ class CheckpointsTest {
             .collect(joining("\n")));
     shard.flush();
     Plan recent = shard.plan("recent@v1:n", "recent@v1:oldest");
+    BusyKeys keys =
+        new BusyKeys(
+            new BusyKeys.Limits(0, 0, 365 * DAY, 1 << 28, new LiveFold.Sizes(8, 1 << 20, 1 << 26)));
+    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, () -> {}, keys);
+    // Reads share a live fold only if their instants are equally far ahead of their event times.
+    long lead = 30 * DAY;
+    shard.advanceTo(START + lead);
 
     // Back and forth over rows inside a block, and over the ends of blocks.
     for (int row : new int[] {1300, 1301, 1300, 1202, 1201, 1200, 1199, 1200, 1201}) {
@@ -188,8 +198,19 @@ class CheckpointsTest {
         long time = origin + row * gap + 2 * DAY + nudge;
         assertThat(Shard.shown(shard.read(recent, 3, time, shard.now())))
             .containsExactly("" + (3 * perDay - oldest), oldest + ".00");
+        Values moved =
+            live.read(
+                recent,
+                shard.catalog(),
+                shard.store,
+                EntityKey.of(3),
+                time,
+                time + lead,
+                Inputs.NONE);
+        assertThat(Shard.shown(moved)).containsExactly("" + (3 * perDay - oldest), oldest + ".00");
       }
     }
+    assertThat(keys.scans()).isGreaterThan(90);
   }
 
   @Test

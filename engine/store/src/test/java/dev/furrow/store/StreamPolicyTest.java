@@ -25,6 +25,7 @@ class StreamPolicyTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<RunInfo> runs = new ArrayList<>();
   private long now = Harness.START;
+  private Rounds rounds = Rounds.NONE;
   private long closedAt;
   private long flushedRows;
   private long mergedRows;
@@ -43,7 +44,24 @@ class StreamPolicyTest {
 
     assertThat(inMonth.getAverage()).isBetween(4.0, 6.0);
     assertThat(inMonth.getMax()).isLessThanOrEqualTo(9);
-    assertThat(runs).hasSizeLessThanOrEqualTo(Math.ceilDiv(730, 64) + 7 + 3 + 1);
+    assertThat(runs).hasSizeLessThanOrEqualTo(730 / 64 + 10);
+    assertThat(rewrites()).isLessThanOrEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 23})
+  void aMonthOfAShardsRoundsIsAboutEightRuns(int shard) {
+    rounds = Rounds.of(shard);
+    IntSummaryStatistics inMonth = new IntSummaryStatistics();
+    while (now < Harness.START + 730 * Times.DAY) {
+      flush(rounds.flushOf(now + 1) - now, 70_000_000);
+      close();
+      inMonth.accept(
+          (int) runs.stream().filter(run -> run.times().max() > now - 30 * Times.DAY).count());
+    }
+
+    assertThat(inMonth.getAverage()).isLessThan(8.5);
+    assertThat(inMonth.getMax()).isLessThanOrEqualTo(13);
     assertThat(rewrites()).isLessThanOrEqualTo(3);
   }
 
@@ -100,7 +118,7 @@ class StreamPolicyTest {
   private void mergeUntilRest(long closingAt) {
     List<Merge> due;
     do {
-      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, Rounds.NONE);
+      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, rounds);
       for (Merge merge : due) {
         List<RunInfo> inputs = merge.inputs();
         int at = Collections.indexOfSubList(runs, inputs);
