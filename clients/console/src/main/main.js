@@ -80,21 +80,12 @@ function retry(attempt, signal) {
 
 /** @param {Error} error */
 function showOutage(error) {
-  fill(
-    document.body,
-    h(
-      "main",
-      { class: "sign-in" },
-      form(
-        "card",
-        signOut,
-        brand(),
-        h("h1", {}, "Waiting for the cluster"),
-        failure(error),
-        muted("You are still signed in. This page tries again by itself."),
-        h("button", { type: "submit" }, "Sign out"),
-      ),
-    ),
+  showAlone(
+    "Waiting for the cluster",
+    signOut,
+    failure(error),
+    muted("You are still signed in. This page tries again by itself."),
+    h("button", { type: "submit" }, "Sign out"),
   );
 }
 
@@ -126,24 +117,26 @@ function showSignIn(problem) {
     actor = answer;
     await showPage();
   };
-  fill(
-    document.body,
-    h(
-      "main",
-      { class: "sign-in" },
-      form(
-        "card",
-        signIn,
-        brand(),
-        h("h1", {}, "Sign in"),
-        problem,
-        field("Token", token),
-        submitButton("Sign in"),
-        muted("An administrator makes one with furrow tokens create. It is kept in this tab only."),
-      ),
-    ),
+  showAlone(
+    "Sign in",
+    signIn,
+    problem,
+    field("Token", token),
+    submitButton("Sign in"),
+    muted("An administrator makes one with furrow tokens create. It is kept in this tab only."),
   );
   token.focus();
+}
+
+/**
+ * Shows a form without the frame.
+ * @param {string} title
+ * @param {() => unknown} action
+ * @param {Child[]} content
+ */
+function showAlone(title, action, ...content) {
+  const body = form("card", action, brand(), h("h1", {}, title), ...content);
+  fill(document.body, h("main", { class: "sign-in" }, body));
 }
 
 async function showPage() {
