@@ -68,6 +68,12 @@ which needs no disk, was not slow.
 
 A read whose live fold proved too large now goes straight to the heavy threads. That has not been measured.
 
+## A stand-in that outlived its time
+
+A table has no dictionary for a text field until a row has that field, and gives out an empty one meanwhile. A live count of values kept the first
+dictionary that it met. If the field had just been added, that was the empty one, so a text that got its code late counted twice: 1,376 for 1,200.
+It now asks with each batch. Declaring dictionaries along with fields would also do, but a store knows no schema.
+
 ## Still missed
 
 - `--hot` with 300 borrowers missed up to 8% of all requests for 50 s, while its 60 models each read the million events from disk, and then had a p99 of 26 ms.

@@ -116,6 +116,35 @@ class ManyTextsTest {
   }
 
   @Test
+  void soDoThoseOfAFieldThatNoRowHadWhenTheKeyTurnedBusy() {
+    streamDay(100);
+    shard.define(RandomLending.SOURCE.replace("online: boolean", "online: boolean, note: string"));
+    shard.define(
+        """
+        views:
+          - name: notes
+            version: 1
+            team: cards
+            source: events
+            features:
+              kinds: {agg: count_distinct, of: note, window: 30d}
+        """);
+    plan = shard.plan("notes@v1:kinds", "shops@v1:one");
+    BusyKeys keys = Shard.busyFrom(0, 1 << 24);
+    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, () -> {}, keys);
+    for (int again = 0; again < 3; again++) {
+      readNow(live);
+    }
+    assertThat(keys.scans()).isPositive();
+
+    long now = shard.advanceTo(shard.now() + 31 * DAY);
+    for (int day = 2; day > 0; day--) {
+      stream("note", now - day * DAY, 1200);
+      assertThat(readNow(live)).containsExactly("1200", "0");
+    }
+  }
+
+  @Test
   void aBusyKeyIsFoundAndItsReadsAreThenShort() {
     AtomicInteger warnings = new AtomicInteger();
     Evaluator watched = new Evaluator(Reader.waiting(), warnings::incrementAndGet, () -> {});
@@ -195,12 +224,16 @@ class ManyTextsTest {
   }
 
   private void streamDay(int shops) {
-    long start = Shard.START - 20 * DAY + streamed.size() / shops * DAY;
-    String format = "{\"borrower\":1,\"id\":%d,\"time\":\"%s\",\"type\":\"shop%1$d\"}";
+    stream("type", Shard.START - 20 * DAY + streamed.size() / shops * DAY, shops);
+  }
+
+  private void stream(String field, long start, int shops) {
+    String format = "{\"borrower\":1,\"id\":%d,\"time\":\"%s\",\"%s\":\"shop%1$d\"}";
     shard.stream(
         "events",
         IntStream.range(0, shops)
-            .mapToObj(shop -> format.formatted(shop, Times.format(start + shop * Times.SECOND)))
+            .mapToObj(
+                shop -> format.formatted(shop, Times.format(start + shop * Times.SECOND), field))
             .collect(joining("\n")));
     IntStream.range(0, shops).forEach(streamed::add);
   }

@@ -39,9 +39,10 @@ final class LiveValues extends LiveMeasure {
   @Override
   void take(BatchFolder batch, Steps steps, int run, int step, Selection rows, int sign) {
     Column column = batch.column(steps, run);
-    if (dictionary == null && column.isString() && measure.column() instanceof Expr.Variable) {
+    if (column.isString() && measure.column() instanceof Expr.Variable) {
+      knownCodes = dictionary == null ? column.dictionary().size() : knownCodes;
+      // Each time, since an empty one stands in until a row has the field.
       dictionary = column.dictionary();
-      knownCodes = dictionary.size();
     }
     long[] keys = batch.passingValues();
     for (int i = 0, count = batch.listKeys(steps, run, step, rows); i < count; i++) {
