@@ -1,5 +1,7 @@
 package dev.furrow.catalog.models;
 
+import dev.furrow.catalog.Sha256;
+import java.nio.charset.StandardCharsets;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
@@ -79,14 +81,20 @@ public record ScoreSet(
     return catalog.table(Objects.requireNonNull(all));
   }
 
-  /** A pinned set's entry in the audit log, which differs from every other set's. */
+  /** What finds a pinned set's entry in the audit log, however a release words it. */
+  public String fingerprint() {
+    String parts = version + " " + eventTime + " " + asOf + " " + reasons + " " + (all == null ? "" : all);
+    return "[" + Sha256.hex(parts.getBytes(StandardCharsets.UTF_8)).substring(0, 32) + "]";
+  }
+
+  /** A pinned set's entry in the audit log. */
   public String describe() {
-    return "version %d for %s at %s, as of %s%s"
+    return "version %d for %s at %s, as of %s%s %s"
         .formatted(
             version,
             all == null ? "the caller's keys" : "every key of " + all,
             Times.format(eventTime),
             Times.format(asOf),
-            reasons == 0 ? "" : ", with up to %d reasons".formatted(reasons));
+            reasons == 0 ? "" : ", with up to %d reasons".formatted(reasons), fingerprint());
   }
 }

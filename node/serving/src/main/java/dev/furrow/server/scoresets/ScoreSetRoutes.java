@@ -179,11 +179,12 @@ public final class ScoreSetRoutes implements RouteGroup {
 
   /** These scores leave no decisions, so none is given but under an entry of the audit log. */
   private Job begun(ScoreSet set, Actor actor) {
+    String fingerprint = set.fingerprint();
     Predicate<AuditEntry> own =
         entry ->
             entry.action().equals(ScoreSet.AUDITED_AS)
                 && entry.author().equals(actor.name())
-                && entry.detail().equals(set.describe());
+                && entry.detail().contains(fingerprint);
     if (!annex.hasAudited(set.model(), own)) {
       // NOT_FOUND is confirmed with the registry, in case this node is behind.
       throw FurrowException.notFound(
