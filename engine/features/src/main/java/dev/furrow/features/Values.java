@@ -189,6 +189,7 @@ public final class Values implements Numbers {
     return hasDegraded;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Each plan has a list of its own.
   boolean areOf(Plan plan) {
     return types == plan.types;
   }

@@ -1,8 +1,7 @@
 package dev.furrow.catalog.models;
 
-import dev.furrow.catalog.Sha256;
-import java.nio.charset.StandardCharsets;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
@@ -11,6 +10,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,8 @@ public record ScoreSet(
 
   /** What finds a pinned set's entry in the audit log, however a release words it. */
   public String fingerprint() {
-    String parts = version + " " + eventTime + " " + asOf + " " + reasons + " " + (all == null ? "" : all);
+    String parts =
+        version + " " + eventTime + " " + asOf + " " + reasons + " " + (all == null ? "" : all);
     return "[" + Sha256.hex(parts.getBytes(StandardCharsets.UTF_8)).substring(0, 32) + "]";
   }
 
@@ -95,6 +96,7 @@ public record ScoreSet(
             all == null ? "the caller's keys" : "every key of " + all,
             Times.format(eventTime),
             Times.format(asOf),
-            reasons == 0 ? "" : ", with up to %d reasons".formatted(reasons), fingerprint());
+            reasons == 0 ? "" : ", with up to %d reasons".formatted(reasons),
+            fingerprint());
   }
 }
