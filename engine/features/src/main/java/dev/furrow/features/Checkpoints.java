@@ -180,7 +180,7 @@ public final class Checkpoints implements SegmentHook {
     private void check(CheckpointTree tree, Sidecars files, List<Block> run, int first) {
       Checkpoint found = mapped.startingWith(run.get(first));
       if (found != null && !tree.agrees(run, first, found)) {
-        files.condemn();
+        files.condemn("one differs from its rows");
       }
       checked += found != null || files.isDamaged() ? 1 : 0;
       wrong += files.isDamaged() ? 1 : 0;

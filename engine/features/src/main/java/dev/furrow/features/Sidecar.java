@@ -44,6 +44,7 @@ final class Sidecar implements AutoCloseable {
   private static final int SPAN_BITS = 16;
   private static final long MIXER = 0x9E37_79B9_7F4A_7C15L;
 
+  private final Segment segment;
   private final long segmentUid;
   private final CheckpointLayout layout;
   private final @Nullable ByteSource file;
@@ -52,6 +53,7 @@ final class Sidecar implements AutoCloseable {
   private volatile boolean closed;
 
   private Sidecar(Segment segment, CheckpointLayout layout, @Nullable ByteSource file) {
+    this.segment = segment;
     this.segmentUid = segment.uid();
     this.layout = layout;
     this.file = file;
@@ -141,7 +143,7 @@ final class Sidecar implements AutoCloseable {
       if (entry == NONE || span(entry) > 0) {
         return entry;
       }
-      condemn();
+      condemn("an entry spans no block");
     } catch (FurrowException | InternalError e) {
       failed(e);
     }
@@ -198,7 +200,7 @@ final class Sidecar implements AutoCloseable {
           == (int) Buffer.longAt(target.bytes(), at + length)) {
         return true;
       }
-      condemn();
+      condemn("a page has a bad checksum");
     } catch (FurrowException | InternalError e) {
       failed(e);
     }
@@ -212,8 +214,10 @@ final class Sidecar implements AutoCloseable {
 
   /** Compiled code reports a fault in a mapping late, so the file's own handler may miss it. */
   private void failed(Throwable cause) {
-    if ((cause instanceof CorruptStoreException || cause instanceof InternalError) && !closed) {
-      condemn();
+    // A file that was shut to make room can't be opened again once a merge has deleted it.
+    boolean mayBeGone = closed || segment.isRetired();
+    if ((cause instanceof CorruptStoreException || cause instanceof InternalError) && !mayBeGone) {
+      condemn(String.valueOf(cause.getMessage()));
     }
   }
 
@@ -227,10 +231,11 @@ final class Sidecar implements AutoCloseable {
   }
 
   /** Stops all use of the file, until it is built again. */
-  void condemn() {
+  void condemn(String reason) {
     if (!damaged) {
       damaged = true;
-      LOG.warn("The checkpoints of segment {} are damaged", Long.toHexString(segmentUid));
+      LOG.warn(
+          "The checkpoints of segment {} are damaged: {}", Long.toHexString(segmentUid), reason);
     }
   }
 

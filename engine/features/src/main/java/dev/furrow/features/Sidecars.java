@@ -96,8 +96,8 @@ final class Sidecars implements AutoCloseable {
     return List.of(files).stream().anyMatch(Sidecar::isDamaged);
   }
 
-  void condemn() {
-    List.of(files).forEach(Sidecar::condemn);
+  void condemn(String reason) {
+    List.of(files).forEach(file -> file.condemn(reason));
   }
 
   void closeFrom(int number) {

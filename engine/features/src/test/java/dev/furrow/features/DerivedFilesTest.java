@@ -8,13 +8,19 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.Times;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.bytes.LocalFile;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -114,6 +120,44 @@ class DerivedFilesTest {
     assertThat(files(".checkpoints-" + Sidecars.MAX_FILES)).isEmpty();
     assertThat(shard.checkpoints.verify(shard.store, 1, new Random(1)).wrong()).isZero();
     assertThat(shard.summaries.areLacking(shard.store)).isTrue();
+  }
+
+  @Test
+  void checkpointsThatAMergeDeletesDuringACheckAreNoMismatch() {
+    List<File> checked = sorted(".checkpoints");
+    // The first draw comes once the check holds a segment, and before it reads a checkpoint.
+    RandomGenerator merging =
+        () -> {
+          if (checked.getFirst().exists()) {
+            shard.stream(
+                "events",
+                "{\"borrower\": 0, \"id\": -1, \"time\": \"%s\"}".formatted(Times.format(START)));
+            shard.flush();
+            while (checked.stream().anyMatch(File::exists)) {
+              shard.compact();
+            }
+            crowdOutMappedFiles();
+          }
+          return 0;
+        };
+    assertThat(shard.checkpoints.verify(shard.store, 1, merging).wrong()).isZero();
+    assertThat(checked).isNotEmpty().noneMatch(File::exists);
+  }
+
+  /** Twice as many as a process keeps mapped, since one that was read gets a second chance. */
+  private void crowdOutMappedFiles() {
+    File any = sorted(".summary").getFirst();
+    List<LocalFile> crowd = new ArrayList<>();
+    try {
+      while (crowd.size() <= 2 * 16_384) {
+        crowd.add(LocalFile.mapped(any.toPath(), new Health()));
+        crowd.getLast().holdOpen();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      crowd.forEach(LocalFile::close);
+    }
   }
 
   /** How many summaries each borrower's read took, having checked its values against the rows. */

@@ -12,7 +12,7 @@ public interface Segment {
 
   int tableId();
 
-  /** Random, and different for every segment ever written. Put it in a sidecar to bind the two. */
+  /** A hash of its rows' bytes. Put it in a sidecar to bind the two. */
   long uid();
 
   long minTime();
@@ -33,6 +33,9 @@ public interface Segment {
    * @param name letters, digits, dots and hyphens
    */
   Path sidecar(String name);
+
+  /** Whether the store has let go of it. Its last readers keep its rows, but not its sidecars. */
+  boolean isRetired();
 
   @Nullable Object attachment();
 

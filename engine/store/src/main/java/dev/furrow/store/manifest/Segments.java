@@ -328,7 +328,7 @@ public final class Segments {
   }
 
   private void discard(List<SegmentFile> unlisted) {
-    unlisted.forEach(segment -> segment.file().holdOpen());
+    unlisted.forEach(SegmentFile::retire);
     folder.deleteSegments(unlisted.stream().map(segment -> segment.file().path()).toList());
     unlisted.forEach(SegmentFile::release);
   }

@@ -51,6 +51,7 @@ public final class SegmentFile implements StoredPart {
   private final Dictionaries dictionaries;
   private final AtomicInteger references = new AtomicInteger(1);
   private volatile @Nullable Object attachment;
+  private volatile boolean isRetired;
 
   // Null until the first read. Threads may race to set them, since all their fields are final.
   private @Nullable SegmentFooter footer;
@@ -212,6 +213,17 @@ public final class SegmentFile implements StoredPart {
     if (references.decrementAndGet() == 0) {
       CompletableFuture.delayedExecutor(GRACE_SECONDS, TimeUnit.SECONDS).execute(this::unmap);
     }
+  }
+
+  /** Call it before the file is deleted, so that its last readers can finish. */
+  public void retire() {
+    isRetired = true;
+    file.holdOpen();
+  }
+
+  @Override
+  public boolean isRetired() {
+    return isRetired;
   }
 
   private void unmap() {
