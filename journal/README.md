@@ -86,6 +86,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [score-path](score-path.md) | From the socket to the evaluator |
 | | [busy-keys](busy-keys.md) | Busy keys |
 | | [fraud-benchmark](fraud-benchmark.md) | The fraud benchmark |
+| | [one-read](one-read.md) | One device read for a score |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
@@ -314,3 +315,6 @@ and the rest were found by testers, which were models.
 | [632](bugs/632-slow-score-blames-copies.md) | A slow score said that writes were lost |
 | [637](bugs/637-open-metrics-and-zones.md) | `/metrics` named models to anyone, and the Kubernetes manifest set no zones |
 | [638](bugs/638-plain-psi-of-texts.md) | A text's "PSI" was the greatest of three statistics |
+| [639](bugs/639-rollback-dialog.md) | The rollback dialog misreported its outcome |
+| [640](bugs/640-console-in-trouble.md) | The console hid trouble, and gave up in an outage |
+| [690](bugs/690-checkpoints-of-a-merged-segment.md) | Checkpoints of a merged segment counted as damaged |
