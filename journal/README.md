@@ -87,6 +87,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [busy-keys](busy-keys.md) | Busy keys |
 | | [fraud-benchmark](fraud-benchmark.md) | The fraud benchmark |
 | | [one-read](one-read.md) | One device read for a score |
+| | [second-store](second-store.md) | What the rebuilt paths gained together |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |

@@ -69,7 +69,7 @@ requests per CPU-second and `7a663c9` 1,439-1,588. The same comparison put `a138
 
 ## The baseline
 
-It is `5220c06c`, at 10,000 requests/s. [The figures](../docs/figures.md#the-baseline) have the commands and the medians. This was another machine of the same kind, with a quieter host,
+It is `5220c06c`, at 10,000 requests/s. [The figures](../docs/figures.md#against-the-baseline) have the command. This was another machine of the same kind, with a quieter host,
 and each set-up ran alone, in 311 and 357 s. No run had a miss, a caveat or a wrong answer.
 
 | Nodes, in order | Per CPU-second | Server µs an answer | p99 ms | Broker µs | Interrupts µs | Events' upkeep in the run, µs | Waited, s |
@@ -84,3 +84,20 @@ and each set-up ran alone, in 311 and 357 s. No run had a miss, a caveat or a wr
 - A day's rate is measured once for a set-up, and varies. It came to 77 µs a request for three nodes and 67 for twelve, though both measure it on three. It was 72 in the comparison above.
 - The history's upkeep was 57 µs on three nodes and 123 on twelve, whose 48 shards are each a quarter of the size.
 - Fixed costs weigh more at a lower rate, so compare a later build at the same one. The highest rate that the baseline holds was not searched for.
+
+## The baseline in detail
+
+The twelve nodes had `--nodes 12 --node-cores 2 --node-memory 6`.
+
+| Median (range) | Three nodes | Twelve nodes |
+|---|---|---|
+| **Requests per CPU-second** | **1,633** (1,505-1,721) | **817** (776-881) |
+| Upkeep in that, µs a request | 140 | 197 |
+| Outside it: the broker; interrupts, µs a request | 35; 78 | 35; 136 |
+| p50 ms | 1.0 (1.0-1.2) | 1.7 (1.5-2.1) |
+| p99 ms | 20 (11-75) | 13 (13-435) |
+| Forwarded | None | 75% |
+| Device reads a request | 3.0 | 3.2 |
+| Bytes written; stored, for each event and copy | 321; 42.5 | 319; 43.5 |
+| Bytes cached; of recent events, for each borrower and copy | 5,884; 150 | 4,046; 150 |
+| A node's memory tables, MB | 729 | 316 |
