@@ -251,6 +251,7 @@ class WitnessesTest {
             root, 4, (_, s) -> s.withWallClock(() -> Times.wallClock() + later.get()))) {
       cluster.startAll().awaitOpenGates();
       cluster.node("n1").noteInTheEnd("kept");
+      String led = cluster.leader().name;
       cluster.stopAll();
       later.set(2 * Times.HOUR);
 
@@ -262,7 +263,8 @@ class WitnessesTest {
         Files.delete(root.resolve("identity/seen-by-n4"));
       }
       if (spare.equals("is vouched away")) {
-        vouchForAll(cluster, List.of("n1", "n2"));
+        // Only the longest log can win an election, so its member must be one of the two.
+        vouchForAll(cluster, List.of(led, led.equals("n1") ? "n2" : "n1"));
       } else {
         cluster.start("n4");
       }
