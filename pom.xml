@@ -12,6 +12,7 @@
     <module>base/core</module>
     <module>base/catalog</module>
     <module>cluster/registry</module>
+    <module>engine/archive</module>
     <module>engine/store</module>
     <module>engine/scorers</module>
     <module>engine/features</module>
@@ -41,6 +42,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <furrow.lib>${maven.multiModuleProjectDirectory}/target/lib</furrow.lib>
+    <aws.version>2.59.7</aws.version>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
@@ -66,6 +68,11 @@
       <dependency>
         <groupId>dev.furrow</groupId>
         <artifactId>furrow-registry</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.furrow</groupId>
+        <artifactId>furrow-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -364,6 +371,9 @@
           <systemPropertyVariables>
             <furrow.lib>${furrow.lib}</furrow.lib>
           </systemPropertyVariables>
+          <environmentVariables>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

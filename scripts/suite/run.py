@@ -1,6 +1,7 @@
 """Builds Furrow once and runs its tests side by side. Logs go to target/tests."""
 
 import argparse
+import os
 import shutil
 import signal
 import subprocess
@@ -42,6 +43,8 @@ def build(classes: list[JavaClass], others: list[Job]) -> Path:
             *("furrow", "mvn", "--quiet", "--threads=1C", "--also-make", f"--projects={modules}"),
             *("test-compile", "dependency:build-classpath", f"-Dmdep.outputFile={CLASS_PATH_FILE}"),
         )
+    if any("S3Server" in test.source for test in classes):
+        prepare("scripts/environment", "seaweedfs", f"{ROOT}/verify/testing/seaweedfs.yml")
     if not others:
         return ROOT / "target/lib"
     prepare("furrow", "--version")  # Or they would start a build under the running tests.
@@ -125,6 +128,7 @@ def main() -> int:
                 parser.error(f"no test class, module or suite is named {name}")
     elif not arguments.all:
         others = [job for job in others if job.name not in ONLY_WITH_ALL]
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"  # No test may find real credentials there.
     lib = build(classes, others)
     jobs = others + [job for test in classes for job in java_jobs(test, lib)]
     for job in jobs:

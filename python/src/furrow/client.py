@@ -173,6 +173,10 @@ class Client:
         """Says that what followed a restored backup was repeated or given up, which ends the marks."""
         self.post(path("restore", "confirm"), {"reason": reason})
 
+    def set_archive(self, url: str, *, restore_window: str | None = None) -> None:
+        """Keeps old history at `s3://BUCKET/PREFIX` or `file:///FOLDER`, or changes the restore window."""
+        self.post(path("archive"), {"url": url, "restore_window": restore_window})
+
     def discard_rejects(
         self, target: str, *, entity: int | str | None = None, reason: str | None = None
     ) -> int:

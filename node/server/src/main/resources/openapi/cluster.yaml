@@ -86,6 +86,29 @@ paths:
                     type: array
                     items: {type: array, items: {type: string}}
                     description: The nodes of each shard, its primary first.
+  /v1/archive:
+    post:
+      operationId: setArchive
+      tags: [Cluster]
+      summary: Give the cluster an archive, or change its restore window
+      description: The node first tries the place out. Once set, the URL can't change.
+      security: [{token: [administrator]}]
+      parameters:
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: {type: string, description: '`s3://BUCKET/PREFIX` or `file:///FOLDER`.'}
+                restore_window: {type: string, description: 'Default: as it was, or `14d`.'}
+      responses:
+        '200':
+          description: It counts from this time on.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
   /v1/restore/confirm:
     post:
       operationId: confirmRestore

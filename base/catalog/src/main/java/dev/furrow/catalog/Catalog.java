@@ -32,6 +32,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.rows.Omissible;
 import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayDeque;
@@ -85,6 +86,7 @@ public final class Catalog {
   final AuditLog audit;
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
+  private final @Nullable ArchiveSettings archive;
   private final Readers readers;
   private final CatalogSize size;
 
@@ -109,6 +111,7 @@ public final class Catalog {
     audit = AuditLog.EMPTY;
     nightlyRun = null;
     restores = Restores.NONE;
+    archive = null;
     readers = Readers.NONE;
     size = CatalogSize.NONE;
   }
@@ -134,6 +137,7 @@ public final class Catalog {
     audit = draft.audit;
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
+    archive = draft.archive;
     readers = draft.readers;
     size = draft.size.finish();
   }
@@ -176,6 +180,9 @@ public final class Catalog {
       all.add(new Change.PutReaders(readers));
     }
     Stream.ofNullable(nightlyRun).map(Change.PutNightlyRun::new).forEach(all::add);
+    if (archive != null) {
+      all.add(new Change.PutArchive(archive));
+    }
     if (!restores.all().isEmpty()) {
       all.add(new Change.PutRestores(restores));
     }
@@ -600,6 +607,11 @@ public final class Catalog {
 
   public Restores restores() {
     return restores;
+  }
+
+  /** Null if everything stays on the nodes. */
+  public @Nullable ArchiveSettings archive() {
+    return archive;
   }
 
   /** The audit entries that have not moved to the annex, oldest first. */

@@ -25,6 +25,7 @@ import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.ViewId;
+import dev.furrow.core.backup.ArchiveSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,6 +52,7 @@ final class CatalogDraft {
   @Nullable ClusterRecord cluster;
   @Nullable NightlyRun nightlyRun;
   Restores restores;
+  @Nullable ArchiveSettings archive;
   AuditLog audit;
   Readers readers;
   final Index.Draft<String, NodeRecord> nodes;
@@ -81,6 +83,7 @@ final class CatalogDraft {
     cluster = base.cluster;
     nightlyRun = base.lastNightlyRun();
     restores = base.restores();
+    archive = base.archive();
     readers = base.readers();
     nodes = base.nodes.edit();
     placements = base.placements.edit();
@@ -135,6 +138,7 @@ final class CatalogDraft {
       case Change.PutReaders(var all) -> readers = all;
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.PutRestores(var all) -> restores = all;
+      case Change.PutArchive(var settings) -> archive = settings;
       case Change.AddAudit(var entry) -> audit = audit.plus(entry);
       case Change.AnnexAudit(var page) -> annex(page);
       case Change.AnnexLoads(var page, var ids) ->

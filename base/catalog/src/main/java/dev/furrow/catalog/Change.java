@@ -22,6 +22,7 @@ import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.backup.ArchiveSettings;
 import java.util.List;
 
 /** One step from a catalog to the next. A put replaces the record with the same key. */
@@ -76,6 +77,8 @@ public sealed interface Change {
   record PutNightlyRun(NightlyRun run) implements Change {}
 
   record PutRestores(Restores restores) implements Change {}
+
+  record PutArchive(ArchiveSettings settings) implements Change {}
 
   record AddAudit(AuditEntry entry) implements Change {}
 

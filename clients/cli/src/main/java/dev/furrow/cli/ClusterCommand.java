@@ -3,6 +3,7 @@ package dev.furrow.cli;
 import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.Json;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.LocalNode;
 import java.nio.file.Path;
@@ -54,6 +55,15 @@ final class ClusterCommand extends Subcommand {
     @Option(names = "--nothing-lost", paramLabel = "REASON", description = InitCommand.NOTHING_LOST)
     @Nullable String nothingLost;
 
+    @Option(names = "--archive", paramLabel = "URL", description = InitCommand.ARCHIVE)
+    @Nullable String archive;
+
+    @Option(
+        names = "--restore-window",
+        paramLabel = "DURATION",
+        description = InitCommand.RESTORE_WINDOW)
+    @Nullable String restoreWindow;
+
     LocalCluster.Options options() {
       LocalCluster.Options options =
           LocalCluster.Options.defaults()
@@ -61,6 +71,7 @@ final class ClusterCommand extends Subcommand {
               .shards(shards)
               .copies(copies)
               .zones(zones)
+              .archive(ArchiveSettings.parse(archive, restoreWindow))
               .restore(restore, nothingLost);
       return nodes == null ? options : options.nodes(nodes);
     }

@@ -16,6 +16,8 @@ import picocli.CommandLine.Option;
     footer =
         "  furrow init --dir identity --nodes a=10.0.1.5:7400@z1,b=10.0.2.5:7400@z2,c=10.0.3.5:7400@z3")
 final class InitCommand extends Subcommand implements Runnable {
+  static final String ARCHIVE = "Keep old history in s3://BUCKET/PREFIX or file:///FOLDER.";
+  static final String RESTORE_WINDOW = "With --archive: how far back it can restore. Default: 14d.";
   static final String NOTHING_LOST =
       "With --restore: nothing followed the backup. Otherwise values are degraded until `furrow confirm-restore`.";
 
@@ -49,6 +51,12 @@ final class InitCommand extends Subcommand implements Runnable {
 
   @Option(names = "--nothing-lost", paramLabel = "REASON", description = NOTHING_LOST)
   @Nullable String nothingLost;
+
+  @Option(names = "--archive", paramLabel = "URL", description = ARCHIVE)
+  @Nullable String archive;
+
+  @Option(names = "--restore-window", paramLabel = "DURATION", description = RESTORE_WINDOW)
+  @Nullable String restoreWindow;
 
   @Override
   public void run() {

@@ -53,6 +53,7 @@ public final class Main {
           GapsCommand.class,
           UpgradeCommand.class,
           NightlyCommand.class,
+          ArchiveCommand.class,
           ConfirmRestoreCommand.class,
           ConfirmTimeCommand.class,
           ViewCommand.class,

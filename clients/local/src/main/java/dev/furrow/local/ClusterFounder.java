@@ -1,6 +1,8 @@
 package dev.furrow.local;
 
+import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.backup.ArchiveSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,7 +63,13 @@ final class ClusterFounder {
     if (options.nothingLost() != null) {
       init.add("--nothing-lost=" + options.nothingLost());
     }
-    String token = ClusterInit.run(init);
+    if (options.archive() instanceof ArchiveSettings archive) {
+      init.add("--archive=" + archive.url());
+      init.add("--restore-window=" + Durations.format(archive.restoreWindow()));
+    }
+    List<String> properties =
+        options.jvmOptions().stream().filter(option -> option.startsWith("-D")).toList();
+    String token = ClusterInit.run(properties, init);
     new ClusterFile(ClusterFile.FORMAT, token, nodes, options.jvmOptions()).write(dir);
   }
 

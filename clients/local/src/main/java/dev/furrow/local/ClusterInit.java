@@ -6,6 +6,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,10 +16,16 @@ public final class ClusterInit {
 
   /** Takes the options of {@code furrow init}, and returns the first administrator's token. */
   public static String run(List<String> options) {
+    return run(List.of(), options);
+  }
+
+  /** With the nodes' system properties, which may say how to reach the archive. */
+  static String run(List<String> properties, List<String> options) {
     List<String> arguments = Stream.concat(Stream.of("init"), options.stream()).toList();
+    List<String> command = new ArrayList<>(NodeJvm.toolCommand(arguments));
+    command.addAll(1, properties);
     try {
-      Process init =
-          new ProcessBuilder(NodeJvm.toolCommand(arguments)).redirectErrorStream(true).start();
+      Process init = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(init.getInputStream().readAllBytes(), UTF_8).strip();
       if (init.onExit().join().exitValue() != 0) {
         throw FurrowException.badInput(output.replaceFirst("(?m)^error: ", ""));

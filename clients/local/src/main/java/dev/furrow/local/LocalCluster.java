@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.RestorePoint;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -59,30 +60,35 @@ public final class LocalCluster {
       List<String> jvmOptions,
       @Nullable Path restore,
       @Nullable String nothingLost,
-      boolean tls) {
+      boolean tls,
+      @Nullable ArchiveSettings archive) {
     public static Options defaults() {
-      return new Options(3, 0, 0, 0, 0, List.of(), null, null, false);
+      return new Options(3, 0, 0, 0, 0, List.of(), null, null, false, null);
     }
 
     public Options nodes(int count) {
-      return new Options(count, port, shards, copies, zones, jvmOptions, restore, nothingLost, tls);
+      return new Options(
+          count, port, shards, copies, zones, jvmOptions, restore, nothingLost, tls, archive);
     }
 
     public Options port(int first) {
       return new Options(
-          nodes, first, shards, copies, zones, jvmOptions, restore, nothingLost, tls);
+          nodes, first, shards, copies, zones, jvmOptions, restore, nothingLost, tls, archive);
     }
 
     public Options shards(int count) {
-      return new Options(nodes, port, count, copies, zones, jvmOptions, restore, nothingLost, tls);
+      return new Options(
+          nodes, port, count, copies, zones, jvmOptions, restore, nothingLost, tls, archive);
     }
 
     public Options copies(int count) {
-      return new Options(nodes, port, shards, count, zones, jvmOptions, restore, nothingLost, tls);
+      return new Options(
+          nodes, port, shards, count, zones, jvmOptions, restore, nothingLost, tls, archive);
     }
 
     public Options zones(int count) {
-      return new Options(nodes, port, shards, copies, count, jvmOptions, restore, nothingLost, tls);
+      return new Options(
+          nodes, port, shards, copies, count, jvmOptions, restore, nothingLost, tls, archive);
     }
 
     public Options restore(@Nullable Path backup) {
@@ -92,16 +98,32 @@ public final class LocalCluster {
     /** With a reason, the restore is confirmed from the start. */
     public Options restore(@Nullable Path backup, @Nullable String reason) {
       RestorePoint.requireValid(backup, reason);
-      return new Options(nodes, port, shards, copies, zones, jvmOptions, backup, reason, tls);
+      return new Options(
+          nodes, port, shards, copies, zones, jvmOptions, backup, reason, tls, archive);
     }
 
     public Options jvmOptions(List<String> options) {
       return new Options(
-          nodes, port, shards, copies, zones, List.copyOf(options), restore, nothingLost, tls);
+          nodes,
+          port,
+          shards,
+          copies,
+          zones,
+          List.copyOf(options),
+          restore,
+          nothingLost,
+          tls,
+          archive);
+    }
+
+    public Options archive(@Nullable ArchiveSettings settings) {
+      return new Options(
+          nodes, port, shards, copies, zones, jvmOptions, restore, nothingLost, tls, settings);
     }
 
     public Options tls(boolean on) {
-      return new Options(nodes, port, shards, copies, zones, jvmOptions, restore, nothingLost, on);
+      return new Options(
+          nodes, port, shards, copies, zones, jvmOptions, restore, nothingLost, on, archive);
     }
   }
 

@@ -70,6 +70,9 @@ final class ClusterRules {
         null);
     Actor first = new Actor(administrator, Token.FIRST_ADMINISTRATOR, Set.of(Role.ADMINISTRATOR));
     AccessRules.issue(decision, first, command.administratorHash());
+    if (command.archive() != null) {
+      ArchiveRules.record(decision, command.archive());
+    }
   }
 
   static Result join(Decision decision, Command.JoinNode command) {

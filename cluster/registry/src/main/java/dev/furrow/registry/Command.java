@@ -28,6 +28,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.ViewId;
+import dev.furrow.core.backup.ArchiveSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,8 +69,21 @@ public sealed interface Command {
    * @param administratorHash the hash of the first administrator's token
    */
   record CreateCluster(
-      String id, int shards, int copies, List<NodeRecord> founders, String administratorHash)
-      implements Internal {}
+      String id,
+      int shards,
+      int copies,
+      List<NodeRecord> founders,
+      String administratorHash,
+      @Nullable ArchiveSettings archive)
+      implements Internal {
+    public CreateCluster(
+        String id, int shards, int copies, List<NodeRecord> founders, String administratorHash) {
+      this(id, shards, copies, founders, administratorHash, null);
+    }
+  }
+
+  /** Gives the cluster an archive, or changes its restore window. */
+  record SetArchive(ArchiveSettings settings) implements Command {}
 
   /**
    * Adds encoded changes of a backup's catalog, before the cluster is created.

@@ -79,6 +79,7 @@ final class Rules {
       case Command.RestoreCluster restore -> RestoreRules.finish(decision, restore);
       case Command.ConfirmRestore confirm -> RestoreRules.confirm(decision, confirm);
       case Command.ListAnswers list -> remembered.madeBy(list.time(), decision.catalog);
+      case Command.SetArchive set -> ArchiveRules.set(decision, set.settings());
       case Command.JoinNode join -> ClusterRules.join(decision, join);
       case Command.ReportLevels report -> LevelRules.report(decision, report);
       case Command.RaiseLevel raise -> LevelRules.raise(decision, raise);

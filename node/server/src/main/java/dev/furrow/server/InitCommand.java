@@ -5,11 +5,13 @@ import dev.furrow.catalog.access.Token;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.UnknownLevelException;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.Backup;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.ClusterIdentity.Founder;
 import dev.furrow.net.NodeAddress;
+import dev.furrow.server.archive.NodeArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +74,12 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--nothing-lost", description = "Confirm the restore, for this reason.")
   @Nullable String nothingLost;
 
+  @Option(names = "--archive", description = "s3://BUCKET/PREFIX or file:///FOLDER.")
+  @Nullable String archive;
+
+  @Option(names = "--restore-window", description = "How far back the archive can restore.")
+  @Nullable String restoreWindow;
+
   @Override
   public Integer call() throws IOException {
     List<Founder> founders = nodes.stream().map(InitCommand::founder).toList();
@@ -80,6 +88,7 @@ final class InitCommand implements Callable<Integer> {
       throw FurrowException.badInput("each node needs its own name and address");
     }
     RestorePoint.requireValid(restore, nothingLost);
+    ArchiveSettings archiving = ArchiveSettings.parse(archive, restoreWindow);
     RestorePoint start = restore == null ? null : restorePoint(restore);
     int defaultShards =
         start == null ? SHARDS_PER_NODE * founders.size() : start.backup().shards().size();
@@ -94,9 +103,15 @@ final class InitCommand implements Callable<Integer> {
                 founders.size()),
             Token.hashOf(token),
             tls);
+    if (archiving != null) {
+      NodeArchive.prepare(archiving.url());
+    }
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     identity.write(folder);
+    if (archiving != null) {
+      archiving.write(folder);
+    }
     if (start != null) {
       start.write(folder);
     }

@@ -12,6 +12,8 @@ import dev.furrow.server.admin.DefinitionRoutes;
 import dev.furrow.server.admin.HealthRoutes;
 import dev.furrow.server.admin.Metrics;
 import dev.furrow.server.admin.UpgradeRoutes;
+import dev.furrow.server.archive.ArchiveRoutes;
+import dev.furrow.server.archive.NodeArchive;
 import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.audit.DecisionSearch;
 import dev.furrow.server.audit.DisclosureRoutes;
@@ -103,6 +105,7 @@ final class Node implements AutoCloseable {
   private final Path dataFolder;
   private final NettyTransport transport;
   private final NodeTimeline timeline;
+  private final NodeArchive archive;
   private final ShardHost shards;
   private final Workers workers;
   private final PrometheusMeterRegistry metrics;
@@ -125,6 +128,7 @@ final class Node implements AutoCloseable {
     own(DataFolder.claim(dataFolder, self));
     transport = own(new NettyTransport(self));
     timeline = own(new NodeTimeline(self, transport, settings));
+    archive = own(new NodeArchive(timeline::catalog, dataFolder));
     Checkpoints checkpoints = new Checkpoints(timeline::catalog);
     Runtime machine = Runtime.getRuntime();
     Storage storage =
@@ -331,6 +335,7 @@ final class Node implements AutoCloseable {
     serve(new OpenApi());
     serve(new AccessRoutes(self, timeline, changes, annex));
     serve(new UpgradeRoutes(timeline, changes));
+    serve(new ArchiveRoutes(timeline, changes));
     serve(new ClusterRoutes(self, transport, timeline, shards, changes, rehearsals));
     serve(new HealthRoutes(self, timeline, shards, warmUp::isDone));
   }

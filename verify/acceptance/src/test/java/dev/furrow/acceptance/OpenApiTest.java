@@ -22,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -350,8 +351,11 @@ class OpenApiTest {
     api.call("POST /v1/nodes/n1/scrub", Map.of("shard", 0));
   }
 
+  @TempDir static Path archive;
+
   private void administer() {
     api.call("POST /v1/upgrade/finish");
+    api.call("POST /v1/archive", Map.of("url", "file://" + archive, "restore_window", "7d"));
     api.call("POST /v1/nightly");
     api.call("POST /v1/restore/confirm", Map.of("reason", "there was none"));
     api.call("POST /v1/time/confirm", Map.of("reason", "the clocks are right"));

@@ -2,6 +2,7 @@ package dev.furrow.timeline.leader;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.Backup;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.net.ClusterIdentity;
@@ -63,6 +64,7 @@ final class Genesis {
         identity.shards(),
         identity.copies(),
         founders,
-        identity.adminTokenHash());
+        identity.adminTokenHash(),
+        ArchiveSettings.read(identityFolder));
   }
 }

@@ -1,0 +1,237 @@
+package dev.furrow.archive;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.furrow.core.FileDigests;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files in an object store, known by their SHA-256 alone, so that copies, shards, restore points
+ * and restored clusters share them.
+ *
+ * <pre>
+ * files/SHA/CLUSTER.UUID           an object with that content; no name is used twice
+ * roots/CLUSTER/NAME               a root: the files that a store, restore point or lease needs
+ * condemned/SHA/CLUSTER.UUID/TIME  the {@link Collector} found the object in no root
+ * </pre>
+ *
+ * An object is <b>standing</b>, then <b>condemned</b>, then <b>deleted</b>, and never goes back.
+ *
+ * <ol>
+ *   <li>Whoever needs a file first writes a root, and only then looks for a standing object.
+ *   <li>A collector first condemns an object, and only then reads the roots that decide.
+ * </ol>
+ *
+ * So one of the two sees the other, whatever their clocks say and however long either pauses.
+ * <b>Invariant:</b> once {@link #has} or {@link #upload} has succeeded under a root, the file stays
+ * until that root is released.
+ */
+public final class Archive implements AutoCloseable {
+  static final String FILES = "files/";
+  static final String ROOTS = "roots/";
+  static final String CONDEMNED = "condemned/";
+  private static final int KEYS_REMEMBERED = 10_000;
+
+  private final ObjectStore objects;
+  private final String cluster;
+  private final Path scratch;
+  private final Cache<String, String> lastRead =
+      Caffeine.newBuilder().maximumSize(KEYS_REMEMBERED).executor(Runnable::run).build();
+
+  /**
+   * @param scratch a folder with room for one file
+   */
+  public Archive(ObjectStore objects, String cluster, Path scratch) {
+    this.objects = objects;
+    this.cluster = cluster;
+    this.scratch = scratch;
+  }
+
+  public ObjectStore objects() {
+    return objects;
+  }
+
+  /**
+   * Writes a root, under a name that was never released and has named no other files. Those of them
+   * that another root keeps until this returns need no {@link #has}.
+   */
+  public void hold(String root, Set<String> files) {
+    objects.putIfAbsent(rootKey(root), Roots.encode(files));
+    if (!files.equals(held(root))) {
+      throw new ArchiveException("the archive's root " + root + " names other files", null);
+    }
+    for (String mark : objects.keys(CONDEMNED)) {
+      String sha256 = sha256Of(mark);
+      if (files.contains(sha256) && !has(sha256)) {
+        rescue(sha256);
+      }
+    }
+  }
+
+  /** A collector that misses both the old root and the new one would delete a condemned object. */
+  private void rescue(String sha256) {
+    Path copy = scratch.resolve(UUID.randomUUID().toString());
+    try {
+      try {
+        if (tryDownload(sha256, copy)) {
+          put(sha256, copy);
+        }
+      } finally {
+        Files.deleteIfExists(copy);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Null if this cluster has no such root. */
+  public @Nullable Set<String> held(String root) {
+    return objects.read(rootKey(root), 0, ObjectStore.TO_THE_END, Roots::decode);
+  }
+
+  /** This cluster's roots in a folder such as {@code points/}, sorted. */
+  public List<String> roots(String folder) {
+    int start = rootKey("").length();
+    return objects.keys(rootKey(folder)).stream().map(key -> key.substring(start)).toList();
+  }
+
+  public void release(String root) {
+    objects.delete(rootKey(root));
+  }
+
+  /** Whether the file has a standing object. Its bytes are not read. */
+  public boolean has(String sha256) {
+    return !standing(sha256).isEmpty();
+  }
+
+  /** Uploads a file and reads it back, unless the archive {@link #has} it. */
+  public void upload(String sha256, Path file) {
+    if (!has(sha256)) {
+      put(sha256, file);
+    }
+  }
+
+  /** Whether a standing object has exactly the file's bytes, all of which are read. */
+  public boolean proves(String sha256) {
+    return standing(sha256).stream().anyMatch(this::isIntact);
+  }
+
+  /** Uploads a file anew, and then deletes its damaged objects. */
+  public void mend(String sha256, Path file) {
+    List<String> former = objectsOf(sha256);
+    put(sha256, file);
+    former.stream().filter(key -> !isIntact(key)).forEach(objects::delete);
+  }
+
+  private void put(String sha256, Path file) {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      // Others take an object's name for its content as soon as it is there.
+      if (!copy(bytes, OutputStream.nullOutputStream()).equals(sha256)) {
+        throw new IOException(file + " is damaged: its SHA-256 is not " + sha256);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    String key = FILES + sha256 + "/" + cluster + "." + UUID.randomUUID();
+    objects.putIfAbsent(key, file);
+    if (!isIntact(key)) {
+      objects.delete(key);
+      throw new ArchiveException("the archive did not give back what was put at " + key, null);
+    }
+  }
+
+  /** Writes the whole file, verified but not synced, over whatever is at {@code to}. */
+  public void download(String sha256, Path to) {
+    if (!tryDownload(sha256, to)) {
+      throw lost(sha256);
+    }
+  }
+
+  private boolean tryDownload(String sha256, Path to) {
+    ObjectStore.Reading<String> saving = bytes -> copy(bytes, Files.newOutputStream(to));
+    return objectsOf(sha256).stream()
+        .anyMatch(key -> sha256.equals(objects.read(key, 0, ObjectStore.TO_THE_END, saving)));
+  }
+
+  /** Exactly these bytes of a file, unverified: the caller's format has its own checksums. */
+  public byte[] read(String sha256, long offset, int length) {
+    if (lastRead.getIfPresent(sha256) instanceof String key
+        && range(key, offset, length) instanceof byte[] bytes) {
+      return bytes;
+    }
+    for (String key : objectsOf(sha256)) {
+      if (range(key, offset, length) instanceof byte[] bytes) {
+        lastRead.put(sha256, key);
+        return bytes;
+      }
+    }
+    throw lost(sha256);
+  }
+
+  private byte @Nullable [] range(String key, long offset, int length) {
+    byte[] bytes = new byte[length];
+    Integer read = objects.read(key, offset, length, in -> in.readNBytes(bytes, 0, length));
+    return read != null && read == length ? bytes : null;
+  }
+
+  public static ArchiveException lost(String sha256) {
+    return new ArchiveException(
+        "the archive has lost or damaged %s%s/; put it back from a copy of the archive"
+            .formatted(FILES, sha256),
+        null);
+  }
+
+  /** The marks are read first, since a collector deletes them last. */
+  private List<String> standing(String sha256) {
+    Set<String> condemned = new HashSet<>();
+    objects.list(CONDEMNED + sha256 + "/", mark -> condemned.add(objectOf(mark.key())));
+    return objectsOf(sha256).stream().filter(key -> !condemned.contains(key)).toList();
+  }
+
+  private List<String> objectsOf(String sha256) {
+    return objects.keys(FILES + sha256 + "/");
+  }
+
+  private boolean isIntact(String key) {
+    ObjectStore.Reading<String> hashing = bytes -> copy(bytes, OutputStream.nullOutputStream());
+    return sha256Of(key).equals(objects.read(key, 0, ObjectStore.TO_THE_END, hashing));
+  }
+
+  /** Closes {@code to}, and returns the SHA-256 of what was copied. */
+  private static String copy(InputStream from, OutputStream to) throws IOException {
+    try (var hashing = new DigestOutputStream(to, FileDigests.newSha256())) {
+      from.transferTo(hashing);
+      return HexFormat.of().formatHex(hashing.getMessageDigest().digest());
+    }
+  }
+
+  private String rootKey(String root) {
+    return ROOTS + cluster + "/" + root;
+  }
+
+  /** Of an object's key, or a mark's. */
+  static String sha256Of(String key) {
+    return key.split("/", -1)[1];
+  }
+
+  static String objectOf(String mark) {
+    return FILES + mark.substring(CONDEMNED.length(), mark.lastIndexOf('/'));
+  }
+
+  @Override
+  public void close() {
+    objects.close();
+  }
+}

@@ -1,0 +1,15 @@
+package dev.furrow.archive;
+
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The archive is away, refuses, or has lost something. Nothing is wrong with the node. */
+public final class ArchiveException extends FurrowException {
+  private static final long serialVersionUID = 1;
+
+  public ArchiveException(String message, @Nullable Throwable cause) {
+    super(ErrorCode.UNAVAILABLE, message, List.of(), cause);
+  }
+}

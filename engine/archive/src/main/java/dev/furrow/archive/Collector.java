@@ -1,0 +1,61 @@
+package dev.furrow.archive;
+
+import static dev.furrow.archive.Archive.CONDEMNED;
+import static dev.furrow.archive.Archive.FILES;
+import static dev.furrow.archive.Archive.ROOTS;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Deletes the objects that no root of any cluster names, by {@link Archive}'s protocol. Any number
+ * may run at once, and each may stop at any step.
+ */
+public final class Collector {
+  private Collector() {}
+
+  /**
+   * Deletes what was condemned {@code grace} ago and is still in no root, and condemns what else is
+   * in none. The grace is for reads that began before a file's last root was released.
+   *
+   * @return how many objects were deleted
+   */
+  public static int collect(ObjectStore objects, long now, long grace) {
+    List<String> marks = objects.keys(CONDEMNED);
+    Set<Long> named = new HashSet<>();
+    for (String root : objects.keys(ROOTS)) {
+      Set<String> files = objects.read(root, 0, ObjectStore.TO_THE_END, Roots::decode);
+      if (files == null) {
+        // Its successor may not be in the list, and condemning all its files would cost a copy.
+        return collect(objects, now, grace);
+      }
+      files.forEach(sha256 -> named.add(shortened(sha256)));
+    }
+    int deleted = 0;
+    for (String mark : marks) {
+      long condemnedAt = Long.parseLong(mark.substring(mark.lastIndexOf('/') + 1));
+      if (now - condemnedAt >= grace && !named.contains(shortened(Archive.sha256Of(mark)))) {
+        objects.delete(Archive.objectOf(mark));
+        objects.delete(mark);
+        deleted++;
+      }
+    }
+    Set<String> condemned = marks.stream().map(Archive::objectOf).collect(toSet());
+    objects.list(
+        FILES,
+        object -> {
+          String key = object.key();
+          if (!named.contains(shortened(Archive.sha256Of(key))) && !condemned.contains(key)) {
+            objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
+          }
+        });
+    return deleted;
+  }
+
+  /** Millions must fit in memory, and a clash only keeps an object. */
+  private static long shortened(String sha256) {
+    return Long.parseUnsignedLong(sha256, 0, 16, 16);
+  }
+}

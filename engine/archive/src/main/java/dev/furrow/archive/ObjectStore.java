@@ -1,0 +1,64 @@
+package dev.furrow.archive;
+
+import dev.furrow.core.backup.ArchiveUrl;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Immutable objects under keys such as {@code a/b/c}. An object appears whole, and every call that
+ * starts after a put or a delete has returned sees it. No key is also the folder of another.
+ *
+ * <p>Calls block, and fail with an {@link ArchiveException}. A put or delete that failed may still
+ * take effect, at any later time.
+ */
+public interface ObjectStore extends AutoCloseable {
+  long TO_THE_END = Long.MAX_VALUE;
+
+  record Listed(String key, long bytes) {}
+
+  interface Reading<T> {
+    T from(InputStream bytes) throws IOException;
+  }
+
+  static ObjectStore at(ArchiveUrl url) {
+    return url.isFolder() ? new FolderObjects(url) : new S3Objects(url, S3Client.builder());
+  }
+
+  /** False if the key is taken, which an earlier attempt of this same call may have done. */
+  boolean putIfAbsent(String key, byte[] bytes);
+
+  boolean putIfAbsent(String key, Path file);
+
+  /**
+   * Reads up to {@code length} bytes from an offset inside an object. Null if there is no such
+   * object. {@code reading} may be run again after a failure.
+   */
+  <T> @Nullable T read(String key, long offset, long length, Reading<T> reading);
+
+  /** Gives every object under a folder, which ends in a slash, in no particular order. */
+  void list(String folder, Consumer<Listed> each);
+
+  /** Does nothing if there is no such object. */
+  void delete(String key);
+
+  default byte @Nullable [] get(String key) {
+    return read(key, 0, TO_THE_END, InputStream::readAllBytes);
+  }
+
+  /** The keys under a folder, sorted. */
+  default List<String> keys(String folder) {
+    List<String> keys = new ArrayList<>();
+    list(folder, object -> keys.add(object.key()));
+    keys.sort(null);
+    return keys;
+  }
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,138 @@
+package dev.furrow.archive;
+
+import dev.furrow.core.backup.ArchiveUrl;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Objects under a prefix of a bucket, in S3 or a store that speaks its protocol. */
+final class S3Objects implements ObjectStore {
+  private static final int PRECONDITION_FAILED = 412;
+  private static final Duration TO_CONNECT = Duration.ofSeconds(2);
+  private static final Duration SILENCE = Duration.ofSeconds(20);
+
+  /** A socket's writes have no time limit of their own. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
+
+  private final ArchiveUrl url;
+  private final String bucket;
+  private final String prefix;
+  private final S3Client client;
+
+  S3Objects(ArchiveUrl url, S3ClientBuilder builder) {
+    this.url = url;
+    bucket = url.bucket();
+    prefix = url.prefix();
+    try {
+      client =
+          builder
+              .httpClientBuilder(
+                  UrlConnectionHttpClient.builder()
+                      .connectionTimeout(TO_CONNECT)
+                      .socketTimeout(SILENCE))
+              // Other makers' stores seldom have a host name for each bucket.
+              .forcePathStyle(System.getenv("AWS_ENDPOINT_URL") != null)
+              // Nor do all take the SDK's checksums, and what is stored here has its own.
+              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+              .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+              .build();
+    } catch (SdkException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] bytes) {
+    return put(key, () -> RequestBody.fromBytes(bytes));
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, Path file) {
+    return put(key, () -> RequestBody.fromFile(file));
+  }
+
+  private boolean put(String key, Supplier<RequestBody> source) {
+    try {
+      RequestBody body = source.get();
+      Duration limit =
+          SILENCE.plusSeconds(
+              body.optionalContentLength().orElseThrow() / SLOWEST_BYTES_PER_SECOND);
+      client.putObject(
+          put ->
+              put.bucket(bucket)
+                  .key(prefix + key)
+                  .ifNoneMatch("*")
+                  .overrideConfiguration(call -> call.apiCallTimeout(limit)),
+          body);
+      return true;
+    } catch (SdkException | UncheckedIOException e) {
+      if (e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED) {
+        return false;
+      }
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public <T> @Nullable T read(String key, long offset, long length, Reading<T> reading) {
+    GetObjectRequest.Builder get = GetObjectRequest.builder().bucket(bucket).key(prefix + key);
+    if (length != TO_THE_END) {
+      get.range("bytes=" + offset + "-" + (offset + length - 1));
+    } else if (offset > 0) {
+      get.range("bytes=" + offset + "-");
+    }
+    try {
+      return client.getObject(get.build(), (_, bytes) -> reading.from(bytes));
+    } catch (NoSuchKeyException e) {
+      return null;
+    } catch (SdkException | UncheckedIOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void list(String folder, Consumer<Listed> each) {
+    try {
+      for (S3Object object :
+          client
+              .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder))
+              .contents()) {
+        each.accept(new Listed(object.key().substring(prefix.length()), object.size()));
+      }
+    } catch (SdkException | UncheckedIOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void delete(String key) {
+    try {
+      client.deleteObject(delete -> delete.bucket(bucket).key(prefix + key));
+    } catch (SdkException | UncheckedIOException e) {
+      throw failure(e);
+    }
+  }
+
+  private ArchiveException failure(RuntimeException e) {
+    return new ArchiveException("the archive at " + url + " is unavailable: " + e.getMessage(), e);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

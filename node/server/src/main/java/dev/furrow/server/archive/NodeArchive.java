@@ -1,0 +1,70 @@
+package dev.furrow.server.archive;
+
+import dev.furrow.archive.Archive;
+import dev.furrow.archive.ArchiveException;
+import dev.furrow.archive.ObjectStore;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.ArchiveUrl;
+import dev.furrow.store.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's one connection to the archive that its catalog names, made on first use. */
+public final class NodeArchive implements AutoCloseable {
+  private final Supplier<Catalog> catalog;
+  private final Path scratch;
+  private @Nullable Archive archive;
+
+  public NodeArchive(Supplier<Catalog> catalog, Path dataFolder) throws IOException {
+    this.catalog = catalog;
+    scratch = dataFolder.resolve("archive-scratch");
+    FileTrees.delete(scratch);
+    Files.createDirectories(scratch);
+  }
+
+  /** Null if the cluster has none. It may block, and throw an {@link ArchiveException}. */
+  public synchronized @Nullable Archive find() {
+    Catalog now = catalog.get();
+    if (archive == null && now.created() && now.archive() instanceof ArchiveSettings settings) {
+      archive = new Archive(ObjectStore.at(settings.url()), now.cluster().id(), scratch);
+    }
+    return archive;
+  }
+
+  /** Creates a new archive's folder, and refuses a place that can't do all that an archive must. */
+  public static void prepare(ArchiveUrl url) {
+    String key = "probes/" + UUID.randomUUID();
+    try (ObjectStore objects = ObjectStore.at(url)) {
+      if (url.isFolder()) {
+        Files.createDirectories(url.folder());
+      }
+      objects.putIfAbsent(key, new byte[1]);
+      boolean works =
+          !objects.putIfAbsent(key, new byte[2])
+              && objects.get(key) != null
+              && objects.keys("probes/").contains(key);
+      objects.delete(key);
+      if (!works) {
+        throw FurrowException.refused(
+            url + " can't be an archive: it must obey If-None-Match, and list what was just put");
+      }
+    } catch (ArchiveException e) {
+      throw FurrowException.refused(e.getMessage());
+    } catch (IOException e) {
+      throw FurrowException.refused("the folder of " + url + " can't be created: " + e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (archive != null) {
+      archive.close();
+    }
+  }
+}

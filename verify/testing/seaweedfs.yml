@@ -1,0 +1,2 @@
+channels: [conda-forge]
+dependencies: [seaweedfs=4.18]
