@@ -73,7 +73,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [shards, nodes, placement]
+                required: [shards, nodes, placement, splits]
                 properties:
                   shards: {type: integer}
                   nodes:
@@ -85,7 +85,8 @@ paths:
                   placement:
                     type: array
                     items: {type: array, items: {type: string}}
-                    description: The nodes of each shard, its primary first.
+                    description: The nodes of each shard, its primary first, in the order of the shards' hashes.
+                  splits: {type: integer, description: How many shards have split since the cluster was created.}
   /v1/archive:
     post:
       operationId: setArchive

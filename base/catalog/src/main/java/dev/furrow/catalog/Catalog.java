@@ -17,6 +17,7 @@ import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.Splits;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.GapStanding;
@@ -30,6 +31,7 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.backup.ArchiveSettings;
@@ -87,6 +89,8 @@ public final class Catalog {
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
   private final @Nullable ArchiveSettings archive;
+  private final Splits splits;
+  private final @Nullable ShardMap shardMap;
   private final Readers readers;
   private final CatalogSize size;
 
@@ -112,6 +116,8 @@ public final class Catalog {
     nightlyRun = null;
     restores = Restores.NONE;
     archive = null;
+    splits = Splits.NONE;
+    shardMap = null;
     readers = Readers.NONE;
     size = CatalogSize.NONE;
   }
@@ -138,6 +144,8 @@ public final class Catalog {
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
     archive = draft.archive;
+    splits = draft.splits;
+    shardMap = cluster == null ? null : new ShardMap(cluster.shards(), splits.done());
     readers = draft.readers;
     size = draft.size.finish();
   }
@@ -157,7 +165,10 @@ public final class Catalog {
     List<Change> all = new ArrayList<>();
     Stream.ofNullable(cluster).map(Change.PutCluster::new).forEach(all::add);
     nodes().forEach(node -> all.add(new Change.PutNode(node)));
-    placements().forEach(placement -> all.add(new Change.PutPlacement(placement)));
+    allPlacements().forEach(placement -> all.add(new Change.PutPlacement(placement)));
+    if (!splits.equals(Splits.NONE)) {
+      all.add(new Change.PutSplits(splits));
+    }
     tables().forEach(table -> all.add(new Change.PutTable(table)));
     partitions().forEach(assigned -> all.add(new Change.PutPartitions(assigned)));
     unnamed.values().forEach(fields -> all.add(new Change.PutUnnamedFields(fields)));
@@ -227,8 +238,23 @@ public final class Catalog {
     return found(findNode(name), "node", name);
   }
 
-  /** One for each shard, by number; empty until the cluster is created. */
+  /** Throws UNAVAILABLE until the cluster is created. */
+  public ShardMap shardMap() {
+    return shardMap != null ? shardMap : ShardMap.of(cluster().shards());
+  }
+
+  public Splits splits() {
+    return splits;
+  }
+
+  /** Those of the {@link #shardMap}'s shards, in order; empty until the cluster is created. */
   public List<ShardPlacement> placements() {
+    List<ShardPlacement> all = allPlacements();
+    return all.isEmpty() ? all : all.subList(splits.done(), all.size());
+  }
+
+  /** By id, with the shards that have split. */
+  public List<ShardPlacement> allPlacements() {
     return placements.values();
   }
 

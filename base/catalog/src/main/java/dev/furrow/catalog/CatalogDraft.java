@@ -16,6 +16,7 @@ import dev.furrow.catalog.monitors.Monitor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.Splits;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
@@ -53,6 +54,7 @@ final class CatalogDraft {
   @Nullable NightlyRun nightlyRun;
   Restores restores;
   @Nullable ArchiveSettings archive;
+  Splits splits;
   AuditLog audit;
   Readers readers;
   final Index.Draft<String, NodeRecord> nodes;
@@ -84,6 +86,7 @@ final class CatalogDraft {
     nightlyRun = base.lastNightlyRun();
     restores = base.restores();
     archive = base.archive();
+    splits = base.splits();
     readers = base.readers();
     nodes = base.nodes.edit();
     placements = base.placements.edit();
@@ -115,6 +118,7 @@ final class CatalogDraft {
       case Change.PutNode(var node) -> nodes.put(node.name(), node);
       case Change.RemoveNode(var name) -> nodes.remove(name);
       case Change.PutPlacement(var placement) -> placements.put(placement.shard(), placement);
+      case Change.PutSplits(var reached) -> splits = reached;
       case Change.PutPartitions(var assigned) -> partitions.put(assigned.tableId(), assigned);
       case Change.PutTable(var table) -> changedTables.put(table.id(), table);
       case Change.PutUnnamedFields(var fields) -> unnamed.put(fields.tableId(), fields);

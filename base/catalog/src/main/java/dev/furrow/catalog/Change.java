@@ -17,6 +17,7 @@ import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.Splits;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
@@ -35,6 +36,8 @@ public sealed interface Change {
   record RemoveNode(String name) implements Change {}
 
   record PutPlacement(ShardPlacement placement) implements Change {}
+
+  record PutSplits(Splits splits) implements Change {}
 
   record PutPartitions(Partitions partitions) implements Change {}
 

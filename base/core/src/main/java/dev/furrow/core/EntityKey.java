@@ -107,7 +107,7 @@ public final class EntityKey {
     return (double) (HASHER.hashLongLongToLong(hash, salt) >>> 11) * 0x1p-53;
   }
 
-  /** Shards own equal, ascending ranges of the unsigned hash. */
+  /** Which of some equal, ascending ranges has an unsigned hash. Route by a {@link ShardMap}. */
   public static int shardOf(long hash, int shards) {
     return (int) (((hash >>> 32) * shards) >>> 32);
   }

@@ -2,10 +2,12 @@ package dev.furrow.client;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Outliers;
+import dev.furrow.core.ShardMap;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,13 @@ final class Router {
   /** A node that leads shards, numbered from 0, and the calls that it got since the last update. */
   private record Primary(int number, AtomicInteger calls) {}
 
+  /** The routes by shard id. */
+  private record Routes(ShardMap map, Route[] byShard) {
+    Route of(EntityKey entity) {
+      return byShard[map.shardOf(entity)];
+    }
+  }
+
   private final Map<URI, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Outliers outliers = new Outliers();
   private final List<Endpoint> seeds;
@@ -45,7 +54,7 @@ final class Router {
   private final AtomicInteger turn = new AtomicInteger();
   private final AtomicInteger calls = new AtomicInteger();
   private volatile double fairShare = 1;
-  private volatile List<Route> byShard = List.of();
+  private volatile @Nullable Routes routes;
   private volatile List<Endpoint> everyNode;
 
   Router(List<URI> urls) {
@@ -61,9 +70,9 @@ final class Router {
 
   /** The entity's copies, usually the primary first; without an entity, a few nodes in turn. */
   List<Endpoint> route(@Nullable EntityKey entity) {
-    List<Route> shards = byShard;
-    if (entity != null && !shards.isEmpty()) {
-      Route route = shards.get(entity.shard(shards.size()));
+    Routes known = routes;
+    if (entity != null && known != null) {
+      Route route = known.of(entity);
       return pastEjected(spread(route), route.copies());
     }
     List<Endpoint> nodes = everyNode;
@@ -79,8 +88,8 @@ final class Router {
 
   /** A small number that entities share if they have the same primary. */
   int primaryNumber(EntityKey entity) {
-    List<Route> shards = byShard;
-    return shards.isEmpty() ? 0 : shards.get(entity.shard(shards.size())).primary().number();
+    Routes known = routes;
+    return known != null ? known.of(entity).primary().number() : 0;
   }
 
   /** One popular entity can outweigh a node's whole share of a large cluster's traffic. */
@@ -131,7 +140,9 @@ final class Router {
     }
     everyNode = List.copyOf(all);
     Map<String, Primary> primaries = new HashMap<>();
-    List<Route> routes = new ArrayList<>();
+    ShardMap map = topology.shardMap();
+    Route[] byShard = new Route[map.idLimit()];
+    Iterator<Integer> ids = map.inHashOrder().iterator();
     for (List<String> copies : topology.placement()) {
       Set<Endpoint> order = new LinkedHashSet<>();
       copies.stream().map(byName::get).filter(Objects::nonNull).forEach(order::add);
@@ -139,15 +150,15 @@ final class Router {
       // The given URLs come last, in case they are all that this network can reach.
       order.addAll(seeds);
       String primary = copies.isEmpty() ? "" : copies.get(0);
-      routes.add(
+      byShard[ids.next()] =
           new Route(
               List.copyOf(order),
               known,
               primaries.computeIfAbsent(
-                  primary, name -> new Primary(primaries.size(), new AtomicInteger()))));
+                  primary, name -> new Primary(primaries.size(), new AtomicInteger())));
     }
     fairShare = FAIR_SHARE_SLACK / Math.max(1, primaries.size());
     calls.set(0);
-    byShard = routes;
+    routes = topology.placement().isEmpty() ? null : new Routes(map, byShard);
   }
 }

@@ -51,7 +51,7 @@ class FurrowClientTest {
       members.add(new Topology.Member("n" + i, node.url(), null, true));
       placement.add(List.of("n" + i, "n" + (i + 1) % 3, "n" + (i + 2) % 3));
     }
-    String topology = Json.MAPPER.writeValueAsString(new Topology(3, members, placement));
+    String topology = Json.MAPPER.writeValueAsString(new Topology(3, members, placement, 0));
     nodes.forEach(node -> node.topology = topology);
   }
 

@@ -29,7 +29,8 @@ class RouterTest {
                 .toList(),
             IntStream.range(0, NODES)
                 .mapToObj(shard -> List.of(name(shard), name(shard + 1), name(shard + 2)))
-                .toList()));
+                .toList(),
+            0));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +61,8 @@ final class ClusterRules {
     }
     decision.change(new Change.PutCluster(cluster));
     command.founders().forEach(node -> decision.change(new Change.PutNode(node)));
-    for (int shard = 0; shard < command.shards(); shard++) {
+    ShardMap map = new ShardMap(cluster.shards(), decision.catalog.splits().done());
+    for (int shard = 0; shard < map.idLimit(); shard++) {
       decision.change(new Change.PutPlacement(ShardPlacement.unplaced(shard)));
     }
     decision.audit(
@@ -128,7 +130,8 @@ final class ClusterRules {
   static Result remove(Decision decision, Command.RemoveNode command) {
     decision.actor.require(Role.ADMINISTRATOR);
     String name = decision.catalog.node(command.name()).name();
-    long hosted = decision.catalog.placements().stream().filter(shard -> shard.hosts(name)).count();
+    long hosted =
+        decision.catalog.allPlacements().stream().filter(shard -> shard.hosts(name)).count();
     if (hosted > 0) {
       throw FurrowException.refused(
           "%s still keeps %d shards; drain it, and wait until they have moved"

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.shards.Partitions;
+import dev.furrow.catalog.shards.Splits;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class RestorePlan {
       case Change.PutCluster _, Change.PutNode _, Change.PutPlacement _ -> Stream.of();
       case Change.PutPartitions(Partitions old) ->
           Stream.of(new Change.PutPartitions(old.keeping(_ -> false)));
+      case Change.PutSplits(Splits(int done, _, _)) ->
+          Stream.of(new Splits(done, done, done)).filter(_ -> done > 0).map(Change.PutSplits::new);
       default -> Stream.of(change);
     };
   }

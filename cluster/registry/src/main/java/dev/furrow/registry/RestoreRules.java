@@ -49,12 +49,13 @@ final class RestoreRules {
     if (create.shards() != command.positions().size()) {
       throw FurrowException.badInput("a restored cluster has as many shards as its backup");
     }
+    int splits = decision.catalog.splits().done();
     List<TimeRange> lost = new ArrayList<>(command.origin().lost());
     lost.add(new TimeRange(command.time() + 1, decision.time));
     ClusterRecord cluster =
         new ClusterRecord(
             create.id(),
-            create.shards(),
+            create.shards() - splits,
             create.copies(),
             command.origin().createdAt(),
             lost,
@@ -91,7 +92,7 @@ final class RestoreRules {
           .forEach(decision::remember);
     }
     for (int shard = 0; shard < create.shards(); shard++) {
-      decision.step(new CutLedger.Start(shard, command.positions().get(shard)));
+      decision.step(new CutLedger.Start(splits + shard, command.positions().get(shard)));
     }
     return decision.done();
   }

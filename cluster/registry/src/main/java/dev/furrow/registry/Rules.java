@@ -47,7 +47,7 @@ final class Rules {
 
   /** Accepts what is newly durable. News from any epoch but the current one is ignored. */
   private static Result tick(Decision decision, List<ShardProgress> news) {
-    List<ShardPlacement> placements = decision.catalog.placements();
+    List<ShardPlacement> placements = decision.catalog.allPlacements();
     for (ShardProgress progress : news) {
       int shard = progress.shard();
       if (shard >= 0

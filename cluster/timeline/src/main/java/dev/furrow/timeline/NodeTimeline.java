@@ -9,6 +9,7 @@ import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
+import dev.furrow.core.ShardMap;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
@@ -365,8 +366,9 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   }
 
   @Override
-  public int shardCount() {
-    return local.cluster().shards();
+  public ShardMap shardMap() {
+    Catalog catalog = catalog();
+    return catalog.created() ? catalog.shardMap() : ShardMap.of(local.cluster().shards());
   }
 
   @Override

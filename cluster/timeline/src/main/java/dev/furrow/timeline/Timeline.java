@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Futures;
+import dev.furrow.core.ShardMap;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import java.util.List;
@@ -28,8 +29,8 @@ public interface Timeline {
     return catalog();
   }
 
-  /** Known from the start, before the catalog has arrived. */
-  int shardCount();
+  /** The newest, or the cluster's first until the catalog has arrived. Take it once for a job. */
+  ShardMap shardMap();
 
   /** The time of the newest entry seen, or {@code Times.BEGINNING} before the first. */
   long time();

@@ -3,6 +3,7 @@ package dev.furrow.store;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -146,7 +147,7 @@ final class RowsBenchmark {
       builder.add(i > 0 && random.nextInt(100) == 0 ? row : fill(random.nextInt(borrowers)));
     }
     List<byte[]> entries =
-        builder.build().splitByShard(SHARDS).stream()
+        builder.build().splitByShard(ShardMap.of(SHARDS)).stream()
             .map(part -> new ShardWrite(TABLE, LoadState.STREAMED, part, List.of()).encode())
             .toList();
     position++;

@@ -3,6 +3,7 @@ package dev.furrow.store;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
@@ -185,7 +186,7 @@ final class StoreBenchmark {
       filler.accept(i);
       builder.add(row);
     }
-    List<RowBatch> parts = builder.build().splitByShard(SHARDS);
+    List<RowBatch> parts = builder.build().splitByShard(ShardMap.of(SHARDS));
     makingNanos += threadNanos() - start;
     position++;
     for (int shard = 0; shard < SHARDS; shard++) {

@@ -3,6 +3,7 @@ package dev.furrow.store;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
@@ -172,7 +173,7 @@ final class TrafficBenchmark {
       builder.add(row);
     }
     List<byte[]> entries =
-        builder.build().splitByShard(SHARDS).stream()
+        builder.build().splitByShard(ShardMap.of(SHARDS)).stream()
             .map(rows -> new ShardWrite(table, load, rows, List.of()).encode())
             .toList();
     position++;

@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -205,15 +206,16 @@ public final class RowBatch {
     return column.textual ? column.texts.string(row) : types.get(field).box(column.values[row]);
   }
 
-  /** One batch per shard, possibly empty, each in this batch's order. */
-  public List<RowBatch> splitByShard(int shards) {
+  /** A batch for each shard id, possibly empty, each in this batch's order. */
+  public List<RowBatch> splitByShard(ShardMap map) {
+    int shards = map.idLimit();
     int[] counts = new int[shards];
     for (int row = 0; row < size; row++) {
-      counts[EntityKey.shardOf(hashes[row], shards)]++;
+      counts[map.shardOf(hashes[row])]++;
     }
     Builder[] builders = new Builder[shards];
     for (int row = 0; row < size; row++) {
-      int shard = EntityKey.shardOf(hashes[row], shards);
+      int shard = map.shardOf(hashes[row]);
       if (builders[shard] == null) {
         builders[shard] = new Builder(types, counts[shard]);
       }

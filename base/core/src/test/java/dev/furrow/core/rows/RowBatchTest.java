@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +74,7 @@ class RowBatchTest {
   @Test
   void splittingKeepsEachShardsRowsInOrder() {
     RowBatch rows = randomRows(500);
-    List<RowBatch> parts = rows.splitByShard(7);
+    List<RowBatch> parts = rows.splitByShard(ShardMap.of(7));
     for (int shard = 0; shard < 7; shard++) {
       int owner = shard;
       assertThat(contents(parts.get(shard)))

@@ -71,7 +71,7 @@ final class Peers {
 
   /** Has no members until this node has heard from the registry. */
   ShardPlacement placement(int shard) {
-    List<ShardPlacement> all = catalog.placements();
+    List<ShardPlacement> all = catalog.allPlacements();
     return shard < all.size() ? all.get(shard) : ShardPlacement.unplaced(shard);
   }
 

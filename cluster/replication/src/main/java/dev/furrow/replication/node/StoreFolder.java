@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
@@ -137,11 +138,14 @@ final class StoreFolder implements CopyStore {
 
   /** A restored cluster's history starts with its backup, so that is a valid, if old, copy. */
   private void seedFrom(RestorePoint backup) {
-    if (backup.backup().shards().get(shard).position() == 0) {
+    int founded = node.peers().catalog().cluster().shards();
+    int place =
+        new ShardMap(founded, backup.backup().shards().size() - founded).ids().indexOf(shard);
+    if (place < 0 || backup.backup().shards().get(place).position() == 0) {
       return;
     }
     try {
-      addGeneration(partial -> backup.copyShard(shard, partial));
+      addGeneration(partial -> backup.copyShard(place, partial));
     } catch (IOException | FurrowException e) {
       LOG.warn(
           "Shard {}: can't copy the backup ({}). Unless a peer has the shard, put the backup at {} and restart this node",

@@ -299,7 +299,7 @@ final class Fanout {
 
   private static Map<String, Set<Integer>> shardsByNode(Catalog catalog) {
     Map<String, Set<Integer>> shards = new HashMap<>();
-    for (ShardPlacement placement : catalog.placements()) {
+    for (ShardPlacement placement : catalog.allPlacements()) {
       hosts(placement)
           .forEach(
               node -> shards.computeIfAbsent(node, _ -> new HashSet<>()).add(placement.shard()));

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.leader;
 
+import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.registry.Command;
@@ -146,8 +147,11 @@ final class Ticker {
   private List<ShardProgress> takeNews() {
     List<ShardProgress> news = new ArrayList<>();
     BitSet cuts = new BitSet();
-    int shards = state.catalog().placements().size();
-    for (int shard : shardsWithNews.stream().filter(shard -> shard < shards).toArray()) {
+    List<ShardPlacement> all = state.catalog().allPlacements();
+    for (int shard :
+        shardsWithNews.stream()
+            .filter(shard -> shard < all.size() && !all.get(shard).members().isEmpty())
+            .toArray()) {
       ShardProgress progress = Progress.of(state.catalog().placement(shard), roster);
       if (progress.durablePosition() > state.position(shard)
           || progress.timesSyncedThrough() > timesReported.getOrDefault(shard, 0L)) {

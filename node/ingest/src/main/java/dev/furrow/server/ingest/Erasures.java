@@ -1,13 +1,14 @@
 package dev.furrow.server.ingest;
 
-import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.ShardCalls.Pace;
@@ -61,13 +62,7 @@ public final class Erasures {
     while (!lacking.isEmpty()) {
       List<Integer> round = lacking.stream().limit(ROWS_PER_ROUND).boxed().toList();
       round.forEach(lacking::clear);
-      List<CompletableFuture<Loss>> answers = new ArrayList<>();
-      round.stream()
-          .collect(Collectors.groupingBy(row -> shardOf(body.batch(), row)))
-          .forEach(
-              (shard, rows) ->
-                  answers.add(call.on(shard, timeline.time(), query(table, body, rows))));
-      for (Loss loss : Futures.awaitAll(answers)) {
+      for (Loss loss : Rerouting.call(timeline, map -> ask(call, map, table, body, round))) {
         if (!loss.fields().isEmpty()) {
           throw refusal(table, loss);
         }
@@ -75,8 +70,19 @@ public final class Erasures {
     }
   }
 
-  private int shardOf(RowBatch rows, int row) {
-    return EntityKey.shardOf(rows.entity(row).hash(), timeline.shardCount());
+  private List<Loss> ask(
+      ShardCall<Query, Loss> call,
+      ShardMap map,
+      TableSchema table,
+      RowBodies.Rows body,
+      List<Integer> round) {
+    List<CompletableFuture<Loss>> answers = new ArrayList<>();
+    round.stream()
+        .collect(Collectors.groupingBy(row -> map.shardOf(body.batch().entityHash(row))))
+        .forEach(
+            (shard, rows) ->
+                answers.add(call.on(shard, timeline.time(), query(table, body, rows))));
+    return Futures.awaitAll(answers);
   }
 
   private static Query query(TableSchema table, RowBodies.Rows body, List<Integer> rows) {

@@ -10,7 +10,6 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.stream.IntStream;
 
 /** Exports each streamed table's worst lag among this node's shards, and its hidden rows there. */
 public final class LagGauges {
@@ -41,8 +40,8 @@ public final class LagGauges {
   }
 
   private long hiddenRows(int tableId) {
-    return IntStream.range(0, timeline.shardCount())
-        .mapToObj(shards::local)
+    return timeline.shardMap().ids().stream()
+        .map(shards::local)
         .mapToLong(
             store ->
                 store == null ? 0 : HiddenRows.inShard(timeline.catalog().history(tableId), store))
@@ -55,7 +54,7 @@ public final class LagGauges {
       return 0;
     }
     double worst = 0;
-    for (int shard = 0; shard < timeline.shardCount(); shard++) {
+    for (int shard : timeline.shardMap().ids()) {
       ShardStore store = shards.local(shard);
       // A source may since have been declared a batch source.
       if (store != null && timeline.catalog().table(tableId).stream() != null) {

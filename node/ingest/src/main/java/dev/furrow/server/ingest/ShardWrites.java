@@ -33,7 +33,7 @@ public final class ShardWrites {
       Deadline deadline) {
     return start(
         shards,
-        rows.splitByShard(timeline.shardCount()),
+        rows.splitByShard(timeline.shardMap()),
         deadline,
         part -> ShardWrite.streamed(schema.id(), part, marks).readBy(schema));
   }

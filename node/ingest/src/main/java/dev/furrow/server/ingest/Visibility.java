@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /**
  * Holds a reply back until the live copies show the write, so that the writer's next read sees it
@@ -38,7 +37,7 @@ public final class Visibility {
   }
 
   public void awaitAll(long acceptedAt) {
-    await(IntStream.range(0, timeline.shardCount()).boxed().toList(), acceptedAt);
+    await(timeline.shardMap().ids(), acceptedAt);
   }
 
   public void await(Collection<Integer> shards, long acceptedAt) {

@@ -98,11 +98,12 @@ final class Reports {
     long publishedAt = load.state().publishedAt();
     Question question = new Question(load.id(), publishedAt);
     return with(
-        report, List.of(Futures.await(examples.on(shardOf(load.id()), publishedAt, question))));
+        report,
+        List.of(Futures.await(examples.on(EntityKey.of(load.id()), publishedAt, question))));
   }
 
   private int shardOf(long loadId) {
-    return EntityKey.of(loadId).shard(timeline.shardCount());
+    return timeline.shardMap().shardOf(EntityKey.of(loadId));
   }
 
   private static LoadReport with(LoadReport report, List<Kept> kept) {

@@ -164,7 +164,7 @@ final class Stager {
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
         });
     Present.requireNotFuture(timeline, schema, batch);
-    return new Chunk(rows, batch.splitByShard(timeline.shardCount()));
+    return new Chunk(rows, batch.splitByShard(timeline.shardMap()));
   }
 
   /** Of the fields that no row has had. */

@@ -26,7 +26,6 @@ import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a table's columns, what its loads and stream cover, and how far it lags. */
@@ -114,10 +113,12 @@ public final class TableRoutes implements RouteGroup {
     try {
       List<Standing> shards =
           Futures.awaitAll(
-              IntStream.range(0, timeline.shardCount())
-                  .mapToObj(shard -> standing.on(shard, question.time(), question))
-                  .map(answer -> answer.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS))
-                  .toList());
+                  standing.startOnAll(question.time(), question).stream()
+                      .map(answer -> answer.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS))
+                      .toList())
+              .stream()
+              .flatMap(List::stream)
+              .toList();
       return new Standing(
           shards.stream().mapToLong(Standing::watermark).min().orElseThrow(),
           shards.stream().mapToLong(Standing::hiddenRows).sum());

@@ -1,9 +1,9 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
@@ -41,7 +41,7 @@ final class Cursor implements AutoCloseable {
   private final Context context;
   private final Topic topic;
   private final LaneClocks clocks;
-  private final @Nullable ShardFeed[] byShard;
+
   private final List<ShardFeed> feeds = new ArrayList<>();
   private final Bookmarks place;
   private final Fetches fetches;
@@ -64,7 +64,10 @@ final class Cursor implements AutoCloseable {
   /** The partitions in which a row has shown that. */
   private final BitSet keysSeen = new BitSet();
 
-  Cursor(Context context, PinnedConsumer consumer, int shards) {
+  private ShardMap map;
+  private @Nullable ShardFeed[] byShard;
+
+  Cursor(Context context, PinnedConsumer consumer, ShardMap map) {
     fetches = consumer.fetches();
     this.context = context;
     topic = context.topic();
@@ -72,13 +75,14 @@ final class Cursor implements AutoCloseable {
         new LaneClocks(
             context.assignment().rule(), topic.partitionCount(), context.watch().confirmations());
     place = new Bookmarks(context, consumer, feeds, clocks);
-    byShard = new ShardFeed[shards];
+    this.map = map;
+    byShard = new ShardFeed[map.idLimit()];
     watermarks = new long[topic.partitionCount()];
     deletedKeys = new ByteBuffer[topic.partitionCount()];
     rejectedKeys = new ByteBuffer[topic.partitionCount()];
     lastRead = new long[topic.partitionCount()];
     Arrays.fill(lastRead, Long.MAX_VALUE);
-    bad = new BadRecords(context, place, entity -> byShard[entity.shard(shards)]);
+    bad = new BadRecords(context, place, entity -> feedOf(entity.hash()));
     fields =
         new FieldWatch(
             context.assignment().table(),
@@ -93,6 +97,18 @@ final class Cursor implements AutoCloseable {
 
   List<ShardFeed> feeds() {
     return feeds;
+  }
+
+  private @Nullable ShardFeed feedOf(long hash) {
+    return byShard[map.shardOf(hash)];
+  }
+
+  /** Drops the feeds of the shards that have split. */
+  void follow(ShardMap next) {
+    map = next;
+    feeds.removeIf(feed -> !next.has(feed.shard()));
+    byShard = new ShardFeed[next.idLimit()];
+    feeds.forEach(feed -> byShard[feed.shard()] = feed);
   }
 
   /** How many records lie between this cursor and the given offsets. */
@@ -192,7 +208,7 @@ final class Cursor implements AutoCloseable {
     if (record.value() != null) {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
-    ShardFeed feed = byShard[EntityKey.shardOf(row.entityHash(), byShard.length)];
+    ShardFeed feed = feedOf(row.entityHash());
     if (feed == null || !feed.lacks(record.partition(), record.offset())) {
       return false;
     }

@@ -72,7 +72,12 @@ final class FeedOpener {
       lanes.set(partition, offset, position, stored.watermarks()[partition]);
     }
     return new ShardFeed(
-        write -> pool.write(shard, write), shard, schema, topic, lanes, timeline.shardCount());
+        write -> pool.write(shard, write),
+        shard,
+        schema,
+        topic,
+        lanes,
+        timeline.shardMap().count());
   }
 
   /** An empty write proves that the shard is up, and lands after this node's earlier writes. */

@@ -33,7 +33,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs a reader for each topic of which the registry has assigned this node some partitions. */
@@ -139,8 +138,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     String problem =
         "values that may lack rejected records are degraded; see `furrow rejects %s`, and replay or discard them"
             .formatted(table.name());
-    return IntStream.range(0, timeline.shardCount())
-        .mapToObj(shard -> problemIf(marks.anyIn(shard, table.id(), now), problem));
+    return timeline.shardMap().ids().stream()
+        .map(shard -> problemIf(marks.anyIn(shard, table.id(), now), problem));
   }
 
   /** A row that should be gone still counts, so even one such reject is a problem. */
@@ -150,8 +149,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     String problem =
         "deletions in the topic were not applied, so their rows still count; find them with `furrow rejects %s`, and retract the rows with `furrow patch`"
             .formatted(table.name());
-    return IntStream.range(0, timeline.shardCount())
-        .mapToObj(shard -> quarantine.page(shard, now, query))
+    return timeline.shardMap().ids().stream()
+        .map(shard -> quarantine.page(shard, now, query))
         .map(page -> problemIf(page.thenApply(found -> !found.rejects().isEmpty()), problem));
   }
 

@@ -73,8 +73,7 @@ final class OldRejects {
     RejectGap gap = new RejectGap(timeline, table.id());
     gap.endEndless();
     RejectPages rejectPages =
-        new RejectPages(
-            quarantine, table.id(), timeline.shardCount(), Futures.await(timeline.barrier()));
+        new RejectPages(quarantine, table.id(), Futures.await(timeline.barrier()));
     List<Reject> page = rejectPages.nextPage();
     // A clean table must not wait for its topic's secrets.
     if (page.isEmpty()) {

@@ -3,6 +3,7 @@ package dev.furrow.server.kafka;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
@@ -30,7 +31,8 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps bad records as rows of a system table, so they are as durable as events. Each table has a
- * drawer in every shard, and any will do, so a dead shard does not hold up the stream.
+ * drawer in every shard, and any will do, so a dead shard does not hold up the stream. Both
+ * children of a shard keep all its rejects, under the same keys.
  */
 final class Quarantine {
   private static final long ATTEMPT_SECONDS = 1;
@@ -68,7 +70,9 @@ final class Quarantine {
   private final Shards shards;
   private final MeterRegistry metrics;
   private final ShardCall<Query, Page> pages;
-  private volatile int preferredShard;
+
+  /** A place among the shards. */
+  private volatile int preferred;
 
   Quarantine(Timeline timeline, Shards shards, ShardCalls calls, MeterRegistry metrics) {
     this.timeline = timeline;
@@ -81,12 +85,16 @@ final class Quarantine {
   /** Completes once the rejects are durable in some shard. */
   CompletableFuture<?> store(Table table, List<Reject> rejects) {
     metrics.counter("furrow.ingest.rejects", "table", table.name()).increment(rejects.size());
-    return storeFrom(preferredShard, timeline.shardCount(), table.id(), rejects);
+    return storeFrom(preferred, timeline.shardMap().count(), table.id(), rejects);
+  }
+
+  List<Integer> shards() {
+    return timeline.shardMap().ids();
   }
 
   /** A page of one shard's drawer, oldest first, from a copy that is readable at {@code time}. */
   CompletableFuture<Page> page(int shard, long time, Query query) {
-    return pages.on(shard, time, query);
+    return pages.onHash(timeline.shardMap().rangeOf(shard).first(), time, query);
   }
 
   CompletableFuture<Receipt> fileAgain(int shard, int tableId, List<Reject> rejects) {
@@ -98,8 +106,9 @@ final class Quarantine {
   }
 
   private CompletableFuture<Receipt> storeFrom(
-      int shard, int attempts, int tableId, List<Reject> rejects) {
-    CompletableFuture<Receipt> attempt = write(shard, tableId, rejects, UnaryOperator.identity());
+      int place, int attempts, int tableId, List<Reject> rejects) {
+    CompletableFuture<Receipt> attempt =
+        write(shards().get(place), tableId, rejects, UnaryOperator.identity());
     if (attempts == 1) {
       return attempt;
     }
@@ -108,8 +117,8 @@ final class Quarantine {
         .orTimeout(ATTEMPT_SECONDS, TimeUnit.SECONDS)
         .exceptionallyComposeAsync(
             _ -> {
-              int next = (shard + 1) % timeline.shardCount();
-              preferredShard = next;
+              int next = (place + 1) % timeline.shardMap().count();
+              preferred = next;
               return storeFrom(next, attempts - 1, tableId, rejects);
             },
             Thread::startVirtualThread);
@@ -145,11 +154,13 @@ final class Quarantine {
     return keyIn(shard, tableId + "/" + reject.id());
   }
 
-  /** The first key with this prefix that falls in the shard. */
+  /** The first key with this prefix that falls in the shard, or in its first ancestor. */
   private EntityKey keyIn(int shard, String prefix) {
+    ShardMap first = ShardMap.of(timeline.shardMap().founded());
+    int ancestor = first.shardOf(first.rangeOf(shard).first());
     return IntStream.iterate(0, salt -> salt + 1)
         .mapToObj(salt -> EntityKey.of(prefix + "/" + salt))
-        .filter(key -> key.shard(timeline.shardCount()) == shard)
+        .filter(key -> first.shardOf(key) == ancestor)
         .findFirst()
         .orElseThrow();
   }

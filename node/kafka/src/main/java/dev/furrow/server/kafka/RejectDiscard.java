@@ -29,7 +29,7 @@ record RejectDiscard(Timeline timeline, Quarantine quarantine, RejectMarks marks
             ? new RejectGap(timeline, table.id()).closeAll(actor, "its rejects were discarded")
             : List.of();
     long start = Futures.await(timeline.barrier());
-    RejectPages rejectPages = new RejectPages(quarantine, table.id(), timeline.shardCount(), start);
+    RejectPages rejectPages = new RejectPages(quarantine, table.id(), start);
     long discarded = 0;
     for (List<Reject> page = rejectPages.nextPage();
         !page.isEmpty();

@@ -9,6 +9,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.ShardStore;
@@ -47,7 +48,7 @@ final class RejectMarks {
   void write(Stream<Row> changes) {
     RowBatch.Builder rows = RowBatch.builder(RejectMark.SCHEMA);
     changes.forEach(rows::add);
-    List<RowBatch> parts = rows.build().splitByShard(timeline.shardCount());
+    List<RowBatch> parts = rows.build().splitByShard(timeline.shardMap());
     Futures.awaitAll(
         IntStream.range(0, parts.size())
             .filter(shard -> parts.get(shard).size() > 0)
@@ -63,20 +64,27 @@ final class RejectMarks {
   /** Clears the marks that were put by a time, whether or not their rejects are still there. */
   void sweep(int tableId, @Nullable EntityKey entity, long putBy) {
     Query query = new Query(tableId, entity == null ? null : entity.text(), putBy, PAGE);
-    for (int shard = 0; shard < timeline.shardCount(); shard++) {
-      boolean more = entity == null || entity.shard(timeline.shardCount()) == shard;
-      while (more) {
-        long time = Futures.await(timeline.barrier());
-        List<Found> found = Futures.await(pages.on(shard, time, query)).marks();
-        write(
-            found.stream()
-                .map(
-                    mark ->
-                        RejectMark.retraction(
-                            EntityKey.of(mark.entity()), mark.time(), mark.recordId())));
-        more = found.size() == PAGE;
-      }
-    }
+    Rerouting.call(
+        timeline,
+        map -> {
+          List<Integer> swept = entity == null ? map.ids() : List.of(map.shardOf(entity));
+          swept.forEach(shard -> sweep(shard, query));
+          return swept;
+        });
+  }
+
+  private void sweep(int shard, Query query) {
+    List<Found> found;
+    do {
+      long time = Futures.await(timeline.barrier());
+      found = Futures.await(pages.on(shard, time, query)).marks();
+      write(
+          found.stream()
+              .map(
+                  mark ->
+                      RejectMark.retraction(
+                          EntityKey.of(mark.entity()), mark.time(), mark.recordId())));
+    } while (found.size() == PAGE);
   }
 
   /** Whether a shard has a mark of the table. */

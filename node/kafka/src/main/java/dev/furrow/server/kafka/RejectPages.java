@@ -46,11 +46,11 @@ final class RejectPages {
   private final Map<Integer, Set<Reject>> given = new HashMap<>();
 
   /** Has at least the rejects that were filed by {@code time}. */
-  RejectPages(Quarantine quarantine, int tableId, int shards, long time) {
+  RejectPages(Quarantine quarantine, int tableId, long time) {
     this.quarantine = quarantine;
     this.tableId = tableId;
     this.time = time;
-    for (int shard = 0; shard < shards; shard++) {
+    for (int shard : quarantine.shards()) {
       drawers.add(new Drawer(shard));
       fetch(drawers.getLast(), Quarantine.Query.firstWhole(tableId));
     }

@@ -61,7 +61,7 @@ final class RejectReplay {
   /** Holds one page at a time. What a run that fails has done stays done. */
   Outcome run(Table table, RecordDecoder decoder, OnConflict onConflict) {
     long start = Futures.await(timeline.barrier());
-    RejectPages rejectPages = new RejectPages(quarantine, table.id(), timeline.shardCount(), start);
+    RejectPages rejectPages = new RejectPages(quarantine, table.id(), start);
     FieldWatch fields =
         new FieldWatch(
             table,

@@ -30,7 +30,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -113,7 +112,9 @@ final class RejectRoutes implements RouteGroup {
       Map<Reject, Reject> found = new TreeMap<>(Reject.AS_FILED);
       for (Quarantine.Page page :
           Futures.awaitAll(
-              allShards().stream().map(shard -> quarantine.page(shard, time, query)).toList())) {
+              quarantine.shards().stream()
+                  .map(shard -> quarantine.page(shard, time, query))
+                  .toList())) {
         page.rejects().forEach(reject -> found.merge(reject, reject, Reject::alsoFiledAs));
         more |= page.more();
       }
@@ -176,9 +177,5 @@ final class RejectRoutes implements RouteGroup {
     Table table = DefinitionLease.catalog(timeline).table(Bodies.required(target, "target"));
     RowBodies.requireWriter(request, table);
     return table;
-  }
-
-  private List<Integer> allShards() {
-    return IntStream.range(0, timeline.shardCount()).boxed().toList();
   }
 }

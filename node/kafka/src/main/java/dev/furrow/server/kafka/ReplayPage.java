@@ -7,6 +7,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
@@ -14,6 +15,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -102,7 +104,7 @@ final class ReplayPage {
       candidate.rejects.add(reject);
       candidate.rows.add(row);
     }
-    return store(all, List.copyOf(candidates.values()));
+    return Rerouting.call(timeline, map -> store(map, all, List.copyOf(candidates.values())));
   }
 
   private boolean isLater(Reject reject, Reject other) {
@@ -113,16 +115,14 @@ final class ReplayPage {
         : ReplayNote.of(other, 0).isBefore(reject, oneLog);
   }
 
-  private List<Reject> store(RowBatch all, List<Candidate> some) {
+  private List<Reject> store(ShardMap map, RowBatch all, List<Candidate> some) {
     if (some.isEmpty()) {
       return List.of();
     }
     long time = Futures.await(timeline.barrier());
     List<CompletableFuture<List<Candidate>>> shards = new ArrayList<>();
     some.stream()
-        .collect(
-            Collectors.groupingBy(
-                one -> EntityKey.shardOf(all.entityHash(one.row), timeline.shardCount())))
+        .collect(Collectors.groupingBy(one -> map.shardOf(all.entityHash(one.row))))
         .forEach(
             (shard, own) ->
                 shards.add(

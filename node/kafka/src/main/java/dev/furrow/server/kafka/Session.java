@@ -2,6 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.DefinitionLease;
@@ -59,6 +60,7 @@ final class Session implements AutoCloseable {
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
+  private volatile ShardMap map;
 
   private long dueAt = System.nanoTime();
 
@@ -77,10 +79,9 @@ final class Session implements AutoCloseable {
     this.context = context;
     this.clients = clients;
 
-    for (int shard = 0;
-        shard < timeline.shardCount() && !context.topic().own().isEmpty();
-        shard++) {
-      open(shard);
+    map = timeline.shardMap();
+    if (!context.topic().own().isEmpty()) {
+      map.ids().forEach(this::open);
     }
   }
 
@@ -200,7 +201,7 @@ final class Session implements AutoCloseable {
             .flatMap(cursor -> cursor.feeds().stream())
             .filter(feed -> feed.isPrompt(nanos))
             .count();
-    return context.topic().own().isEmpty() || 2 * prompt >= timeline.shardCount();
+    return context.topic().own().isEmpty() || 2 * prompt >= map.count();
   }
 
   /** Whether even the foremost cursor has much left to read. */
@@ -223,7 +224,18 @@ final class Session implements AutoCloseable {
     return context.assignment().table().id();
   }
 
+  /** Children have their parent's offsets, so they open like shards that were left behind. */
+  private void followSplits() {
+    ShardMap before = map;
+    map = timeline.shardMap();
+    if (!map.equals(before) && !context.topic().own().isEmpty()) {
+      cursors.forEach(cursor -> cursor.follow(map));
+      map.ids().stream().filter(shard -> !before.has(shard)).forEach(this::open);
+    }
+  }
+
   private void regroup() {
+    followSplits();
     long now = timeline.now();
     for (int i = cursors.size() - 1; i >= 0; i--) {
       Cursor cursor = cursors.get(i);
@@ -244,7 +256,9 @@ final class Session implements AutoCloseable {
       }
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
-      cursorFor(feed.nextOffsets()).add(feed, now);
+      if (map.has(feed.shard())) {
+        cursorFor(feed.nextOffsets()).add(feed, now);
+      }
     }
   }
 
@@ -256,7 +270,7 @@ final class Session implements AutoCloseable {
     if (nearest != null && (nearest.distanceTo(offsets) < NEAR || cursors.size() == MOST_CURSORS)) {
       return nearest;
     }
-    cursors.add(new Cursor(context, clients.consumer(context.topic()), timeline.shardCount()));
+    cursors.add(new Cursor(context, clients.consumer(context.topic()), map));
     return cursors.getLast();
   }
 
@@ -264,11 +278,10 @@ final class Session implements AutoCloseable {
     String subject = "shard " + shard;
     Thread.startVirtualThread(
         () -> {
-          while (!closed) {
+          while (!closed && map.has(shard)) {
             try {
               opened.add(context.destination().open(shard));
-              context.status().solved(subject);
-              return;
+              break;
             } catch (RuntimeException e) {
               if (!closed) {
                 context
@@ -278,6 +291,9 @@ final class Session implements AutoCloseable {
               }
               LockSupport.parkNanos(RETRY_PAUSE.toNanos());
             }
+          }
+          if (!closed) {
+            context.status().solved(subject);
           }
         });
   }

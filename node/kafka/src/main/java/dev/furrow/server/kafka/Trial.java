@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * A node's proof that it could take over some partitions, while their owner reads on. It connects
@@ -64,8 +63,8 @@ final class Trial implements Destination {
     topic = watch.topic();
     // A shard that is down is just as down for the owner.
     Futures.awaitAll(
-        IntStream.range(0, timeline.shardCount())
-            .mapToObj(shard -> opener.knock(shard, schema.id()).handle((_, _) -> shard))
+        timeline.shardMap().ids().stream()
+            .map(shard -> opener.knock(shard, schema.id()).handle((_, _) -> shard))
             .toList());
     start = watch.nearEnds(RECORDS_BEHIND / Math.max(1, topic.own().size()));
     watermarks = new long[topic.partitionCount()];
@@ -102,7 +101,7 @@ final class Trial implements Destination {
       lanes.set(partition, Mark.NO_OFFSET, position, Times.BEGINNING);
     }
     return new ShardFeed(
-        write -> discard(shard, write), shard, schema, topic, lanes, timeline.shardCount());
+        write -> discard(shard, write), shard, schema, topic, lanes, timeline.shardMap().count());
   }
 
   private CompletableFuture<Receipt> discard(int shard, ShardWrite write) {

@@ -13,6 +13,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
@@ -107,7 +108,7 @@ class ReplayRacesTest {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "catalog", "currentCatalog" -> CATALOG;
-                  case "shardCount" -> 1;
+                  case "shardMap" -> ShardMap.of(1);
                   case "barrier" -> completedFuture(store.readableAt());
                   case "liveNodes" -> Set.of("a");
                   default -> throw new UnsupportedOperationException(method.getName());

@@ -24,6 +24,7 @@ import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -215,9 +216,26 @@ public final class ShadowReplay {
 
   private void replay(
       ModelVersion version, List<Asked> requests, long snapshot, Ticket ticket, Trial[] trials) {
-    Map<Integer, List<Asked>> byShard =
-        requests.stream()
-            .collect(Collectors.groupingBy(asked -> asked.entity().shard(timeline.shardCount())));
+    Rerouting.call(
+        timeline,
+        map -> {
+          replay(
+              version,
+              requests.stream()
+                  .collect(Collectors.groupingBy(asked -> map.shardOf(asked.entity()))),
+              snapshot,
+              ticket,
+              trials);
+          return trials;
+        });
+  }
+
+  private void replay(
+      ModelVersion version,
+      Map<Integer, List<Asked>> byShard,
+      long snapshot,
+      Ticket ticket,
+      Trial[] trials) {
     // One call at a time, so that the replay does not slow itself and then blame the model.
     byShard.forEach(
         (shard, all) -> {

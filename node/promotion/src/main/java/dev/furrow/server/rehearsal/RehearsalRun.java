@@ -323,7 +323,7 @@ final class RehearsalRun {
     List<Audition> auditions = new ArrayList<>();
     for (RecentCalls.Call call : calls.of(scene.cast().model(), scene.cast().alias())) {
       Question question = call.question();
-      if (stores.get(question.request().entity().shard(timeline.shardCount()))
+      if (stores.get(timeline.shardMap().shardOf(question.request().entity()))
           instanceof ShardStore store) {
         auditions.add(new Audition(scene, call, question, store));
       }

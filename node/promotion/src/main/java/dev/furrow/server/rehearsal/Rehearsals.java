@@ -143,7 +143,7 @@ public final class Rehearsals implements AutoCloseable {
             "%s version %d was not promoted: it needs other inputs, and the nodes have only just started, so they don't know yet what callers send (try again in a minute)"
                 .formatted(model.name(), version));
       }
-      if (findings.isThorough(timeline.shardCount())) {
+      if (findings.isThorough(timeline.shardMap().count())) {
         return found;
       }
     }
@@ -174,7 +174,7 @@ public final class Rehearsals implements AutoCloseable {
     asked.forEach(
         (name, review) -> review.join().ifPresentOrElse(reviews::add, () -> silent.add(name)));
     long untried =
-        timeline.shardCount()
+        timeline.shardMap().count()
             - reviews.stream().flatMap(review -> review.shards().stream()).distinct().count();
     long forgottenBefore =
         reviews.stream()

@@ -66,7 +66,7 @@ public final class Blobs {
   /** Returns once every chunk is synced. Storing the same file again is harmless. */
   public Stored store(byte[] file) {
     EntityKey key = EntityKey.of(Sha256.hex(file));
-    int shard = key.shard(timeline.shardCount());
+    int shard = timeline.shardMap().shardOf(key);
     long acceptedAt = 0;
     RowBatch.Builder rows = RowBatch.builder(table);
     Row row = new Row(1);
@@ -84,12 +84,12 @@ public final class Blobs {
   }
 
   int shardOf(String digest) {
-    return EntityKey.of(digest).shard(timeline.shardCount());
+    return timeline.shardMap().shardOf(EntityKey.of(digest));
   }
 
   /** The file with this digest, which was stored before {@code time}. */
   public byte[] read(String digest, long time) {
-    byte[] file = Futures.await(fetch.on(shardOf(digest), time, digest.getBytes(UTF_8)));
+    byte[] file = Futures.await(fetch.on(EntityKey.of(digest), time, digest.getBytes(UTF_8)));
     if (!Sha256.hex(file).equals(digest)) {
       throw new FurrowException(
           ErrorCode.INTERNAL, kind + " " + digest + " does not match its digest");

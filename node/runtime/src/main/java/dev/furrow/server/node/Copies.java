@@ -82,7 +82,7 @@ final class Copies {
   }
 
   List<String> byPreference(Catalog catalog, int shard, long time) {
-    if (shard >= catalog.placements().size() || catalog.placement(shard).members().isEmpty()) {
+    if (shard >= catalog.allPlacements().size() || catalog.placement(shard).members().isEmpty()) {
       throw FurrowException.unavailable("shard " + shard + " has no copies yet; try again");
     }
     ShardPlacement placement = catalog.placement(shard);

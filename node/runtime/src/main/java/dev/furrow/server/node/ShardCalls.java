@@ -6,6 +6,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.ShardMap;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
@@ -17,6 +18,7 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Runs named functions on whichever copy of a shard can answer, this node's first. */
 public final class ShardCalls {
@@ -186,27 +189,55 @@ public final class ShardCalls {
     return new ShardCall<>() {
       @Override
       public CompletableFuture<R> on(int shard, long time, Q request) {
-        return call(name, pace, pace.patience, shard, time, encode.apply(request))
+        return call(name, pace, pace.patience, shard, time, encode.apply(request), Ticket.current())
             .thenApply(decode);
       }
 
       @Override
-      public List<R> onAll(long time, Q request) {
-        int count = self.cluster().shards();
-        // The calls queue behind one another here, and racing them all would only triple the queue.
-        Duration patience = pace.patience.plusMillis(count);
+      public CompletableFuture<R> onHash(long hash, long time, Q request) {
         byte[] body = encode.apply(request);
-        return Futures.awaitAll(
-            IntStream.range(0, count)
-                .mapToObj(shard -> call(name, pace, patience, shard, time, body).thenApply(decode))
-                .toList());
+        Ticket ticket = Ticket.current();
+        return Rerouting.start(
+                timeline,
+                map -> call(name, pace, pace.patience, map.shardOf(hash), time, body, ticket))
+            .thenApply(decode);
+      }
+
+      @Override
+      public List<CompletableFuture<List<R>>> startOnAll(long time, Q request) {
+        ShardMap map = timeline.shardMap();
+        // The calls queue behind one another here, and racing them all would only triple the queue.
+        Duration patience = pace.patience.plusMillis(map.count());
+        byte[] body = encode.apply(request);
+        Ticket ticket = Ticket.current();
+        IntFunction<CompletableFuture<R>> ask =
+            shard -> call(name, pace, patience, shard, time, body, ticket).thenApply(decode);
+        return map.ids().stream().map(shard -> orChildren(shard, ask)).toList();
       }
     };
   }
 
+  private <R> CompletableFuture<List<R>> orChildren(
+      int shard, IntFunction<CompletableFuture<R>> ask) {
+    return Futures.attempt(() -> ask.apply(shard))
+        .thenApply(Collections::singletonList)
+        .exceptionallyCompose(
+            thrown -> {
+              FurrowException failure = FurrowException.of(thrown);
+              ShardMap map = timeline.shardMap();
+              if (failure.code() != ErrorCode.UNAVAILABLE || !map.hasSplit(shard)) {
+                return Futures.refusal(failure);
+              }
+              List<Integer> children = map.childrenOf(shard);
+              return orChildren(children.getFirst(), ask)
+                  .thenCombine(
+                      orChildren(children.getLast(), ask),
+                      (lower, upper) -> Stream.concat(lower.stream(), upper.stream()).toList());
+            });
+  }
+
   private CompletableFuture<byte[]> call(
-      String name, Pace pace, Duration patience, int shard, long time, byte[] body) {
-    Ticket ticket = Ticket.current();
+      String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket ticket) {
     CompletableFuture<byte[]> direct = race(name, pace, patience, shard, time, body, ticket);
     // A client can turn to another node. The cluster's own work, such as reading a topic, can't.
     return ticket.equals(Ticket.CLUSTER) && pace == Pace.INTERACTIVE

@@ -1,5 +1,6 @@
 package dev.furrow.server.admin;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.Lease;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,19 +29,20 @@ final class BackupLoans {
   private final Timeline timeline;
   private final Leases leases;
   private final long askedAt = System.nanoTime();
+  private final List<Integer> ids;
   private final List<List<Loan>> byShard;
   private long renewedAt = askedAt;
 
   BackupLoans(Timeline timeline, Leases leases, long time) {
     this.timeline = timeline;
     this.leases = leases;
-    List<ShardPlacement> placements = timeline.catalog().placements();
-    byShard =
-        IntStream.range(0, timeline.shardCount())
-            .mapToObj(
-                shard ->
-                    shard < placements.size() ? ask(placements.get(shard), time) : List.<Loan>of())
-            .toList();
+    Catalog catalog = timeline.catalog();
+    ids = catalog.shardMap().ids();
+    byShard = ids.stream().map(shard -> ask(catalog.placement(shard), time)).toList();
+  }
+
+  List<Integer> shards() {
+    return ids;
   }
 
   /** The primary first, which spreads the reads over the nodes. */
@@ -101,7 +102,9 @@ final class BackupLoans {
       long hopeful = asked.stream().filter(loan -> isPending(loan) || isGranted(loan)).count();
       if (hopeful < Math.clamp(asked.size(), 1, wanted)) {
         throw FurrowException.unavailable(
-            "too few copies of shard " + shard + " could stop at the backup's instant; try again");
+            "too few copies of shard "
+                + ids.get(shard)
+                + " could stop at the backup's instant; try again");
       }
     }
   }

@@ -115,6 +115,9 @@ public final class BackupRoutes implements RouteGroup {
     BackupLoans loans = new BackupLoans(timeline, leases, time);
     Catalog catalog =
         Futures.await(order.result().orTimeout(CATALOG_PATIENCE_SECONDS, TimeUnit.SECONDS));
+    if (!catalog.shardMap().ids().equals(loans.shards())) {
+      throw FurrowException.unavailable("shards are splitting; try again");
+    }
     List<Lease> best = new ArrayList<>();
     List<Lease> spares = new ArrayList<>();
     for (List<Lease> granted : loans.await(leasesWanted)) {

@@ -8,6 +8,7 @@ import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Micros;
+import dev.furrow.core.ShardMap;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterRoutes implements RouteGroup {
   private record Member(String name, String url, String zone, boolean live) {}
 
-  private record Topology(int shards, List<Member> nodes, List<List<String>> placement) {}
+  private record Topology(
+      int shards, List<Member> nodes, List<List<String>> placement, int splits) {}
 
   private record NodeStatus(
       String name,
@@ -127,15 +129,20 @@ public final class ClusterRoutes implements RouteGroup {
   private Topology topology() {
     Catalog catalog = timeline.catalog();
     Set<String> live = timeline.liveNodes();
+    ShardMap map = catalog.created() ? catalog.shardMap() : timeline.shardMap();
     return new Topology(
-        timeline.shardCount(),
+        map.count(),
         catalog.nodes().stream()
             .map(
                 member ->
                     new Member(
                         member.name(), url(member), member.zone(), live.contains(member.name())))
             .toList(),
-        catalog.placements().stream().map(ClusterRoutes::primaryFirst).toList());
+        map.inHashOrder().stream()
+            .filter(_ -> catalog.created())
+            .map(shard -> primaryFirst(catalog.placement(shard)))
+            .toList(),
+        map.splits());
   }
 
   private static List<String> primaryFirst(ShardPlacement placement) {
@@ -164,7 +171,7 @@ public final class ClusterRoutes implements RouteGroup {
         Seats.problem(
             seated, name -> reports.get(name) instanceof Report report && report.fillsItsSeat()),
         catalog.restores().problemAt(time),
-        catalog.cluster().shards(),
+        catalog.shardMap().count(),
         catalog.cluster().copies(),
         nodes,
         shardProblems(catalog, nodes),

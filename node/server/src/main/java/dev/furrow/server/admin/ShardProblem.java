@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +48,9 @@ record ShardProblem(int shard, Kind kind, String reason, List<String> lacking) {
   }
 
   static List<ShardProblem> withoutRegistry(Catalog catalog) {
-    return IntStream.range(0, catalog.placements().size())
-        .mapToObj(
+    return catalog.placements().stream()
+        .map(ShardPlacement::shard)
+        .map(
             shard ->
                 new ShardProblem(shard, Kind.UNWRITABLE, "the registry has no leader", List.of()))
         .toList();

@@ -119,7 +119,7 @@ public final class Backfills implements RouteGroup, AutoCloseable {
 
   private void publish() {
     List<View> waiting = timeline.isLeader() ? backfilling(timeline.catalog()) : List.of();
-    if (!waiting.isEmpty() && shardsDone() == timeline.shardCount()) {
+    if (!waiting.isEmpty() && !builtByShard().contains(false)) {
       waiting.stream().gather(Gatherers.windowFixed(PUBLISHED_AT_ONCE)).forEach(this::publish);
     }
   }
@@ -135,9 +135,10 @@ public final class Backfills implements RouteGroup, AutoCloseable {
   private List<Pending> pending() {
     timeline.currentCatalog();
     List<View> waiting = backfilling(timeline.catalog());
-    long done = waiting.isEmpty() ? 0 : shardsDone();
+    long done =
+        waiting.isEmpty() ? 0 : builtByShard().stream().filter(Boolean::booleanValue).count();
     return waiting.stream()
-        .map(view -> new Pending(view.id(), done, timeline.shardCount()))
+        .map(view -> new Pending(view.id(), done, timeline.shardMap().count()))
         .toList();
   }
 
@@ -146,9 +147,9 @@ public final class Backfills implements RouteGroup, AutoCloseable {
   }
 
   /** Asked at the newest time, so that every copy knows of the views that wait. */
-  private long shardsDone() {
+  private List<Boolean> builtByShard() {
     long time = Futures.await(timeline.barrier());
-    return isBuilt.onAll(time, 0).stream().filter(Boolean::booleanValue).count();
+    return isBuilt.onAll(time, 0);
   }
 
   @Override

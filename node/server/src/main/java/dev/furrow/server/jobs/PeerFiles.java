@@ -124,7 +124,7 @@ public final class PeerFiles implements AutoCloseable {
 
   /** In order of name. */
   List<String> liveMembers(int shard) {
-    return timeline.catalog().placements().get(shard).members().stream()
+    return timeline.catalog().placement(shard).members().stream()
         .filter(timeline.liveNodes()::contains)
         .sorted()
         .toList();
@@ -163,7 +163,7 @@ public final class PeerFiles implements AutoCloseable {
               .stream()
               .flatMap(Optional::stream)
               .toList();
-      int majority = timeline.catalog().placements().get(shard).majority();
+      int majority = timeline.catalog().placement(shard).majority();
       Agreement.Outcome outcome = side.agreement.reconcile(store.files(), peers, majority);
       fetchedRuns.increment(outcome.fetched());
       side.unagreed = outcome.unagreed().size();

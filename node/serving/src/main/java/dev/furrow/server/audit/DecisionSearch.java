@@ -63,7 +63,7 @@ public final class DecisionSearch {
   /** The entity types whose tables have the key. */
   List<String> typesHolding(EntityKey key) {
     long committed = Futures.await(timeline.barrier());
-    return List.of(Futures.await(types.on(key.shard(timeline.shardCount()), committed, key)));
+    return List.of(Futures.await(types.on(key, committed, key)));
   }
 
   /** See {@link LogSearch#find}. */
@@ -73,11 +73,11 @@ public final class DecisionSearch {
 
   /** Throws NOT_FOUND if the log has no such decision. */
   public Decision get(DecisionId id) {
-    int shard = EntityKey.shardOf(id.entityHash(), timeline.shardCount());
+
     long deadline = System.nanoTime() + STORING_WAIT.toNanos();
     do {
       long committed = Futures.await(timeline.barrier());
-      Decision[] found = Futures.await(lookUp.on(shard, committed, id));
+      Decision[] found = Futures.await(lookUp.onHash(id.entityHash(), committed, id));
       if (found.length > 0) {
         return found[0];
       }

@@ -229,14 +229,9 @@ public final class Explainer {
     Approvals approvals =
         Approvals.of(catalog.model(decision.model()), decision, annex.wholeResults());
     Question question = new Question(decision, approvals, events, now, others, tables);
-    byte[] explanation =
-        Futures.await(inShard.on(shardOf(decision.entity()), now, Json.bytes(question)));
+    byte[] explanation = Futures.await(inShard.on(decision.entity(), now, Json.bytes(question)));
     new PartGrants(disclosures, grant, catalog, plan).recordAll(others);
     return plan.hasParts() ? withRowsOfParts(explanation, plan, question) : explanation;
-  }
-
-  private int shardOf(EntityKey key) {
-    return key.shard(timeline.shardCount());
   }
 
   private CompletableFuture<Others> gather(
@@ -270,7 +265,7 @@ public final class Explainer {
                 question.now(),
                 question.events(),
                 question.tables());
-        byte[] rows = Futures.await(rowsOfPart.on(shardOf(key), question.now(), Json.bytes(order)));
+        byte[] rows = Futures.await(rowsOfPart.on(key, question.now(), Json.bytes(order)));
         EXACT.readTree(rows).forEach(whole.withArrayProperty("rows")::add);
       }
     }

@@ -152,11 +152,11 @@ final class LogSearch<T extends Logged, F extends LogSearch.Filter<T>> {
   private LogPage<T> round(F filter, DecisionId before, int limit, long committed) {
     if (filter.entity() instanceof EntityKey entity) {
       byte[] query = Json.bytes(new Query<>(filter, before, limit, SHARD_BYTES));
-      return read(Futures.await(search.on(entity.shard(timeline.shardCount()), committed, query)));
+      return read(Futures.await(search.on(entity, committed, query)));
     }
     // Twice a fair share nearly always fills the page in one round.
-    int share = Math.min(limit, 2 * limit / timeline.shardCount() + 16);
-    long bytes = Math.min(SHARD_BYTES, 2 * PAGE_BYTES / timeline.shardCount());
+    int share = Math.min(limit, 2 * limit / timeline.shardMap().count() + 16);
+    long bytes = Math.min(SHARD_BYTES, 2 * PAGE_BYTES / timeline.shardMap().count());
     byte[] query = Json.bytes(new Query<>(filter, before, share, bytes));
     return merge(search.onAll(committed, query).stream().map(this::read).toList(), limit);
   }

@@ -1,5 +1,6 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
@@ -23,7 +24,8 @@ final class Intake {
    * @param bytes what was added to the count of unstored bytes
    * @param stored by shard, to complete once its rows of these are stored
    */
-  record Bundle(RowBatch rows, long bytes, Map<Integer, CompletableFuture<Void>> stored) {}
+  record Bundle(
+      RowBatch rows, long bytes, ShardMap map, Map<Integer, CompletableFuture<Void>> stored) {}
 
   private final ShardBudget unstored;
   private final TableSchema table;
@@ -32,6 +34,7 @@ final class Intake {
   private RowBatch.@Nullable Builder rows;
   private Map<Integer, CompletableFuture<Void>> stored = new HashMap<>();
   private int lastSize;
+  private ShardMap map = ShardMap.of(1);
 
   Intake(TableSchema table, ShardBudget unstored) {
     this.table = table;
@@ -39,7 +42,12 @@ final class Intake {
     this.unstored = unstored;
   }
 
-  synchronized CompletableFuture<Void> add(Logged entry, int shard) {
+  synchronized CompletableFuture<Void> add(Logged entry, ShardMap newest) {
+    if (!newest.equals(map)) {
+      bundle();
+      map = newest;
+    }
+    int shard = map.shardOf(entry.entity());
     if (rows == null) {
       rows = new RowBatch.Builder(table.types(), lastSize + lastSize / 4);
     }
@@ -61,7 +69,7 @@ final class Intake {
     if (rows != null) {
       unstored.addUnsorted(rows.bytes());
       lastSize = rows.size();
-      bundles.add(new Bundle(rows.build(), rows.bytes(), stored));
+      bundles.add(new Bundle(rows.build(), rows.bytes(), map, stored));
       rows = null;
       stored = new HashMap<>();
     }

@@ -1,6 +1,5 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.StreamBeat;
@@ -77,7 +76,8 @@ public final class ShardedLog<T extends Logged> {
     this.writer = writer;
     this.timeline = timeline;
     this.allShards = allShards;
-    unstored = new ShardBudget(Runtime.getRuntime().maxMemory() / 32, timeline::shardCount);
+    unstored =
+        new ShardBudget(Runtime.getRuntime().maxMemory() / 32, () -> timeline.shardMap().count());
     Arrays.setAll(intakes, _ -> new Intake(table, unstored));
     leftovers = new Leftovers(dataFolder.resolve("unstored-" + name + "s"));
     List<Leftovers.Write> left = leftovers.read();
@@ -98,7 +98,7 @@ public final class ShardedLog<T extends Logged> {
    * too many wait for that shard already: what can't be logged is not done.
    */
   public CompletableFuture<Void> record(T entry) {
-    int shard = entry.entity().shard(timeline.shardCount());
+    int shard = timeline.shardMap().shardOf(entry.entity());
     if (!hasRoom(shard)) {
       throw new FurrowException(
           ErrorCode.OVERLOADED,
@@ -109,12 +109,12 @@ public final class ShardedLog<T extends Logged> {
               + ", or closing; try another node");
     }
     Intake intake = intakes[(int) (Thread.currentThread().threadId() % INTAKES)];
-    return intake.add(entry, shard);
+    return intake.add(entry, timeline.shardMap());
   }
 
   /** Sends what has gathered for an entry's shard without waiting for the interval. */
   public void hurry(T entry) {
-    int shard = entry.entity().shard(timeline.shardCount());
+    int shard = timeline.shardMap().shardOf(entry.entity());
     writer.execute(
         () -> {
           collect();
@@ -171,9 +171,8 @@ public final class ShardedLog<T extends Logged> {
 
   private void sortOut(Intake.Bundle bundle) {
     RowBatch rows = bundle.rows();
-    int shards = timeline.shardCount();
     for (int row = 0; row < rows.size(); row++) {
-      outbox(EntityKey.shardOf(rows.entityHash(row), shards)).add(rows, row);
+      outbox(bundle.map().shardOf(rows.entityHash(row))).add(rows, row);
     }
     bundle.stored().forEach((shard, stored) -> outbox(shard).endBundle(stored));
     unstored.addUnsorted(-bundle.bytes());

@@ -11,6 +11,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.ReasonCode;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
@@ -20,6 +21,7 @@ import dev.furrow.server.models.Feeds;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -80,16 +82,21 @@ final class SetScorer {
   /** Waits for the shards. */
   Scored score(ScoreSet set, Plan plan, RowBatch keys, Ticket ticket) {
     List<Others> found = plan.hasParts() ? gather(set, plan, keys, ticket) : List.of();
+    return Rerouting.call(timeline, map -> score(map, set, keys, found, ticket));
+  }
+
+  private Scored score(
+      ShardMap map, ScoreSet set, RowBatch keys, List<Others> found, Ticket ticket) {
     int[] shardOfRow = new int[keys.size()];
     Map<Integer, Share> shares = new HashMap<>();
     for (int row = 0; row < keys.size(); row++) {
-      shardOfRow[row] = EntityKey.shardOf(keys.entityHash(row), timeline.shardCount());
+      shardOfRow[row] = map.shardOf(keys.entityHash(row));
       Share share =
           shares.computeIfAbsent(
               shardOfRow[row],
               _ -> new Share(new RowBatch.Builder(keys.types()), new Bytes.Writer()));
       share.keys().add(keys, row);
-      if (plan.hasParts()) {
+      if (!found.isEmpty()) {
         found.get(row).writeTo(share.others());
       }
     }
@@ -108,7 +115,7 @@ final class SetScorer {
 
   private Bytes.Reader[] ask(ScoreSet set, Map<Integer, Share> shares, Ticket call) {
     byte[] head = Json.bytes(set);
-    Bytes.Reader[] answers = new Bytes.Reader[timeline.shardCount()];
+    Bytes.Reader[] answers = new Bytes.Reader[timeline.shardMap().idLimit()];
     List<CompletableFuture<Bytes.Reader>> asked = new ArrayList<>();
     try {
       shares.forEach(

@@ -6,12 +6,15 @@ import dev.furrow.core.CompositeKey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.HashRange;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +44,43 @@ final class TableKeys {
    */
   record Page(List<byte[]> pieces, @Nullable String next, double progress) {}
 
-  private record Order(int tableId, long eventTime, long asOf, long leastHash, int limit) {}
+  private record Order(int tableId, long eventTime, long asOf, long leastHash, int limit) {
+    Order restFrom(long hash, int found) {
+      return new Order(tableId, eventTime, asOf, hash, limit - found);
+    }
+  }
+
+  /**
+   * The shard map of the first page, and the next hash in each of its ranges that is unfinished.
+   */
+  private record Cursor(ShardMap map, List<Long> hashes) {
+    HashRange restFrom(long hash) {
+      return new HashRange(hash, map.rangeOf(map.shardOf(hash)).last());
+    }
+
+    String encode() {
+      return hashes.stream()
+          .map(Long::toHexString)
+          .collect(Collectors.joining(".", map.count() + ":", ""));
+    }
+
+    static Cursor decode(String text, ShardMap newest) {
+      String[] parts = text.split(":", 2);
+      try {
+        int count = Integer.parseInt(parts[0]);
+        if (parts.length == 2 && count >= newest.founded() && count <= newest.count()) {
+          return new Cursor(
+              new ShardMap(newest.founded(), count - newest.founded()),
+              Stream.of(parts[1].split("\\.", count))
+                  .map(hash -> Long.parseUnsignedLong(hash, 16))
+                  .toList());
+        }
+      } catch (NumberFormatException _) {
+        // Refused below.
+      }
+      throw FurrowException.badInput("cursor must be the `next` of the page before");
+    }
+  }
 
   private final Timeline timeline;
   private final FairPool threads;
@@ -81,40 +121,63 @@ final class TableKeys {
   Page page(
       ScoreSet set, TableSchema keys, int rowsPerPiece, @Nullable String cursor, Ticket ticket) {
     Table table = set.tableIn(timeline.catalog());
-    List<Long> starts =
+    if (cursor != null && !cursor.startsWith(timeline.shardMap().count() + ":")) {
+      // The node that gave the cursor may have known a newer map.
+      Futures.await(timeline.barrier());
+    }
+    ShardMap map = timeline.shardMap();
+    Cursor at =
         cursor == null
-            ? IntStream.range(0, timeline.shardCount()).mapToObj(this::firstHash).toList()
-            : decode(cursor);
-    int limit = Math.ceilDiv(KEYS_PER_PAGE, timeline.shardCount());
+            ? new Cursor(
+                map, map.inHashOrder().stream().map(shard -> map.rangeOf(shard).first()).toList())
+            : Cursor.decode(cursor, map);
+    int limit = Math.ceilDiv(KEYS_PER_PAGE, at.map().count());
     List<EntityKey[]> found =
         Futures.awaitAll(
-            starts.stream()
+            at.hashes().stream()
                 .map(
                     hash ->
-                        inShard.on(
-                            shardOf(hash),
-                            set.asOf(),
-                            new Order(table.id(), set.eventTime(), set.asOf(), hash, limit)))
+                        keysThrough(
+                            at.restFrom(hash).last(),
+                            new Order(table.id(), set.eventTime(), set.asOf(), hash, limit),
+                            ticket))
                 .toList());
     List<Long> next =
         found.stream()
             .filter(some -> some.length >= limit)
-            .map(some -> some[some.length - 1].hash() + 1)
-            .filter(hash -> hash != firstHash(shardOf(hash)))
+            .map(some -> some[some.length - 1].hash())
+            .filter(hash -> hash != at.restFrom(hash).last())
+            .map(hash -> hash + 1)
             .toList();
-    double left =
-        next.stream()
-            .mapToDouble(
-                hash ->
-                    (shardOf(hash) + 1.0) / timeline.shardCount()
-                        - (double) (hash >>> 11) * 0x1p-53)
-            .sum();
+    double left = next.stream().mapToDouble(hash -> at.restFrom(hash).share()).sum();
     List<byte[]> pieces =
         Futures.await(
             threads.run(
                 ticket,
                 () -> pieces(inTurns(found), table.schema().keyColumns(), keys, rowsPerPiece)));
-    return new Page(pieces, next.isEmpty() ? null : encode(next), 1 - left);
+    return new Page(pieces, next.isEmpty() ? null : new Cursor(at.map(), next).encode(), 1 - left);
+  }
+
+  /** The range was one shard's, and may be several shards' by now. */
+  private CompletableFuture<EntityKey[]> keysThrough(long lastHash, Order order, Ticket ticket) {
+    return Rerouting.start(
+        timeline,
+        map -> {
+          int shard = map.shardOf(order.leastHash());
+          long end = map.rangeOf(shard).last();
+          return ticket
+              .call(() -> inShard.on(shard, order.asOf(), order))
+              .thenCompose(
+                  some ->
+                      some.length >= order.limit() || end == lastHash
+                          ? CompletableFuture.completedFuture(some)
+                          : keysThrough(lastHash, order.restFrom(end + 1, some.length), ticket)
+                              .thenApply(
+                                  more ->
+                                      Stream.of(some, more)
+                                          .flatMap(Stream::of)
+                                          .toArray(EntityKey[]::new)));
+        });
   }
 
   private static List<EntityKey> inTurns(List<EntityKey[]> byShard) {
@@ -144,38 +207,5 @@ final class TableKeys {
       pieces.add(piece.build().encode());
     }
     return pieces;
-  }
-
-  private int shardOf(long hash) {
-    return EntityKey.shardOf(hash, timeline.shardCount());
-  }
-
-  private long firstHash(int shard) {
-    return Math.ceilDiv((long) shard << 32, timeline.shardCount()) << 32;
-  }
-
-  /** A cursor is the number of shards, and the next hash of each that is not finished. */
-  private String encode(List<Long> hashes) {
-    return hashes.stream()
-        .map(Long::toHexString)
-        .collect(Collectors.joining(".", cursorPrefix(), ""));
-  }
-
-  private List<Long> decode(String cursor) {
-    try {
-      if (cursor.startsWith(cursorPrefix())) {
-        return Stream.of(
-                cursor.substring(cursorPrefix().length()).split("\\.", timeline.shardCount()))
-            .map(hash -> Long.parseUnsignedLong(hash, 16))
-            .toList();
-      }
-    } catch (NumberFormatException _) {
-      // Refused below.
-    }
-    throw FurrowException.badInput("cursor must be the `next` of the page before");
-  }
-
-  private String cursorPrefix() {
-    return timeline.shardCount() + ":";
   }
 }

@@ -115,7 +115,7 @@ public final class CallSharing implements AutoCloseable {
   }
 
   private int shardOf(Heard heard) {
-    return heard.question().request().entity().shard(timeline.shardCount());
+    return timeline.shardMap().shardOf(heard.question().request().entity());
   }
 
   @Override

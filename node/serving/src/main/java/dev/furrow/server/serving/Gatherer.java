@@ -4,11 +4,13 @@ import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
+import dev.furrow.core.ShardMap;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Plan;
 import dev.furrow.features.PlanPart;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.models.Feeds;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Ticket;
@@ -88,7 +90,7 @@ public final class Gatherer {
     return store.readableAt() >= newest
         ? CompletableFuture.completedFuture(store)
         : shards
-            .awaitReadable(subject.shard(timeline.shardCount()), newest, CATCH_UP_WAIT)
+            .awaitReadable(timeline.shardMap().shardOf(subject), newest, CATCH_UP_WAIT)
             .exceptionally(_ -> store);
   }
 
@@ -210,14 +212,25 @@ public final class Gatherer {
       Order order,
       Ticket ticket,
       boolean mayEvaluate) {
+    return Rerouting.start(
+        timeline, map -> read(map, part, asks, column, order, ticket, mayEvaluate));
+  }
+
+  private CompletableFuture<Column> read(
+      ShardMap map,
+      PlanPart part,
+      List<Ask> asks,
+      Column column,
+      Order order,
+      Ticket ticket,
+      boolean mayEvaluate) {
     record Share(List<Integer> rows, List<Lookup> lookups) {}
     Map<Integer, Share> byShard = new HashMap<>();
     for (int row = 0; row < asks.size(); row++) {
       if (column.keys()[row] instanceof EntityKey key) {
         Share share =
             byShard.computeIfAbsent(
-                key.shard(timeline.shardCount()),
-                _ -> new Share(new ArrayList<>(), new ArrayList<>()));
+                map.shardOf(key), _ -> new Share(new ArrayList<>(), new ArrayList<>()));
         share.rows().add(row);
         share
             .lookups()

@@ -190,11 +190,13 @@ public final class History implements RouteGroup {
         Access.role(Role.READER),
         request -> {
           Query query = request.json(Query.class).withWholeKey(timeline.catalog());
-          int shard = query.entity().shard(timeline.shardCount());
+
           return Instants.unlessUncommitted(
                   timeline,
                   query.asOf(),
-                  time -> onAnyCopy.on(shard, time, Json.bytes(new Order(request.actor(), query))))
+                  time ->
+                      onAnyCopy.on(
+                          query.entity(), time, Json.bytes(new Order(request.actor(), query))))
               .thenApply(answer -> Response.of(Response.JSON, answer));
         });
   }

@@ -188,11 +188,7 @@ public final class Reading implements RouteGroup {
     return Instants.unlessUncommitted(
         timeline,
         query.asOf(),
-        time ->
-            call.on(
-                query.entity().shard(timeline.shardCount()),
-                time,
-                Json.bytes(new Order(recipient, query))));
+        time -> call.on(query.entity(), time, Json.bytes(new Order(recipient, query))));
   }
 
   /** A time that is far from the clocks must not pass for now. */

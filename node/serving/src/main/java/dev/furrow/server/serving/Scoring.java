@@ -135,7 +135,7 @@ public final class Scoring implements RouteGroup {
   }
 
   private CompletableFuture<byte[]> route(Question question, byte @Nullable [] body, long time) {
-    int shard = question.request().entity().shard(timeline.shardCount());
+    int shard = timeline.shardMap().shardOf(question.request().entity());
     ShardStore local = shards.local(shard);
     if (local != null
         && local.readableAt() >= time
@@ -144,7 +144,7 @@ public final class Scoring implements RouteGroup {
       return answerHere(shard, local, question, Ticket.current());
     }
     byte[] encoded = question.encode(body != null ? body : Json.bytes(question.request()));
-    CompletableFuture<byte[]> answer = onAnyCopy.on(shard, time, encoded);
+    CompletableFuture<byte[]> answer = onAnyCopy.on(question.request().entity(), time, encoded);
     forwarded.incrementAndGet();
     forwardedInAll.increment();
     return answer.whenComplete((_, _) -> forwarded.decrementAndGet());
@@ -250,7 +250,7 @@ public final class Scoring implements RouteGroup {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a refusal to be stored.
   private void logRefusal(Question question, FurrowException refusal) {
-    int shard = question.request().entity().shard(timeline.shardCount());
+    int shard = timeline.shardMap().shardOf(question.request().entity());
     if (log.hasRoom(shard) && timeline.catalog().findModel(question.model()) != null) {
       log.record(question.refused(timeline.now(), refusal));
     }

@@ -13,6 +13,7 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.features.Evaluator;
@@ -21,6 +22,7 @@ import dev.furrow.features.Plan;
 import dev.furrow.features.Values;
 import dev.furrow.net.Transport;
 import dev.furrow.server.models.Feeds;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -33,6 +35,7 @@ import dev.furrow.server.serving.PlanCaches;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,14 +127,13 @@ public final class Training {
     }
     ClusterRecord cluster = timeline.catalog().cluster();
     cluster.requireKnown(recipe.snapshot());
-    int[] shardOfRow = new int[labels.size()];
+
     for (int row = 0; row < labels.size(); row++) {
       if (labels.eventTime(row) > recipe.snapshot()) {
         throw FurrowException.badInput(
             describe(labels, row) + " is after the snapshot, " + Times.format(recipe.snapshot()));
       }
       cluster.requireKnown(labels.eventTime(row));
-      shardOfRow[row] = EntityKey.shardOf(labels.entityHash(row), timeline.shardCount());
     }
     byte[] head =
         new Bytes.Writer()
@@ -149,13 +151,20 @@ public final class Training {
                 recipe.draft(),
                 Ticket.current())
             : List.of();
+    return Rerouting.call(timeline, map -> askAll(map, recipe, plan, head, labels, found));
+  }
+
+  private TrainingRows askAll(
+      ShardMap map, Recipe recipe, Plan plan, byte[] head, RowBatch labels, List<Others> found) {
+    int[] shardOfRow = new int[labels.size()];
+    Arrays.setAll(shardOfRow, row -> map.shardOf(labels.entityHash(row)));
     Map<Integer, Bytes.Writer> others = byShard(found, shardOfRow);
     List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     Ticket call = Ticket.current().forAttempt();
     try {
       call.run(
           () -> {
-            for (RowBatch part : labels.splitByShard(timeline.shardCount())) {
+            for (RowBatch part : labels.splitByShard(map)) {
               int shard = answers.size();
               answers.add(
                   ask(shard, recipe, head, part, others.getOrDefault(shard, new Bytes.Writer())));
