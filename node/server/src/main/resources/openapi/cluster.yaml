@@ -440,7 +440,7 @@ components:
           items:
             type: object
             required: [name, bytes]
-            properties: {name: {type: string}, bytes: {type: integer}}
+            properties: {name: {type: string}, bytes: {type: integer}, sha256: {type: string}}
     Role: {enum: [reader, scorer, writer, model_owner, approver, administrator]}
     NightlyRun:
       type: object

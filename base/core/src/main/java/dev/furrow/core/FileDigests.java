@@ -2,14 +2,27 @@ package dev.furrow.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.stream.Stream;
 
-/** What a load keeps of a long list of files. */
+/** Files, as they are known by their SHA-256. */
 public final class FileDigests {
   private FileDigests() {}
+
+  public static String of(Path file) throws IOException {
+    MessageDigest digest = newSha256();
+    try (OutputStream out = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
+      Files.copy(file, out);
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
 
   /** The SHA-256 of the files' own, sorted and one a line. */
   public static String combined(Stream<String> digests) {

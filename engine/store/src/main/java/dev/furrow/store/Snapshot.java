@@ -2,6 +2,7 @@ package dev.furrow.store;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable files that make up a store. They stay in place until this is closed.
@@ -14,6 +15,12 @@ public interface Snapshot extends AutoCloseable {
 
   /** The manifest comes last. A folder with segments but no manifest does not open. */
   List<Path> files();
+
+  /**
+   * Null where the store has recorded none. Apart from the manifest, such a file has a random name,
+   * which never stands for other bytes.
+   */
+  @Nullable String sha256(Path file);
 
   @Override
   void close();

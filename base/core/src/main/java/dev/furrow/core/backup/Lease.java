@@ -1,8 +1,10 @@
 package dev.furrow.core.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Micros;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's promise to keep the files of one store as they are, for a peer or a backup to copy.
@@ -17,8 +19,9 @@ public record Lease(
   /** A file is read in parts of this size. */
   public static final int CHUNK_BYTES = 1 << 20;
 
-  /** One file of the store. */
-  public record File(String name, long bytes) {
+  /** One file of the store. The manifest comes last. */
+  public record File(
+      String name, long bytes, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sha256) {
     public File {
       Backup.requirePlainName(name);
     }

@@ -35,7 +35,8 @@ final class Loan {
       Files.createDirectories(folder);
       for (Path file : snapshot.files()) {
         String name = file.getFileName().toString();
-        files.add(new Lease.File(name, Files.size(Files.createLink(folder.resolve(name), file))));
+        long bytes = Files.size(Files.createLink(folder.resolve(name), file));
+        files.add(new Lease.File(name, bytes, snapshot.sha256(file)));
       }
     } catch (IOException e) {
       release();

@@ -1,15 +1,10 @@
 package dev.furrow.replication.node;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.furrow.core.Futures;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.CorruptStoreException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,10 +16,6 @@ import java.util.concurrent.locks.LockSupport;
 final class StoreCopier {
   private static final int DOWNLOADS_AT_ONCE = 4;
   private static final int CHUNKS_IN_FLIGHT = 4;
-  private static final long SPARE_BYTES = 256 << 20;
-
-  /** Syncing as it goes keeps a backlog of dirty pages from stalling the write-ahead log. */
-  private static final int SYNC_EVERY_BYTES = 32 << 20;
 
   private final Peers peers;
   private final Lender lender;
@@ -36,17 +27,20 @@ final class StoreCopier {
   }
 
   /** Fills an empty folder with a peer's store, and has {@code verify} check it. */
-  void download(String peer, int shard, long beyond, Path folder, Runnable verify)
+  void download(
+      String peer, int shard, long beyond, IncomingFiles incoming, Path folder, Runnable verify)
       throws IOException {
     downloads.acquireUninterruptibly();
     Thread renewer = null;
     try {
       Lease lease = Futures.await(lender.borrow(peer, shard, beyond));
       renewer = Thread.startVirtualThread(() -> keepRenewing(lease));
-      downloadFiles(lease, folder);
+      incoming.gather(
+          lease.files(), (file, offset, out) -> downloadRest(lease, file, offset, out), folder);
       awaitCatalog(lease.time());
       verify.run();
     } catch (CorruptStoreException e) {
+      incoming.doubt();
       // Most likely the peer's own file is damaged, and it would go on offering it.
       var _ = lender.scrub(peer, shard);
       throw e;
@@ -65,33 +59,15 @@ final class StoreCopier {
     }
   }
 
-  private void downloadFiles(Lease lease, Path folder) throws IOException {
-    // Filling the disk would stop the write-ahead log, and with it the node's healthy copies.
-    if (Files.getFileStore(folder).getUsableSpace() < lease.totalBytes() + SPARE_BYTES) {
-      throw new IOException("no room in " + folder + " for " + lease.totalBytes() + " bytes");
-    }
-    for (int file = 0; file < lease.files().size(); file++) {
-      downloadFile(lease, file, folder.resolve(lease.files().get(file).name()));
-    }
-  }
-
-  private void downloadFile(Lease lease, int file, Path path) throws IOException {
+  private void downloadRest(Lease lease, int file, long offset, OutputStream out)
+      throws IOException {
     long size = lease.files().get(file).bytes();
     Queue<CompletableFuture<byte[]>> window = new ArrayDeque<>();
-    try (FileChannel out = FileChannel.open(path, CREATE_NEW, WRITE)) {
-      for (long asked = 0; asked < size || !window.isEmpty(); ) {
-        for (; asked < size && window.size() < CHUNKS_IN_FLIGHT; asked += Lease.CHUNK_BYTES) {
-          window.add(lender.read(lease.node(), lease.id(), file, asked));
-        }
-        ByteBuffer chunk = ByteBuffer.wrap(Futures.await(window.remove()));
-        while (chunk.hasRemaining()) {
-          out.write(chunk);
-        }
-        if (out.position() % SYNC_EVERY_BYTES == 0) {
-          out.force(false);
-        }
+    for (long asked = offset; asked < size || !window.isEmpty(); ) {
+      for (; asked < size && window.size() < CHUNKS_IN_FLIGHT; asked += Lease.CHUNK_BYTES) {
+        window.add(lender.read(lease.node(), lease.id(), file, asked));
       }
-      out.force(true);
+      out.write(Futures.await(window.remove()));
     }
   }
 

@@ -38,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class StoreFolder implements CopyStore {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
 
+  /** Named like a generation, so that it goes with the other leftovers. */
+  private static final String INCOMING = "0.incoming";
+
   /** What the folders of one node share. */
   record Shared(
       Storage storage,
@@ -234,6 +237,8 @@ final class StoreFolder implements CopyStore {
 
   @Override
   public Progress restore(String peer, long position) throws IOException {
+    IncomingFiles incoming = new IncomingFiles(folder.resolve(INCOMING), list());
+    leftovers = true;
     return addGeneration(
         partial ->
             node.copier()
@@ -241,6 +246,7 @@ final class StoreFolder implements CopyStore {
                     peer,
                     shard,
                     position,
+                    incoming,
                     partial,
                     () -> verify(node.storage(), node.peers().catalog(), partial)));
   }

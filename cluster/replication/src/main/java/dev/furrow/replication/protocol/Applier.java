@@ -184,6 +184,7 @@ final class Applier {
     LOG.info("Shard {}: copying the store of {}, as no peer's log reaches back", shard, peer);
     restoreFrom = null;
     restoring = true;
+    keepLeftoversUntil = accepted.position();
     long position = applied;
     run("restore", () -> store.restore(peer, position), found -> startFrom(found, accepted));
   }

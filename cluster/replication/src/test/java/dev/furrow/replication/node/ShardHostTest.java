@@ -307,6 +307,36 @@ class ShardHostTest {
     await().atMost(PATIENCE).until(() -> list(copy).size() == 1);
   }
 
+  @Test
+  void aCopyThatFellBehindTheLogKeepsTheRunsThatItHas() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    long time = write("a", 2_000).acceptedAt();
+    for (String node : List.of("a", "b", "c")) {
+      Futures.await(Futures.await(cluster.host(node).awaitReadable(0, time, PATIENCE)).flush());
+    }
+    cluster.stopAll();
+    cluster.retainedLogBytes = 0;
+    cluster.start("a");
+    cluster.start("b");
+    cluster.makePrimary(0, "a");
+    Path copy = cluster.dataOf("c").resolve("shards/0");
+    Path run =
+        list(copy.resolve("1")).stream()
+            .filter(file -> file.toString().endsWith(".seg"))
+            .findAny()
+            .orElseThrow();
+    Path original = Files.createLink(folder.resolve("original"), run);
+    writeUntilTrimmed("a", "b");
+
+    cluster.start("c");
+
+    assertHoldEverything("c");
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(list(copy)).containsExactly(copy.resolve("2")));
+    assertThat(Files.getAttribute(original, "unix:nlink")).as("links to the run").isEqualTo(2);
+  }
+
   private Path foundWithOtherRowsOnC() throws IOException {
     cluster.found(1, 3, "a", "b", "c");
     long acceptedAt = write("a", 10).acceptedAt();

@@ -16,10 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,7 +162,11 @@ public final class Folder {
     Path folder = Files.createTempDirectory(path, SNAPSHOT);
     try {
       List<Path> files = new ArrayList<>();
+      Map<String, String> digests = new HashMap<>();
       for (SegmentInfo entry : manifest.segments()) {
+        if (!entry.sha256().isEmpty()) {
+          digests.put(entry.location(), entry.sha256());
+        }
         Path segment = require(entry);
         files.add(Files.createLink(folder.resolve(segment.getFileName()), segment));
       }
@@ -172,15 +179,21 @@ public final class Folder {
         files.add(Files.createLink(folder.resolve(spill.fileName()), file));
       }
       files.add(Files.write(folder.resolve(MANIFEST), manifest.encode()));
-      return new LinkedSnapshot(manifest.state().progress(), List.copyOf(files), folder);
+      return new LinkedSnapshot(manifest.state().progress(), List.copyOf(files), digests, folder);
     } catch (IOException | RuntimeException e) {
       deleteSnapshot(folder);
       throw e;
     }
   }
 
-  private record LinkedSnapshot(Progress progress, List<Path> files, Path folder)
+  private record LinkedSnapshot(
+      Progress progress, List<Path> files, Map<String, String> digests, Path folder)
       implements Snapshot {
+    @Override
+    public @Nullable String sha256(Path file) {
+      return digests.get(name(file));
+    }
+
     @Override
     public void close() {
       try {
