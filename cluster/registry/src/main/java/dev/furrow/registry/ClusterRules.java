@@ -87,7 +87,8 @@ final class ClusterRules {
             command.zone(),
             before != null && before.draining(),
             before == null ? 0 : before.newestLevel(),
-            before == null ? DiskRoom.AMPLE : before.disk());
+            before == null ? DiskRoom.AMPLE : before.disk(),
+            before == null ? 0 : before.group());
     if (!node.equals(before)) {
       decision.change(new Change.PutNode(node));
       decision.audit(
@@ -105,6 +106,16 @@ final class ClusterRules {
       decision.change(new Change.PutNode(node.withDisk(report.room())));
       decision.audit(
           "report_disk", node.name(), report.room().name().toLowerCase(Locale.ROOT), null);
+    }
+    return decision.done();
+  }
+
+  static Result group(Decision decision, Command.GroupNodes command) {
+    for (NodeRecord node : decision.catalog.nodes()) {
+      int group = command.groups().getOrDefault(node.name(), node.group());
+      if (group != node.group()) {
+        decision.change(new Change.PutNode(node.withGroup(group)));
+      }
     }
     return decision.done();
   }

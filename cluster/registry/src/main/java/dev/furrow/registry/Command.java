@@ -138,6 +138,9 @@ public sealed interface Command {
   /** Finishes an upgrade, if every node knows the level. One that has begun changes nothing. */
   record RaiseLevel(int level) implements Command {}
 
+  /** Gives each of these nodes its {@link NodeRecord#group}. */
+  record GroupNodes(Map<String, Integer> groups) implements Internal {}
+
   record Place(List<PlacementStep> steps) implements Internal {}
 
   /**

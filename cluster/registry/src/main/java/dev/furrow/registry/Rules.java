@@ -83,6 +83,7 @@ final class Rules {
       case Command.JoinNode join -> ClusterRules.join(decision, join);
       case Command.ReportLevels report -> LevelRules.report(decision, report);
       case Command.RaiseLevel raise -> LevelRules.raise(decision, raise);
+      case Command.GroupNodes groups -> ClusterRules.group(decision, groups);
       case Command.ReportDisk report -> ClusterRules.report(decision, report);
       case Command.DrainNode drain -> ClusterRules.drain(decision, drain);
       case Command.RemoveNode remove -> ClusterRules.remove(decision, remove);

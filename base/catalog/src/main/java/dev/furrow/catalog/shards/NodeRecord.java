@@ -1,5 +1,7 @@
 package dev.furrow.catalog.shards;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * A node that has joined the cluster. Whether it is alive is not recorded here.
  *
@@ -7,6 +9,7 @@ package dev.furrow.catalog.shards;
  * @param zone its failure domain; empty if none was given
  * @param draining whether its copies and partitions are being moved away
  * @param newestLevel the number of the newest level that its release knows; 0 until it has said
+ * @param group the number that it shares with the nodes that should keep the same shards, or 0
  */
 public record NodeRecord(
     String name,
@@ -15,24 +18,29 @@ public record NodeRecord(
     String zone,
     boolean draining,
     int newestLevel,
-    DiskRoom disk) {
+    DiskRoom disk,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int group) {
   public NodeRecord {
     disk = disk == null ? DiskRoom.AMPLE : disk;
   }
 
   public NodeRecord(String name, String host, int port, String zone, boolean draining) {
-    this(name, host, port, zone, draining, 0, DiskRoom.AMPLE);
+    this(name, host, port, zone, draining, 0, DiskRoom.AMPLE, 0);
   }
 
   public NodeRecord withNewestLevel(int newest) {
-    return new NodeRecord(name, host, port, zone, draining, newest, disk);
+    return new NodeRecord(name, host, port, zone, draining, newest, disk, group);
   }
 
   public NodeRecord withDraining(boolean draining) {
-    return new NodeRecord(name, host, port, zone, draining, newestLevel, disk);
+    return new NodeRecord(name, host, port, zone, draining, newestLevel, disk, group);
   }
 
   public NodeRecord withDisk(DiskRoom room) {
-    return new NodeRecord(name, host, port, zone, draining, newestLevel, room);
+    return new NodeRecord(name, host, port, zone, draining, newestLevel, room, group);
+  }
+
+  public NodeRecord withGroup(int number) {
+    return new NodeRecord(name, host, port, zone, draining, newestLevel, disk, number);
   }
 }

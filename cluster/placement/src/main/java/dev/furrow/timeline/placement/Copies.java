@@ -8,32 +8,54 @@ import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One round's choices of where copies go. In order of importance: off nodes that are leaving,
- * across zones, off disks that stop a shard, and evenly over nodes.
+ * across zones, off disks that stop a shard, onto the nodes of its {@link Homes home}, and evenly
+ * over nodes.
  */
 final class Copies {
   /** More at once would only share the same disk and network. */
   private static final int MAX_INCOMING = 2;
 
+  /** A move that only brings a shard home is in no hurry, so this many nodes share one. */
+  private static final int NODES_PER_DRIFT = 12;
+
   private final Catalog catalog;
   private final Roster roster;
   private final Duration replaceAfter;
   private final Predicate<String> keepsItsCopies;
+  private final Groups groups;
+  private final Homes homes;
+
+  /** Each shard's members once it is as much at home as it can be now. */
+  private final Map<Integer, List<String>> destined = new HashMap<>();
+
+  /** How many copies each node will have then. */
   private final Tally load = new Tally();
+
+  /** How many it has, with those that are coming or going. */
+  private final Tally held = new Tally();
+
+  /** Nodes on which a new copy fails. */
+  private final Set<String> cramped = new HashSet<>();
+
   private final Tally incoming = new Tally();
   private final Map<Integer, List<String>> plannedMembers = new HashMap<>();
 
@@ -46,58 +68,124 @@ final class Copies {
     this.catalog = catalog;
     this.roster = roster;
     this.replaceAfter = replaceAfter;
-    catalog.placements().forEach(placement -> placement.members().forEach(load::add));
+    boolean keepsGroups = catalog.cluster().follows(Level.V0_4, Times.NEVER - 1);
+    groups = new Groups(catalog, names().filter(node -> keepsGroups && !isLeaving(node)).toList());
+    homes = new Homes(groups, catalog.placements());
+    for (ShardPlacement placement : catalog.placements()) {
+      placement.members().forEach(load::add);
+      placement.hosts().forEach(held::add);
+      placement.learners().stream()
+          .filter(node -> roster.isFailing(node, placement.shard()))
+          .forEach(cramped::add);
+    }
     for (ShardPlacement placement : catalog.placements()) {
       if (hasSource(placement)) {
         placement.learners().forEach(learner -> plan(placement, learner));
       }
     }
-    catalog.nodes().forEach(node -> offer(node.name()));
+    for (ShardPlacement placement : catalog.placements()) {
+      destine(placement, membersAfterMove(placement));
+    }
+    names().forEach(this::offer);
   }
 
-  /**
-   * The members of a shard that has none yet, among all nodes, whether or not they are up. Ties are
-   * drawn by lot, so that the shards of a node that dies fall on many nodes and not on two.
-   */
-  List<String> firstMembers(int shard, String primary) {
-    List<String> nodes = new ArrayList<>(catalog.nodes().stream().map(NodeRecord::name).toList());
-    Collections.shuffle(nodes, new SplittableRandom(shard));
-    nodes.remove(primary);
-    // Primaries are dealt evenly by themselves, so only the other copies count as load here.
-    List<String> members = new ArrayList<>(List.of(primary));
-    while (members.size() < catalog.cluster().copies() && !nodes.isEmpty()) {
-      String next =
-          Collections.min(
-              nodes,
-              comparingInt((String node) -> sharing(node, members)).thenComparingInt(load::of));
-      nodes.remove(next);
-      members.add(next);
-      takers.remove(next);
-      load.add(next);
-      offer(next);
+  Groups groups() {
+    return groups;
+  }
+
+  private Stream<String> names() {
+    return catalog.nodes().stream().map(NodeRecord::name);
+  }
+
+  /** The members of a shard that has none yet. Some of them may be down, but not all. */
+  List<String> firstMembers(ShardPlacement placement, String anyLive) {
+    List<String> home = homes.of(placement.shard());
+    List<String> members =
+        new ArrayList<>(home.stream().anyMatch(roster::isLive) ? home : List.of(anyLive));
+    while (members.size() < Math.min(catalog.cluster().copies(), catalog.nodes().size())) {
+      members.add(
+          names()
+              .filter(node -> !members.contains(node))
+              .min(comparingInt((String node) -> sharing(node, members)).thenComparingInt(load::of))
+              .orElseThrow());
     }
+    destine(placement, members);
     return members;
+  }
+
+  private List<String> destination(ShardPlacement placement) {
+    return destined.getOrDefault(placement.shard(), placement.members());
+  }
+
+  /** Works out where the shard will end up, if it starts from these members. */
+  private void destine(ShardPlacement placement, List<String> start) {
+    List<String> home = homes.of(placement.shard());
+    List<String> members = new ArrayList<>(start);
+    for (String node : home) {
+      if (!members.contains(node)
+          && hasRoom(node)
+          && !roster.isDead(node)
+          && !cramped.contains(node)) {
+        String out = displacedBy(placement, members, node);
+        if (out == null || (isLoose(out, placement) && zoneGain(members, out, node) >= 0)) {
+          members.remove(out);
+          members.add(node);
+        }
+      }
+    }
+    List<String> before = destination(placement);
+    if (!members.equals(before)) {
+      before.forEach(node -> reweigh(node, load::remove));
+      members.forEach(node -> reweigh(node, load::add));
+      destined.put(placement.shard(), members);
+    }
+  }
+
+  private void reweigh(String node, Consumer<String> change) {
+    takers.remove(node);
+    change.accept(node);
+    offer(node);
+  }
+
+  /** Whether the copy might as well be on another node. */
+  private boolean isLoose(String node, ShardPlacement placement) {
+    return !homes.of(placement.shard()).contains(node) && !keepsItsCopies.test(node);
+  }
+
+  private int zoneGain(List<String> members, String out, String newcomer) {
+    List<String> rest = without(members, out);
+    return sharing(out, rest) - sharing(newcomer, rest);
   }
 
   /** A node whose joining would improve the shard's placement. It then counts as on its way. */
   @Nullable String recruit(ShardPlacement placement, Predicate<String> mayTry) {
     List<String> members = placement.members();
+    boolean isShort = members.size() < catalog.cluster().copies() || needsRescue(placement);
+    boolean allLive = members.stream().allMatch(roster::isLive);
     boolean wanting =
-        members.size() < catalog.cluster().copies()
-            || needsRescue(placement)
-            || members.stream().anyMatch(m -> isLeaving(m) || sharing(m, members) > 0);
+        isShort || members.stream().anyMatch(m -> isLeaving(m) || sharing(m, members) > 0);
     // Don't shuffle the copies of a shard that is one short for the moment.
-    if ((!wanting && !members.stream().allMatch(roster::isLive)) || !hasSource(placement)) {
+    if ((!wanting && !allLive) || !hasSource(placement)) {
       return null;
     }
     List<String> staying = members.stream().filter(member -> !isLeaving(member)).toList();
     int heaviest = members.stream().mapToInt(load::of).max().orElse(0);
+    List<String> destination = destination(placement);
+    // A copy that went elsewhere because its home is busy would have to move twice.
+    boolean waitsForHome =
+        !isShort
+            && allLive
+            && !members.containsAll(destination)
+            && destination.stream().noneMatch(node -> isLeaving(node) || cramped.contains(node));
+    Stream<String> others =
+        takers.stream()
+            .takeWhile(node -> !waitsForHome && (wanting || load.of(node) + 1 < heaviest));
+    Iterator<String> nodes =
+        Stream.concat(destination.stream().filter(takers::contains), others).iterator();
     String chosen = null;
     int fewestShared = Integer.MAX_VALUE;
-    for (String node : takers) {
-      if (fewestShared == 0 || (!wanting && load.of(node) + 1 >= heaviest)) {
-        break;
-      }
+    while (fewestShared > 0 && nodes.hasNext()) {
+      String node = nodes.next();
       int shared = sharing(node, staying);
       if (shared < fewestShared
           && !placement.hosts(node)
@@ -158,8 +246,7 @@ final class Copies {
 
   /** The nodes that could take a copy of the shard, however busy or lately heard of. */
   Stream<String> candidates(ShardPlacement placement) {
-    return catalog.nodes().stream()
-        .map(NodeRecord::name)
+    return names()
         .filter(node -> !roster.isDead(node) && !isLeaving(node) && !placement.hosts(node));
   }
 
@@ -182,15 +269,32 @@ final class Copies {
   }
 
   private boolean improves(ShardPlacement placement, String newcomer) {
-    String out = displacedBy(placement, newcomer);
+    String out = displacedBy(placement, placement.members(), newcomer);
     if (out == null || placement.members().stream().anyMatch(this::isLeaving)) {
       return !isDetour(placement, newcomer);
     }
-    List<String> rest = without(placement.members(), out);
-    int spread = sharing(out, rest) - sharing(newcomer, rest);
-    boolean evens = load.of(newcomer) + 1 < load.of(out) && !keepsItsCopies.test(out);
+    int spread = zoneGain(placement.members(), out, newcomer);
+    boolean evens =
+        isLoose(out, placement)
+            && (destination(placement).contains(newcomer)
+                ? mayDriftTo(newcomer)
+                : load.of(newcomer) + 1 < load.of(out));
     boolean rescues = needsRescue(placement) && isStuck(out, placement) && !isAiling(newcomer);
     return spread > 0 || (spread == 0 && (evens || rescues));
+  }
+
+  /** A node that must give a copy up for each that it gets has at most one too many meanwhile. */
+  private boolean mayDriftTo(String node) {
+    return held.of(node) < load.of(node)
+        || (held.of(node) == load.of(node) && surplus() * NODES_PER_DRIFT < catalog.nodes().size());
+  }
+
+  /** Each copy too many leaves room on another node, and so keeps one chain of moves going. */
+  private int surplus() {
+    return names()
+        .filter(node -> roster.isLive(node) && !cramped.contains(node))
+        .mapToInt(node -> Math.max(0, held.of(node) - load.of(node)))
+        .sum();
   }
 
   /** Whether full or failing disks leave the shard no majority. It may take several moves. */
@@ -209,7 +313,7 @@ final class Copies {
 
   /** Whether the shard has a place to fill, and this node is in the wrong zone for it. */
   boolean isDetour(ShardPlacement placement, String newcomer) {
-    String out = displacedBy(placement, newcomer);
+    String out = displacedBy(placement, placement.members(), newcomer);
     return out == null
         ? crowds(newcomer, placement.members())
         : !isLeaving(out) && placement.members().stream().anyMatch(this::isLeaving);
@@ -222,32 +326,33 @@ final class Copies {
   private boolean crowds(String newcomer, List<String> members) {
     int shared = sharing(newcomer, members);
     return shared > 0
-        && catalog.nodes().stream()
-            .map(NodeRecord::name)
+        && names()
             .filter(node -> !isLeaving(node) && !members.contains(node))
             .anyMatch(node -> sharing(node, members) < shared);
   }
 
   /** The member that makes room for a newcomer, or null if the shard is short of copies. */
-  private @Nullable String displacedBy(ShardPlacement placement, String newcomer) {
-    if (placement.members().size() < catalog.cluster().copies()) {
+  private @Nullable String displacedBy(
+      ShardPlacement placement, List<String> members, String newcomer) {
+    if (members.size() < catalog.cluster().copies()) {
       return null;
     }
-    List<String> all = new ArrayList<>(placement.members());
+    List<String> all = new ArrayList<>(members);
     all.add(newcomer);
     boolean rescue = needsRescue(placement);
     List<String> replaceable =
-        placement.members().stream()
-            .filter(
-                node -> isLeaving(node) && !crowds(newcomer, without(placement.members(), node)))
+        members.stream()
+            .filter(node -> isLeaving(node) && !crowds(newcomer, without(members, node)))
             .toList();
-    return placement.members().stream()
+    return members.stream()
         .max(
             comparing((String node) -> replaceable.contains(node))
                 .thenComparing(node -> replaceable.contains(node) && !roster.isLive(node))
                 .thenComparingInt(node -> sharing(node, all))
                 .thenComparing(node -> rescue && isStuck(node, placement))
                 .thenComparing(node -> !keepsItsCopies.test(node))
+                .thenComparing(node -> isLoose(node, placement))
+                .thenComparing(node -> !destination(placement).contains(node))
                 .thenComparingInt(load::of))
         .orElseThrow();
   }
@@ -262,30 +367,27 @@ final class Copies {
   }
 
   private void plan(ShardPlacement placement, String learner) {
-    String out = displacedBy(placement, learner);
+    String out = displacedBy(placement, placement.members(), learner);
     List<String> members = new ArrayList<>(placement.members());
+    members.remove(out);
     members.add(learner);
-    takers.remove(learner);
-    load.add(learner);
-    incoming.add(learner);
-    offer(learner);
-    if (out != null) {
-      members.remove(out);
-      takers.remove(out);
-      load.remove(out);
-      offer(out);
+    if (!placement.hosts(learner)) {
+      held.add(learner);
     }
     plannedMembers.put(placement.shard(), members);
+    reweigh(learner, incoming::add);
+
+    destine(placement, members);
   }
 
   private void offer(String node) {
-    if (roster.isSettled(node)
-        && !isLeaving(node)
-        && !isFull(node)
-        && !roster.isBroken(node)
-        && incoming.of(node) < MAX_INCOMING) {
+    if (roster.isSettled(node) && hasRoom(node) && incoming.of(node) < MAX_INCOMING) {
       takers.add(node);
     }
+  }
+
+  private boolean hasRoom(String node) {
+    return !isLeaving(node) && !isFull(node) && !roster.isBroken(node);
   }
 
   /** How many of the others are in the node's zone. */

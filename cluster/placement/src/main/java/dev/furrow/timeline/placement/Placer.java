@@ -2,6 +2,7 @@ package dev.furrow.timeline.placement;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Epoch;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
@@ -129,6 +130,10 @@ public final class Placer {
       }
     }
     List<Command> commands = new ArrayList<>();
+    Map<String, Integer> regrouped = improve ? round.copies().groups().unrecorded() : Map.of();
+    if (!regrouped.isEmpty()) {
+      commands.add(new Command.GroupNodes(regrouped));
+    }
     if (!steps.isEmpty()) {
       commands.add(new Command.Place(steps));
     }
@@ -257,10 +262,12 @@ public final class Placer {
       if (!waited && mostLive < catalog.nodes().size()) {
         return null;
       }
-      String primary = primaries.leastBusy();
-      return primary == null
-          ? null
-          : newEpoch(placement, primary, copies().firstMembers(placement.shard(), primary));
+      String anyLive = primaries.leastBusy(catalog.nodes().stream().map(NodeRecord::name).toList());
+      if (anyLive == null) {
+        return null;
+      }
+      List<String> members = copies().firstMembers(placement, anyLive);
+      return newEpoch(placement, primaries.leastBusy(members), members);
     }
 
     @Nullable PlacementStep improve(ShardPlacement placement, Watch watch) {

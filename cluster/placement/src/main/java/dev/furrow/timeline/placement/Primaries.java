@@ -97,12 +97,8 @@ final class Primaries {
   }
 
   /** For a shard's first epoch: the live node that leads the fewest. */
-  @Nullable String leastBusy() {
-    return catalog.nodes().stream()
-        .map(NodeRecord::name)
-        .filter(roster::isLive)
-        .min(comparingInt(led::of))
-        .orElse(null);
+  @Nullable String leastBusy(List<String> nodes) {
+    return nodes.stream().filter(roster::isLive).min(comparingInt(led::of)).orElse(null);
   }
 
   void handOver(@Nullable String from, String to) {

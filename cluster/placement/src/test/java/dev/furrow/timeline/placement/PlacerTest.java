@@ -50,13 +50,6 @@ class PlacerTest {
   }
 
   @Test
-  void aDeadNodesShardsAreSharedAmongManyNodes() {
-    var cluster = new PlacedCluster(12, 3, 96);
-    List<ShardPlacement> hosted = cluster.placements().stream().filter(p -> p.hosts("n0")).toList();
-    assertThat(hosted.stream().flatMap(p -> p.members().stream()).distinct()).hasSizeGreaterThan(6);
-  }
-
-  @Test
   void aSilentPrimaryIsReplacedByTheCopyThatHoldsMostButNotForAShortPause() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.write();
