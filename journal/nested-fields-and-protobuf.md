@@ -32,4 +32,5 @@ A table without a nested path still takes the flat JSON splitter, behind one tes
 - proto2 replaces invalid UTF-8, which would make two keys one. The descriptor asks for the check.
 - A plain `int64` time that is unset would be 1970, which a `timestamp` field accepts as a date of birth. It is null.
 - Message indexes count messages only, and are zigzag numbers.
-- Taking a plain key of 0 for absent was considered. It would skip or reject every event of a real entity 0, so 0 is 0.
+- A plain key of 0 and an unset one are the same bytes, so no reader can tell them apart. We first took both for 0, and device 0 then counted every event that had no device.
+  Taking both for absent would skip every event of a real entity 0. So the record is refused, as is one with such an id, enum or flag. proto2's declared defaults stand in for no key, id or time.

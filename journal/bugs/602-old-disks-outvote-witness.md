@@ -16,7 +16,7 @@ In a second case the witness had the only log with the rollback, and the leader 
 | A dispute is a floor at the next million terms | Only a recovery gets there. So old disks, disputes and lost disks share one way out, which marks the tables and refuses the instants. |
 | A member obeys a dismissal only from a registry that feeds it | Its log may be the only evidence. |
 | The entry is also kept in the identity folder | A data folder that is put back is then refuted by its own node, with every other witness silent. |
-| After a stop of over an hour, the gate waits for every node that was up | See below. |
+| After a stop of all nodes, the gate waits for every node that was up | See below. |
 
 Who gives way was the hard part. "The registry, always" would let the disks that a recovery gave up stop the recovered cluster, and let a founder's disk from when it was alone stop a cluster of any size.
 Those two are the exceptions, and both are facts: the term shows how many recoveries a history has had, and the node knows how many members fed it. We also tried to tell the original history from the
@@ -31,14 +31,16 @@ with the rest out of reach. If S is every node that was up at t, then each node 
 for every length u − t. A must heal with no operator, and so B can't be refused.
 
 If S lacks a node that was up at t, B is the same as a power cut after which that node stays down. That one can be refused, at the price of an operator's word when a machine does not survive an outage.
-It is now refused if the stop is over an hour long. Copies that people put back are mostly older, and a shorter outage should not wait for a node that has no vote. The hour is a judgment, not a measurement.
+It is refused. At first that held only for a stop of over an hour, so that a short outage would not wait for a node that has no vote. The hour was a guess, and younger copies served the rolled-back model.
+A fact has replaced it: each node says whether it was fed since its process started. If one that was up at t has run ever since, the gate waits for no other, so the crash of two members beside a dead spare needs no operator.
+Had the registry gone on, that node would know, unless it has been cut off since t. It is then in the state of its own copy, as one of S.
 
 | Considered | Why not |
 |---|---|
 | Wait for an operator after every long stop | A cluster that is shut down for the night, or a power cut of two hours, would not come back by itself. |
 | Notice a new inode or device under the data folder | A snapshot of a whole volume keeps both, and moving a folder to a larger disk changes them. |
 
-What remains is served until the first witness is heard, and then stops.
+So two cases are served, until the first witness is heard: S is every node, or S has a node that was cut off at t and has run since. Refusing the first would refuse every power cut, and refusing the second every loss of the majority beside a dead node.
 
 **Tests.** `WitnessesTest`, and `OutgrownDisksTest.twoSuchDisksAndAFounderThatMissedTheGrowthLoseNothing`, which was an expected failure. That test used to ask the three founders for an entry that none of them had.
 It now asks that they elect nobody, and have the entry once the newer members are up. `RecoveryTest.aNodeStopsIfTheRegistryHasForgottenWhatItSaw` asserted the bug, and is gone. The `witness` model has five of the rules.

@@ -15,12 +15,12 @@ and chose the case in which nothing had. The missing input is the operator's wor
 | A range of acceptance times for the whole cluster | Chosen. One record, and a look at an empty list for each read. |
 | Refuse scores until the confirmation | A restore is made to get scoring back. |
 | Start new models at 1 under `--nothing-lost` | The word also covers "given up", and a review of a version that was given up may still arrive. |
-| Suspend the backup's tokens | Every caller would be locked out just when the cluster is needed. |
+| Suspend the backup's tokens | Chosen in the end. We first feared to lock every caller out just when the cluster is needed. But the backup can't show which token was revoked, so any that works may be a leak. The restore's administrator can issue new ones at once. Suspended tokens don't count as the administrator who must remain, or nobody could confirm. |
 | Leave them as they were, with a warning | Built first. A revoked administrator could make a new token, take a backup, and confirm the restore. |
-| Let them read and score, and nothing else | Chosen. One check where a call is admitted, so it covers posted rows and backups, which never reach the registry. They don't count as the administrator who must remain, or nobody could confirm. A revoked reader still reads. |
+| Let them read and score, and nothing else | Built second. A revoked reader still read every borrower. |
 
 A training row is marked if its label's time is in doubt. A simulated value is marked if its snapshot is too, since a lost import may have corrected it.
 
 **Tests.** `RestoreGapTest` and `RestoreTest`. Their three expected failures pass.
 
-**Cost.** Producers' posts get 403 until the confirmation, or until they have new tokens. One more command after each restore, and a program that names version 1 of a new model must read the number instead.
+**Cost.** Callers get 403 until the confirmation, or until they have new tokens. One more command after each restore, and a program that names version 1 of a new model must read the number instead.

@@ -13,17 +13,16 @@ leave the same rows. The right sums are 120 and 220. So at the upgrade's instant
 | A gap over every old source | It marks every value of an upgraded cluster. |
 | Survey the shards in the background | Values are plain and wrong until it ends. |
 | Mark once the source has had a change | Never marks a plain source, but a quiet feed stays wrong for as long as it is quiet. |
-| **Mark at each read, unless the source has shown itself to be plain** | Chosen. It errs towards a mark, and only for ids that have had two times. |
+| Mark at each read, unless the shard's events since the upgrade have all been plain | Built first, and a guess: one event that was posted by hand, or came from a second producer, lifted a change feed's marks. |
+| **Mark at each read** | Chosen. It errs towards a mark, and only for ids that have had two times. A plain source clears it by loading or sending those events again. |
 
 **Fix.** `OldDoubles` has the rule. An id that was streamed before the upgrade is in doubt if it shows at two times, or was sent for another time since its visible row came.
 The second covers an event that was redated and then deleted, or redated into a loaded range. Windows with any of its times are marked.
 
-A shard notes an upgraded source's first plain event. From then on it skips the rule, until the source has a change. Both are stored with their instants, so no answer changes later.
-
-**Cost.** While a window reaches back to the upgrade, a read of a change feed, or of a source that has been silent since, passes all of the entity's ids twice.
-With 20,000 events, on a busy machine, the median read over HTTP took 10.1 and 6.6 ms in two runs, against 3.4 and 2.8 ms in a plain source. Remembering the clean entities would save that, and was not tried.
+**Cost.** While a window reaches back to the upgrade, a read of a change feed passes all of the entity's ids twice.
+With 20,000 events, on a busy machine, the median read over HTTP took 10.1 and 6.6 ms in two runs, against 3.4 and 2.8 ms without the rule.
+In any other source only the ids as of the upgrade count. They never change, so an entity that has no double is passed once and then remembered in the node's cache. That was not timed.
 
 **Tests.** Four cases of `WholeOrMarkedTest` fail without the rule. By hand, three nodes of 0.3.0 were upgraded, and gave the same marks on each node and after a restart.
 
-**Limits.** If a change feed's first event in a shard after the upgrade lacks `__deleted`, the marks are off there until its next change.
-Training rows from before the upgrade stay as serving saw them, unmarked. An event that 0.3.0 left with a former entity is not found.
+**Limits.** Training rows from before the upgrade stay as serving saw them, unmarked. An event that 0.3.0 left with a former entity has [its own rule](610-row-given-to-another-entity.md).

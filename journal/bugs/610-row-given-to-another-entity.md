@@ -21,4 +21,19 @@ because the row may have left any entity. That reason goes before any other faul
 
 **Tests.** `RejectMarksTest`, for a source and a view, over Kafka and HTTP. The former test wrote straight to a shard, below where the rule now is.
 
-**Limits.** The declaration is trusted. A row that moved under 0.3.0 stays with both entities until its range is loaded again.
+## Rows that moved under 0.3.0
+
+They stayed with both entities, plain, once the line was declared. Yet a team may declare it just after mending its connector. So on a table from before the upgrade the line opens an accepted `moved` gap
+over the earlier history. Later loads fill it, or the team closes it. Earlier loads don't, since one may hold the row at its former entity. `WholeOrMarkedTest` has a source and a view.
+
+## What can't be decided
+
+Take world A, where ids are per entity and the database inserts (1, 7) and then (2, 7), and world B, where it inserts (1, 7) and updates it to (2, 7). Let the topic be keyed by the id alone, or by the entity after the connector.
+Every record then has the same key, value, partition and offset in both. Any rule, at any cost, gives both the same answer, and borrower 1's right sums differ.
+A check across shards for an id under two entities would thus mark every sound table whose ids are per entity. A view's rows have no id to check.
+
+| Case | Default |
+|---|---|
+| An update, and no declaration | Refused, and over Kafka the whole table is marked. |
+| A false `fixed_entity: true` | Served. It is B with the team's word that it is A, and that word is the only input that tells them apart. |
+| A change feed of 0.3.0, from the upgrade until its first update over Kafka or its declaration | Served as 0.3.0 served it. That release stored nothing of `__deleted: false`, so the table is the same bytes as a plain source's. The only sound mark would be on every streamed value of every upgraded cluster. |

@@ -613,14 +613,11 @@ public final class Catalog {
     return token != null && token.worksAt(time) ? token.actor() : null;
   }
 
-  /** Throws FORBIDDEN if a restore {@link Restores#doubts doubts} the token with this hash. */
-  public void requireMayChange(String hash) {
-    if (tokens.get(hash) instanceof Token token && restores.doubts(token)) {
-      throw token
-          .actor()
-          .forbidden(
-              "may have been revoked after the backup that this cluster was restored from, so it only reads and scores until `furrow confirm-restore`; use the administrator's token that came with the restore, or one created since");
-    }
+  /** Whether a restore {@link Restores#doubts doubts} the token with this hash. */
+  public boolean isSuspended(String hash) {
+    return !restores.all().isEmpty()
+        && tokens.get(hash) instanceof Token token
+        && restores.doubts(token);
   }
 
   public Readers readers() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The restores in a cluster's history, oldest first. A backup can't show what followed it, so each
  * is in doubt from its entry until an administrator confirms it. Meanwhile every value is degraded
- * and no version is promoted, and the backup's tokens change nothing. A confirmation is final, and
+ * and no version is promoted, and the backup's tokens are refused. A confirmation is final, and
  * changes no earlier instant.
  */
 public record Restores(List<Restore> all) {
@@ -54,8 +54,13 @@ public record Restores(List<Restore> all) {
    * Whether a token came from a backup that is not confirmed, so that its revocation may be lost.
    */
   public boolean doubts(Token token) {
-    return all.stream()
-        .anyMatch(one -> one.confirmedAt() == Times.NEVER && token.createdAt() < one.restoredAt());
+    for (int i = 0; i < all.size(); i++) {
+      Restore restore = all.get(i);
+      if (restore.confirmedAt() == Times.NEVER && token.createdAt() < restore.restoredAt()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public Restores plus(Restore restore) {

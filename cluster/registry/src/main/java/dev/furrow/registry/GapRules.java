@@ -113,6 +113,29 @@ final class GapRules {
   }
 
   /**
+   * Earlier releases took a change feed's updates without {@code fixed_entity}. The line shows that
+   * the table has such a feed, which may only just have been mended to keep it.
+   */
+  static void openForOldMoves(Decision decision, Table before, Table table) {
+    long upgradedAt = decision.catalog.cluster().levels().beganAt(Level.V0_4);
+    TableHistory history = decision.catalog.history(table.id());
+    String key = Gap.Cause.MOVED.code();
+    if (before.createdAt() < upgradedAt && history.findGap(key) == null) {
+      add(
+          decision,
+          decision.catalog.cluster().numberAfter(decision.soFar().lastGapId()),
+          table,
+          key,
+          Gap.Cause.MOVED,
+          new TimeRange(
+              Math.min(history.start(decision.time), table.createdAt()),
+              upgradedAt + Times.of(before.greatestMaxFuture())),
+          decision.time - 1,
+          "found with `fixed_entity: true`");
+    }
+  }
+
+  /**
    * Records the holes that a batch table's loads leave once this one is published or reverted. A
    * day that has no rows looks like one that was lost, so they start accepted and stop no score.
    */

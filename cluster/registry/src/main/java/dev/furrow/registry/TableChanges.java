@@ -124,6 +124,9 @@ final class TableChanges {
       if (before != null) {
         table = retireRules(before, table);
         GapRules.closeForOptionalFields(decision, table);
+        if (table.hasFixedEntity() && !before.hasFixedEntity() && decision.since(Level.V0_4)) {
+          GapRules.openForOldMoves(decision, before, table);
+        }
       }
       changed.put(table.name(), table);
       decision.change(new Change.PutTable(table));

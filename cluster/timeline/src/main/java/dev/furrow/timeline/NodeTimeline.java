@@ -451,7 +451,12 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final class MemberHost implements Member.Host {
     @Override
     public boolean hasHistory() {
-      return heardOfHistory || memory.hasHistory() || !feed.entry().equals(Bookmark.NONE);
+      return heardOfHistory || memory.hasHistory() || wasFed();
+    }
+
+    @Override
+    public boolean wasFed() {
+      return !feed.entry().equals(Bookmark.NONE);
     }
 
     @Override

@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.ClusterRecord;
-import dev.furrow.core.Times;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,12 +27,17 @@ class WitnessesTest {
   private final Map<String, Path> newest = new HashMap<>();
   private long forgottenAt;
 
-  /** Leaves all nodes stopped. The witness has seen two notes, and the members' disks have one. */
+  /**
+   * Leaves all nodes stopped. The witness has seen two notes, and the members' disks have one. They
+   * are from while it was down, so they don't wait for it.
+   */
   private void putBack(TestCluster cluster, List<String> members, String witness)
       throws IOException {
     cluster.startAll().awaitOpenGates();
+    awaitKnownToAll(cluster, witness, true);
+    cluster.stop(witness);
+    awaitKnownToAll(cluster, witness, false);
     cluster.node("n1").noteInTheEnd("old");
-    await().atMost(PATIENCE).until(() -> cluster.node("n1").timeline.liveNodes().contains(witness));
     cluster.stopAll();
     Map<String, Path> old = new HashMap<>();
     for (String member : members) {
@@ -46,6 +49,12 @@ class WitnessesTest {
     for (String member : members) {
       newest.put(member, cluster.backUp(member));
       cluster.restoreMachine(member, old.get(member));
+    }
+  }
+
+  private static void awaitKnownToAll(TestCluster cluster, String name, boolean isUp) {
+    for (TestNode node : cluster.nodes()) {
+      await().atMost(PATIENCE).until(() -> node.timeline.liveNodes().contains(name) == isUp);
     }
   }
 
@@ -81,9 +90,10 @@ class WitnessesTest {
         cluster.restore(member, newest.get(member));
         cluster.start(member);
       }
+      cluster.start("n4");
 
       assertThat(cluster.node("n1").awaitCurrent().notes()).containsExactly("old", "forgotten");
-      assertThat(cluster.start("n4").awaitCurrent().haltReason).isNotDone();
+      assertThat(cluster.node("n4").awaitCurrent().haltReason).isNotDone();
     }
   }
 
@@ -140,7 +150,9 @@ class WitnessesTest {
   private static void outlastTheNewest(TestCluster cluster, List<String> members) {
     for (int start = 0; start < 2; start++) {
       members.forEach(cluster::start);
-      cluster.node("n1").awaitCurrent().noteInTheEnd("on the old disks");
+      cluster.nodes().forEach(TestNode::awaitCurrent);
+      awaitKnownToAll(cluster, "n" + (members.size() + 1), false);
+      cluster.node("n1").noteInTheEnd("on the old disks");
       cluster.stopAll();
     }
   }
@@ -214,6 +226,8 @@ class WitnessesTest {
       followOldDisksUntilANewerReturns(cluster);
       deleteWhatIsKeptOfOtherHistories(cluster, MEMBERS);
       MEMBERS.forEach(cluster::start);
+      assertNoneLeadsOnceStarted(cluster.nodes());
+      vouchForAll(cluster, MEMBERS);
       MEMBERS.forEach(member -> cluster.node(member).awaitCurrent());
       cluster.node("n1").noteInTheEnd("since");
       cluster.start("n4");
@@ -244,16 +258,12 @@ class WitnessesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"returns", "is replaced", "is vouched away"})
-  void afterALongStopMembersWaitForEveryNodeThatWasUp(String spare) throws Exception {
-    AtomicLong later = new AtomicLong();
-    try (var cluster =
-        new TestCluster(
-            root, 4, (_, s) -> s.withWallClock(() -> Times.wallClock() + later.get()))) {
+  void afterAStopOfAllMembersWaitForEveryNodeThatWasUp(String spare) throws Exception {
+    try (var cluster = new TestCluster(root, 4)) {
       cluster.startAll().awaitOpenGates();
+      awaitKnownToAll(cluster, "n4", true);
       cluster.node("n1").noteInTheEnd("kept");
-      String led = cluster.leader().name;
       cluster.stopAll();
-      later.set(2 * Times.HOUR);
 
       MEMBERS.forEach(cluster::start);
       assertNoneLeadsOnceStarted(cluster.nodes());
@@ -262,15 +272,42 @@ class WitnessesTest {
         cluster.wipe("n4");
         Files.delete(root.resolve("identity/seen-by-n4"));
       }
-      if (spare.equals("is vouched away")) {
-        // Only the longest log can win an election, so its member must be one of the two.
-        vouchForAll(cluster, List.of(led, led.equals("n1") ? "n2" : "n1"));
+      boolean isVouched = spare.equals("is vouched away");
+      if (isVouched) {
+        vouchForAll(cluster, MEMBERS);
       } else {
         cluster.start("n4");
       }
-      cluster.nodes().forEach(TestNode::awaitCurrent);
-      assertThat(cluster.node("n3").notes()).containsExactly("kept");
-      assertThat(cluster.node("n3").audit("recover_registry")).isEmpty();
+      for (String name : MEMBERS) {
+        TestNode member = cluster.node(name).awaitCurrent();
+        assertThat(member.notes()).containsExactly("kept");
+        assertThat(member.audit("recover_registry")).isEmpty();
+        if (isVouched) {
+          // The third member needs no word once two others work.
+          await().atMost(PATIENCE).until(() -> member.audit("trust_registry_disk").size() >= 2);
+        } else {
+          assertThat(member.audit("trust_registry_disk")).isEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
+  void theyWaitForNoneIfANodeHasStayedUp() throws Exception {
+    try (var cluster = new TestCluster(root, 5)) {
+      cluster.startAll().awaitVoters("n1", "n2", "n3", "n4", "n5");
+      cluster.start("n6").awaitCurrent();
+      cluster.awaitOpenGates();
+      awaitKnownToAll(cluster, "n6", true);
+      cluster.node("n1").noteInTheEnd("kept");
+      cluster.filter((_, _, _) -> false);
+      Stream.of("n1", "n2", "n3", "n4", "n6").forEach(cluster::stop);
+      cluster.heal();
+
+      Stream.of("n1", "n2", "n3", "n4").forEach(cluster::start);
+
+      cluster.node("n1").awaitCurrent().noteInTheEnd("after");
+      assertThat(cluster.node("n1").notes()).containsExactly("kept", "after");
     }
   }
 

@@ -300,8 +300,7 @@ final class Shard implements AutoCloseable {
   }
 
   private void open() {
-    Loads loads =
-        Loads.withUpgrades(table -> catalog.loadStates(table), table -> catalog.upgradeOf(table));
+    Loads loads = table -> catalog.loadStates(table);
     store = storage.open(folder, loads, Throwable::printStackTrace);
   }
 }

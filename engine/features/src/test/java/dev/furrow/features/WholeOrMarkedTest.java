@@ -635,7 +635,7 @@ class WholeOrMarkedTest {
   }
 
   @Test
-  void aSourceThatReusesIdsIsPlainOnceItShowsItselfToBeNoChangeFeed() {
+  void anEventWithoutTheFlagDoesNotShowThatItsSourceWasNoChangeFeed() {
     sourceOfRelease030();
     shard.stream("s", row(1, -5, "a", 100) + row(1, -4, "a", 120));
     long upgraded = shard.upgrade();
@@ -646,7 +646,45 @@ class WholeOrMarkedTest {
     shard.compact();
 
     assertThat(LongStream.of(upgraded, plain, changed).mapToObj(read("a@v1:sum", 1)))
-        .containsExactly("220 degraded", "220", "220 degraded");
+        .containsOnly("220 degraded");
+  }
+
+  @Test
+  void aSourceThatReusesIdsIsPlainOnceThoseEventsComeAgain() {
+    sourceOfRelease030();
+    String posted = row(1, -9, "a", 100) + row(1, -8, "a", 120);
+    String loaded = row(2, -5, "a", 100) + row(2, -4, "a", 120);
+    shard.stream("s", posted + loaded + row(3, -9, "a", 100));
+    shard.upgrade();
+    shard.stream("s", posted + row(3, -8, "a", 120));
+    long now = batch("s", LOAD, -6, -3, loaded);
+
+    assertThat(LongStream.of(3, 1, 2, 3).mapToObj(k -> read("a@v1:sum", k).apply(now)))
+        .containsOnly("220");
+  }
+
+  @Test
+  void aChangeFeedOfRelease030MayHaveLeftRowsWithFormerEntitiesUntilItIsLoadedAgain() {
+    sourceOfRelease030();
+    String since = STREAM + "complete_from: 2027-01-01T00:00:00Z,";
+    view(1, since, "a");
+    batch("s", LOAD, -40, -3, row(1, -5, "a", 100));
+    shard.stream("s", row(2, -2, "a", 100));
+    shard.stream("v@v1", row(1, -5, "a", 100) + row(2, -2, "a", 100));
+    long upgraded = shard.upgrade();
+    shard.define(sourceWith("a").replace("id: n,", "id: n, fixed_entity: true,"));
+    view(1, since + "fixed_entity: true,", "a");
+    long declared = shard.now();
+
+    assertThat(read("a@v1:sum", 1).apply(declared)).isEqualTo("100 degraded");
+    assertThat(read("v@v1:a", 1).apply(declared)).isEqualTo("100 degraded");
+    assertThat(read("a@v1:sum", 1).apply(upgraded)).as("as it was answered").isEqualTo("100");
+    shard.advanceTo(day(3));
+    long loaded = batch("s", LOAD, -40, 2, row(2, -2, "a", 100));
+    assertThat(read("a@v1:sum", 1).apply(loaded)).isEqualTo("0");
+    Gap ofView = shard.catalog().history(shard.catalog().table("v@v1").id()).gaps().getFirst();
+    shard.submit(new Command.CloseGap(ofView.id(), ofView.latest().range(), "none moved"));
+    assertThat(read("v@v1:a", 1).apply(shard.now())).isEqualTo("100");
   }
 
   private void sourceOfRelease030() {

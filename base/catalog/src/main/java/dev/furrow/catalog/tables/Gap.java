@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Event times for which a table is known to lack rows. A load that owns them hides the stream
  * there, and so the gap, for as long as it is published. Any load from before a recovery may since
- * have been patched or replaced, so only later ones hide its gap. None hides an upgrade's, which
- * may stand for a rejected deletion.
+ * have been patched or replaced, so only later ones hide its gap, or one for moved rows. None hides
+ * an upgrade's, which may stand for a rejected deletion.
  *
  * @param id rises over all tables
  * @param key what its finder calls it, so that finding it again records nothing new
@@ -44,7 +44,8 @@ public record Gap(
     RECOVERY(
         "the registry carried on from one disk, which may lack the last rows, loads and patches"),
     RETIRED("it was retired"),
-    UPGRADE("the records that an earlier release may have rejected are not marked yet");
+    UPGRADE("the records that an earlier release may have rejected are not marked yet"),
+    MOVED("an earlier release took updates that may have left rows with their former entities");
 
     private final String words;
 
@@ -58,7 +59,11 @@ public record Gap(
 
     /** Whether the values may well be right or nearly so, so that no score stops for the gap. */
     boolean isDoubt() {
-      return this == DROPPED || this == RENAMED || this == DELETION || this == UPGRADE;
+      return this == DROPPED
+          || this == RENAMED
+          || this == DELETION
+          || this == UPGRADE
+          || this == MOVED;
     }
 
     /** Whether the rows that it lacks are in the quarantine. */

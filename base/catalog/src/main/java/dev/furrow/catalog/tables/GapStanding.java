@@ -76,6 +76,9 @@ public record GapStanding(
           case RECOVERY ->
               "repeat any writes, loads, patches and reverts from that time, and run `furrow gaps close %d`"
                   .formatted(gap.id());
+          case MOVED ->
+              "load that range again, or run `furrow gaps close %d` if no update ever changed a row's entity"
+                  .formatted(gap.id());
           case UNLOADED -> "load that range, with --allow-empty if it has no rows";
           case DROPPED ->
               "list the field as `optional` if null is right; or else send those rows again and run `furrow gaps close %d`"

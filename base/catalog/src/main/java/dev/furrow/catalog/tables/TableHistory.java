@@ -354,7 +354,7 @@ public final class TableHistory {
   private Function<Gap, Coverage> filled(Coverage loaded, long asOf) {
     return gap ->
         switch (gap.cause()) {
-          case RECOVERY ->
+          case RECOVERY, MOVED ->
               Batches.rangesOf(
                   publishedAnd(
                       load -> load.visibleAt(asOf) && load.publishedAt() > gap.openedAt()));

@@ -14,8 +14,8 @@ import java.util.Map;
  * <p>The states, of which all but the last keep the member out of Raft:
  *
  * <ul>
- *   <li><b>Asking.</b> At the start. A voter of the freshest log has yet to answer, or after a long
- *       stop a witness has.
+ *   <li><b>Asking.</b> At the start. A voter of the freshest log has yet to answer, or after a stop
+ *       of all nodes a witness has.
  *   <li><b>Outlived.</b> Most of those voters' disks are gone. It asks again.
  *   <li><b>Outrun.</b> No log reaches an entry that was committed, so most disks are old. It asks
  *       again. A dispute leads here from any state, with a floor that only a recovery reaches.

@@ -13,7 +13,6 @@ import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.FileTrees;
-import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
@@ -63,9 +62,7 @@ final class StoreFolder implements CopyStore {
           node.storage()
               .open(
                   path,
-                  Loads.withUpgrades(
-                      table -> node.peers().catalog().loadStates(table),
-                      table -> node.peers().catalog().upgradeOf(table)),
+                  table -> node.peers().catalog().loadStates(table),
                   Rounds.of(shard),
                   cause -> condemn(cause.getMessage()));
     }

@@ -58,6 +58,10 @@ public final class Feed {
   private final Waiters proofWaiters = new Waiters();
   private volatile View view = new View(Catalog.EMPTY, Bookmark.NONE, LogPosition.START, 0);
   private volatile Set<String> liveNodes = Set.of();
+
+  /** The live nodes that are not drained, and so are expected back after a stop. */
+  private volatile List<String> stayingNodes = List.of();
+
   private volatile int restarts;
   private volatile @Nullable CatalogAt offered;
   private volatile @Nullable Sighting sighting;
@@ -129,6 +133,12 @@ public final class Feed {
               .map(NodeRecord::name)
               .filter(node -> !deadNodes.contains(node))
               .collect(Collectors.toUnmodifiableSet());
+      stayingNodes =
+          catalog.nodes().stream()
+              .filter(node -> !node.draining())
+              .map(NodeRecord::name)
+              .filter(liveNodes::contains)
+              .toList();
     }
   }
 
@@ -174,7 +184,7 @@ public final class Feed {
 
   Testimony testimony() {
     View newest = view;
-    return new Testimony(newest.entry(), newest.at(), isLone(), List.copyOf(liveNodes));
+    return new Testimony(newest.entry(), newest.at(), isLone(), stayingNodes);
   }
 
   /** Of the newest entry applied. */

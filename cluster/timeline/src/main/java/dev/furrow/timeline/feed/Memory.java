@@ -158,8 +158,8 @@ public final class Memory {
   }
 
   /**
-   * Writes every few seconds, and at once if the addresses or members changed or the feed has
-   * stopped: its last entries are those that a registry is likeliest to lose.
+   * Writes every few seconds, and at once if the addresses, members or live nodes changed or the
+   * feed has stopped: its last entries are those that a registry is likeliest to lose.
    *
    * @param urgent whether an entry has come whose loss would change answers
    */
@@ -176,6 +176,7 @@ public final class Memory {
     boolean due = entry.time() > entry().time() + SAVE_EVERY || !addresses.equals(addresses());
     Membership membership = membership(feed);
     due |= urgent || entry.equals(offered) || !Objects.equals(membership, saved.membership());
+    due |= !testimony.liveNodes().equals(savedTestimony().liveNodes());
     offered = entry;
     if (due && entry.time() > entry().time()) {
       Seen seen = new Seen(entry, addresses, sighting(feed), membership, testimony);

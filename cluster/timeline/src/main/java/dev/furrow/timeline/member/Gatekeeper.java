@@ -106,10 +106,7 @@ record Gatekeeper(
     gate.ownLogEndsAt(standing.last());
     running.heed(witnesses.testimonies());
     gate.hearOfCommitted(witnesses.floor());
-    gate.awaitWitnesses(
-        down && aboutToOpen && !node.settings().isSimulated()
-            ? witnesses.missing(reports.keySet(), node.settings().wallClock().getAsLong())
-            : List.of());
+    gate.awaitWitnesses(down && aboutToOpen ? witnesses.missing(reports) : List.of());
     // Other nodes' logs set no floor: a newcomer's may be longest, though nobody may vote for it.
     DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
     gate.hear(DiskReport.answersOf(awaited, reports, history));

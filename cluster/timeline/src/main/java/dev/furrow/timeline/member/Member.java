@@ -59,6 +59,9 @@ public final class Member implements AutoCloseable {
 
     Testimony testimony();
 
+    /** Whether a registry has fed the node since its process started. */
+    boolean wasFed();
+
     /** Whether the registry has committed an entry in the last moments. */
     boolean registryIsWorking();
 
@@ -193,7 +196,8 @@ public final class Member implements AutoCloseable {
         host.membership(),
         label.seat() == null ? host.testimony().brief() : host.testimony(),
         node.memory().savedTestimony().brief(),
-        node.memory().dispute());
+        node.memory().dispute(),
+        host.wasFed());
   }
 
   private Duration step() throws IOException {

@@ -13,16 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What the nodes that have answered, with seats or without, know of one history. */
 record Witnesses(
     Map<String, Testimony> testimonies, Map<String, Dispute> disputes, List<Bookmark> stored) {
-  /** Old copies of the members' disks look like a stop that is as long as the copies are old. */
-  static final long LONG_STOP = Times.HOUR;
-
   /**
    * @param own of the member that asks, which heeds no lone member that its registry has outgrown
    */
@@ -78,19 +74,33 @@ record Witnesses(
     return disputes.values().stream().mapToLong(Dispute::sharedThrough).min().orElse(Times.NEVER);
   }
 
-  /** After a long stop, the nodes that were up when it began and have not answered. */
-  List<String> missing(Set<String> answered, long now) {
-    if (testimonies.values().stream().anyMatch(word -> now - word.entry().time() <= LONG_STOP)) {
-      return List.of();
-    }
-    return testimonies.values().stream()
-        .filter(word -> !word.liveNodes().isEmpty())
-        .max(comparing(Testimony::at))
-        .stream()
-        .flatMap(last -> last.liveNodes().stream())
-        .filter(node -> !answered.contains(node))
-        .sorted()
-        .toList();
+  /**
+   * The nodes that were up when the registry stopped and have not answered. It may have gone on
+   * with them after these disks were copied, unless one that has answered has run ever since.
+   */
+  List<String> missing(Map<String, DiskReport> reports) {
+    // A list is as old as its node's own entry, whatever later one it has adopted.
+    List<String> wereUp =
+        reports.entrySet().stream()
+            .filter(
+                report ->
+                    testimonies.get(report.getKey()) instanceof Testimony word
+                        && !word.liveNodes().isEmpty())
+            .map(Map.Entry::getValue)
+            .max(
+                comparing(
+                    report ->
+                        report.stored() instanceof Testimony own ? own.at() : LogPosition.START))
+            .map(DiskReport::testimony)
+            .map(Testimony::liveNodes)
+            .orElse(List.of());
+    boolean hasStayedUp =
+        wereUp.stream()
+            .filter(testimonies::containsKey)
+            .anyMatch(node -> reports.get(node) instanceof DiskReport report && report.wasFed());
+    return hasStayedUp
+        ? List.of()
+        : wereUp.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
   }
 
   /** For an operator, once no log reaches the floor. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param membership the newest that the node was told of, with a seat or without
  * @param stored the entry in its data folder, which {@code testimony} may have replaced by a later
  * @param dispute if the node has followed a registry that was refuted
+ * @param wasFed whether a registry has fed the node since its process started
  */
 public record DiskReport(
     long disk,
@@ -29,7 +30,8 @@ public record DiskReport(
     @Nullable Membership membership,
     @Nullable Testimony testimony,
     @Nullable Testimony stored,
-    @Nullable Dispute dispute) {
+    @Nullable Dispute dispute,
+    boolean wasFed) {
   /** What this says of a voter on that node: nothing, if the voter's disk has been replaced. */
   public Standing standingOf(Voter voter, long history) {
     boolean same = disk == voter.disk() && seat != null && seat.history() == history;

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param at the start of the log, if release 0.3.0 kept the entry
  * @param alone whether the registry had a single member then
- * @param liveNodes those that were up then, and so may know of later entries
+ * @param liveNodes those that were up then and not drained, and so may know of later entries
  */
 public record Testimony(Bookmark entry, LogPosition at, boolean alone, List<String> liveNodes) {
   /** Only members name the nodes, or a large cluster's answers would grow with its square. */

@@ -16,7 +16,8 @@ class FoundingTest {
   private static final Voter C = new Voter("c", 3);
 
   private static DiskReport blank(Voter voter) {
-    return new DiskReport(voter.disk(), null, false, Standing.NOTHING, null, null, null, null);
+    return new DiskReport(
+        voter.disk(), null, false, Standing.NOTHING, null, null, null, null, false);
   }
 
   private static Seat seatFor(Voter self, Map<String, DiskReport> reports) {
@@ -30,14 +31,16 @@ class FoundingTest {
     assertThat(seatFor(B, all)).isNull();
     assertThat(seatFor(A, Map.of("a", blank(A), "b", blank(B)))).isNull();
 
-    var remembers = new DiskReport(C.disk(), null, true, Standing.NOTHING, null, null, null, null);
+    var remembers =
+        new DiskReport(C.disk(), null, true, Standing.NOTHING, null, null, null, null, false);
     assertThat(seatFor(A, Map.of("a", blank(A), "b", blank(B), "c", remembers))).isNull();
   }
 
   @Test
   void aSeatIsForTheDiskThatWasCounted() {
     Seat seat = new Seat(42, List.of(A, B, C));
-    var founded = new DiskReport(A.disk(), seat, true, Standing.NOTHING, null, null, null, null);
+    var founded =
+        new DiskReport(A.disk(), seat, true, Standing.NOTHING, null, null, null, null, false);
     Voter wiped = new Voter("b", 9);
 
     assertThat(seatFor(B, Map.of("a", founded, "b", blank(B)))).isEqualTo(seat);

@@ -346,7 +346,15 @@ public final class Reader implements StoreReader {
       long upgradedAt,
       Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
-    return from < to && OldDoubles.mayBeChangeFeed(table, sight.acceptedBy())
+    return from < to
+            && judging(oldDoubles)
+                .mayHaveAny(
+                    table,
+                    entity,
+                    upgradedAt,
+                    sight,
+                    cached == null ? null : cached.cache,
+                    onLongWork)
         ? judging(oldDoubles)
             .newest(table, entity, new TimeRange(from, to), upgradedAt, sight, onLongWork)
         : Times.BEGINNING;

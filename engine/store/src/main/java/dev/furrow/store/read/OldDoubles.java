@@ -7,11 +7,14 @@ import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
+import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,29 +22,71 @@ import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the events that a change feed may have redated before release 0.4.0, which left them at
  * their old times too. Nothing of that time says which sources were change feeds. So each counts as
- * one, except while all that it has been streamed since the upgrade is one or more plain events.
+ * one.
  */
 public final class OldDoubles {
   private record Place(long time, long acceptedAt) {}
 
+  /**
+   * @param repeated the hashes of the ids that they have at two times
+   */
+  private record Rows(List<BlockSlice> streamed, List<BlockSlice> visible, LongSet repeated) {}
+
+  private static final MemorySegment NOTHING = MemorySegment.ofArray(new byte[0]);
+
   private final EventFinder stream;
   private final EventFinder events;
+  private final Buffer noHead = new Buffer();
+
+  // A training set has no cache, and reads an entity many times in a row.
+  private long lastOwner;
+  private @Nullable EntityKey lastUndoubled;
 
   public OldDoubles(boolean residentOnly) {
     stream = new EventFinder(residentOnly);
     events = new EventFinder(residentOnly);
   }
 
-  public static boolean mayBeChangeFeed(Table table, long asOf) {
-    return hadNote(table, Companion.CHANGES, asOf) || !hadNote(table, Companion.PLAIN, asOf);
+  /**
+   * Whether {@link #newest} need be asked. Until a source has had a change, that is only for an
+   * entity that had an id at two times at the upgrade. This never changes, so the others are
+   * remembered.
+   */
+  public boolean mayHaveAny(
+      Table table,
+      EntityKey entity,
+      long upgradedAt,
+      Sight sight,
+      @Nullable EntityCache cache,
+      Runnable onLongWork) {
+    if (hadChange(table, sight.acceptedBy())) {
+      return true;
+    }
+    long owner = table.undoubledUid();
+    if ((owner == lastOwner && entity.equals(lastUndoubled))
+        || (cache != null && cache.find(owner, entity, NOTHING, 0) != EntityCache.MISS)) {
+      return false;
+    }
+    if (!rowsOf(table, entity, Sight.at(upgradedAt, sight.loads()), onLongWork)
+        .repeated()
+        .isEmpty()) {
+      return true;
+    }
+    lastOwner = owner;
+    lastUndoubled = entity;
+    if (cache != null) {
+      cache.put(owner, entity, noHead, NOTHING);
+    }
+    return false;
   }
 
-  private static boolean hadNote(Table table, Companion kind, long asOf) {
-    for (Part part : table.companion(kind).parts()) {
+  private static boolean hadChange(Table table, long asOf) {
+    for (Part part : table.companion(Companion.CHANGES).parts()) {
       if (part.minAccepted() <= asOf) {
         return true;
       }
@@ -57,10 +102,25 @@ public final class OldDoubles {
       long upgradedAt,
       Sight sight,
       Runnable onLongWork) {
+    Rows rows = rowsOf(table, entity, sight, onLongWork);
+    if (rows.repeated().isEmpty()) {
+      return Times.BEGINNING;
+    }
+    Map<RowId, List<Place>> sent = places(rows.streamed(), rows.repeated(), onLongWork);
+    return places(rows.visible(), rows.repeated(), onLongWork).entrySet().stream()
+        .flatMap(
+            id -> inDoubt(id.getValue(), sent.getOrDefault(id.getKey(), List.of()), upgradedAt))
+        .mapToLong(Place::time)
+        .filter(range::contains)
+        .max()
+        .orElse(Times.BEGINNING);
+  }
+
+  private Rows rowsOf(Table table, EntityKey entity, Sight sight, Runnable onLongWork) {
     Sight unhidden = Sight.at(sight.acceptedBy(), Loads.NONE);
     int winners = stream.findWinners(table, entity, Times.BEGINNING, Times.NEVER, unhidden);
     if (winners == 0) {
-      return Times.BEGINNING;
+      return new Rows(List.of(), List.of(), LongSet.of());
     }
     List<BlockSlice> streamed = IntStream.range(0, winners).mapToObj(stream::winners).toList();
     List<BlockSlice> visible =
@@ -69,17 +129,7 @@ public final class OldDoubles {
             .toList();
     LongSet repeated =
         hashesAtTwoTimes(Stream.concat(streamed.stream(), visible.stream()).toList(), onLongWork);
-    if (repeated.isEmpty()) {
-      return Times.BEGINNING;
-    }
-    Map<RowId, List<Place>> sent = places(streamed, repeated, onLongWork);
-    return places(visible, repeated, onLongWork).entrySet().stream()
-        .flatMap(
-            id -> inDoubt(id.getValue(), sent.getOrDefault(id.getKey(), List.of()), upgradedAt))
-        .mapToLong(Place::time)
-        .filter(range::contains)
-        .max()
-        .orElse(Times.BEGINNING);
+    return new Rows(streamed, visible, repeated);
   }
 
   /**
@@ -90,12 +140,14 @@ public final class OldDoubles {
    */
   private static Stream<Place> inDoubt(List<Place> shown, List<Place> sent, long upgradedAt) {
     Place first = shown.getFirst();
+    boolean showsTwice =
+        shown.size() > 1 && shown.stream().anyMatch(place -> place.acceptedAt() < upgradedAt);
     boolean isInDoubt =
         sent.stream()
             .filter(old -> old.acceptedAt() < upgradedAt)
             .anyMatch(
                 old ->
-                    shown.size() > 1
+                    showsTwice
                         || (old.time() != first.time() && old.acceptedAt() >= first.acceptedAt()));
     return isInDoubt ? Stream.concat(shown.stream(), sent.stream()) : Stream.empty();
   }

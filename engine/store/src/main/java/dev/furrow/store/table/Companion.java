@@ -16,9 +16,7 @@ public enum Companion {
   /** That of a change feed's events. */
   CHANGES,
   /** The times from and to which a change feed has moved its events. */
-  MOVED,
-  /** The first event that was no change, since its source was upgraded to release 0.4.0. */
-  PLAIN;
+  MOVED;
 
   private static final Companion[] ALL = values();
 

@@ -36,6 +36,7 @@ public final class Table {
 
   private final int id;
   private final long uid = EntityCache.newOwner();
+  private final long undoubledUid = EntityCache.newOwner();
   private final Dictionaries dictionaries = new Dictionaries();
   private final LoadCache loadCache;
   private volatile Part[] parts = {};
@@ -62,6 +63,11 @@ public final class Table {
   /** No other table has it, in any store of this process. */
   public long uid() {
     return uid;
+  }
+
+  /** Under which a cache names the entities that had no id at two times at the upgrade. */
+  public long undoubledUid() {
+    return undoubledUid;
   }
 
   /** {@link #EMPTY} until it has a note. */

@@ -187,20 +187,6 @@ public final class LogApplier {
       recordAppender(table, rows, acceptedAt).checkStaged(acceptedAt);
     }
     appender.append(table, write.loadId(), rows, acceptedAt);
-    if (isStreamed && !table.has(Companion.PLAIN) && acceptedAt >= loads.upgradeOf(table.id())) {
-      notePlainEvent(table, rows, acceptedAt);
-    }
-  }
-
-  /** A retraction does not count, since one may be sent by hand to mend a change feed. */
-  private void notePlainEvent(Table table, RowBatch rows, long acceptedAt) {
-    for (int row = 0; row < rows.size(); row++) {
-      if (!rows.isRetraction(row)) {
-        Table notes = tables.getOrCreate(Companion.PLAIN.idFor(table.id()));
-        appender.append(notes, rows.entity(row), rows.eventTime(row), acceptedAt);
-        return;
-      }
-    }
   }
 
   private RecordAppender recordAppender(Table table, RowBatch rows, long now) {

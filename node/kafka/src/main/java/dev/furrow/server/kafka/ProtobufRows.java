@@ -78,7 +78,10 @@ final class ProtobufRows extends FramedRows {
       target = ProtobufValues.into(cell, field);
     }
     return message -> {
-      Object value = ProtobufValues.of(message, field);
+      Object value =
+          cell == null
+              ? ProtobufValues.of(message, field)
+              : ProtobufValues.forCell(cell, message, field);
       if (value == null || cell != null) {
         named.or(member.fields());
       }

@@ -33,21 +33,22 @@ final class ProtobufValues {
     return isUnset ? null : message.getField(field);
   }
 
-  static Consumer<Object> into(Cell cell, FieldDescriptor field) {
-    Consumer<Object> target = byType(cell, field);
-    boolean zeroIsNothing =
-        cell.holdsTime() || (cell.holdsKey() && field.getType() == FieldDescriptor.Type.STRING);
-    if (field.hasPresence() || !zeroIsNothing) {
-      return target;
+  /** The same, but no default stands in for a key, an id or a time. */
+  static @Nullable Object forCell(Cell cell, Message message, FieldDescriptor field) {
+    Object value = of(message, field);
+    if (!(cell.holdsKey() || cell.holdsTime()) || message.hasField(field)) {
+      return value;
     }
-    return value -> {
-      if (!value.equals(field.getDefaultValue())) {
-        target.accept(value);
-      }
-    };
+    // As a null, a real key of 0 would be lost to `skip_without_key`.
+    if (cell.holdsKey() && !field.hasPresence() && field.getType() != FieldDescriptor.Type.STRING) {
+      throw cell.refusal(
+          "is either unset or %s, which a plain proto3 field can't tell apart; declare it `optional` in the producer's schema"
+              .formatted(value));
+    }
+    return null;
   }
 
-  private static Consumer<Object> byType(Cell cell, FieldDescriptor field) {
+  static Consumer<Object> into(Cell cell, FieldDescriptor field) {
     return switch (field.getType()) {
       case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 ->
           value -> cell.number(((Number) value).longValue());
@@ -82,7 +83,7 @@ final class ProtobufValues {
 
   private static Consumer<Message> wellKnown(Cell cell, Descriptor type) {
     if (WRAPPER.matcher(type.getFullName()).matches()) {
-      Consumer<Object> target = byType(cell, type.findFieldByName("value"));
+      Consumer<Object> target = into(cell, type.findFieldByName("value"));
       return wrapper -> target.accept(part(wrapper, "value"));
     }
     return switch (type.getFullName()) {

@@ -29,6 +29,8 @@ import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One table, read from nested JSON, Avro and Protobuf. */
 class NestedRecordsTest {
@@ -140,6 +142,50 @@ class NestedRecordsTest {
         .isEqualTo("null");
     assertThat(value("timestamp", "int64 v = 4;")).isEqualTo("null");
     assertThat(value("long", "int64 renamed = 4;", 4, 1)).isEqualTo("unnamed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int64", "uint64", "sint32", "fixed32", "double", "bool", "Kind"})
+  void aKeyOrIdThatMayBeUnsetIsRefused(String type) throws IOException {
+    byte[] noKey = message(1, message(), 2, 1, 3, AT);
+    byte[] noId = message(1, message(1, 7), 3, AT);
+    assertThatThrownBy(() -> keyed(type, "int64", noKey))
+        .hasMessageContainingAll("card_id", "`optional`");
+    assertThatThrownBy(() -> keyed("int64", type, noId)).hasMessageContaining("`optional`");
+  }
+
+  @Test
+  void aKeyOfZeroCountsOnlyIfItIsWritten() throws IOException {
+    assertThat(keyed("optional int64", "optional int64", message(1, message(1, 0), 2, 0, 3, AT)))
+        .isEqualTo("0: 0");
+    String proto2 =
+        """
+        message Auth { optional Card card = 1; optional int64 id = 2 [default = 9];
+          optional int64 at = 3 [default = 1800000000000]; optional int64 v = 4; }
+        message Card { optional int64 id = 1 [default = -1]; }
+        """;
+    long at = 1_800_000_000_000L;
+    assertThat(protobuf("v: long", proto2, message(1, message(1, -1), 2, 9, 3, at)))
+        .isEqualTo("-1: null");
+    for (byte[] lacking :
+        List.of(
+            message(1, message(), 2, 1, 3, at),
+            message(1, message(1, 7), 3, at),
+            message(1, message(1, 7), 2, 1))) {
+      assertThatThrownBy(() -> protobuf("v: long", proto2, lacking))
+          .hasMessageContaining("is required");
+    }
+  }
+
+  private String keyed(String keyType, String idType, byte[] record) {
+    String schema =
+        """
+        syntax = "proto3";
+        message Auth { Card card = 1; %s id = 2; string at = 3; int64 v = 4; }
+        message Card { %s id = 1; }
+        enum Kind { UNKNOWN = 0; SALE = 1; }
+        """;
+    return protobuf("v: long", schema.formatted(idType, keyType), record);
   }
 
   @Test

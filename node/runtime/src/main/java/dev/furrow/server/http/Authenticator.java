@@ -36,9 +36,6 @@ final class Authenticator {
       onFirstTeam.accept(actor.team());
     }
     route.access.check(actor);
-    if (route.changes) {
-      tokens.requireMayChange(lastHash);
-    }
     return actor;
   }
 

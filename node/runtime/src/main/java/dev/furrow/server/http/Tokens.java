@@ -1,5 +1,6 @@
 package dev.furrow.server.http;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.ErrorCode;
@@ -62,14 +63,15 @@ public final class Tokens {
     if (proofAgeNanos() > TRUSTED_FOR.toNanos()) {
       throw FurrowException.unavailable("this node is not in touch with the registry; try another");
     }
-    if (timeline.catalog().authenticate(hash, timeline.time()) instanceof Actor actor) {
-      return actor;
+    Catalog catalog = timeline.catalog();
+    if (!(catalog.authenticate(hash, timeline.time()) instanceof Actor actor)) {
+      throw new Unknown(hash);
     }
-    throw new Unknown(hash);
-  }
-
-  void requireMayChange(String hash) {
-    timeline.catalog().requireMayChange(hash);
+    if (catalog.isSuspended(hash)) {
+      throw actor.forbidden(
+          "may have been revoked after the backup that this cluster was restored from, so it is refused until `furrow confirm-restore`; use the administrator's token that came with the restore, or one created since");
+    }
+    return actor;
   }
 
   /** Completes with that refusal if no such token has been handed out, and else with a 503. */

@@ -305,7 +305,7 @@ class RestoreGapTest {
   }
 
   @Test
-  void aTokenOfTheBackupScoresButChangesNothingBeforeTheConfirmation() {
+  void aTokenOfTheBackupDoesNothingBeforeTheConfirmation() {
     assertThat(
             List.of(
                 revokedCli.refusal(
@@ -318,8 +318,8 @@ class RestoreGapTest {
         FurrowClient.connect(doubted.urls().getFirst(), CLUSTER.nodes().token())) {
       assertThatThrownBy(() -> old.write("resent", Payments.events(3, 5, lostAt)))
           .hasMessageContaining("may have been revoked");
-      assertThat(old.score(STEPPED).degraded()).isTrue();
-      assertThat(old.read(BUREAU).values()).hasSize(1);
+      assertThatThrownBy(() -> old.score(STEPPED)).hasMessageContaining("may have been revoked");
+      assertThatThrownBy(() -> old.read(BUREAU)).hasMessageContaining("may have been revoked");
     }
   }
 
