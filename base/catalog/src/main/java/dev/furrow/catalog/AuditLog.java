@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  */
 public record AuditLog(ChunkedList<Page> pages, ChunkedList<AuditEntry> recent) {
   public static final String CHANGE_MEMBERS = "change_members";
+  public static final String BACKUP = "backup";
   public static final String RESTORE = "restore";
 
   static final AuditLog EMPTY = new AuditLog(ChunkedList.empty(), ChunkedList.empty());

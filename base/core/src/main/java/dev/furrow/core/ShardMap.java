@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  * @param splits how many have split, which is the map's version and its lowest id
  */
 public record ShardMap(int founded, int splits) {
+  public static final int MAX_SHARDS = 16_384;
   public static final int NO_PARENT = -1;
 
   public static ShardMap of(int founded) {
@@ -57,6 +58,13 @@ public record ShardMap(int founded, int splits) {
         return shard;
       }
     }
+  }
+
+  /** The shards that have a shard's hashes now: itself, unless it has split. */
+  public List<Integer> heirsOf(int shard) {
+    return hasSplit(shard)
+        ? childrenOf(shard).stream().flatMap(child -> heirsOf(child).stream()).toList()
+        : List.of(shard);
   }
 
   /** Like the methods below, it answers for any shard that there was or will be. */

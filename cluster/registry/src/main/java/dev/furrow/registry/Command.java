@@ -144,6 +144,24 @@ public sealed interface Command {
   record Place(List<PlacementStep> steps) implements Internal {}
 
   /**
+   * Has shards split until there are this many. A lower number calls off splits that have not
+   * begun.
+   */
+  record SplitShards(int to) implements Command {}
+
+  record BeginSplit(int shard) implements Internal {}
+
+  record CommitSplit(int shard) implements Internal {}
+
+  /**
+   * Lets go of the copies of a shard that has split.
+   *
+   * @param children what the members of each hold
+   */
+  record RetireParent(int shard, List<PlacementStep.ReleaseRetiring> children)
+      implements Internal {}
+
+  /**
    * Says how many partitions a table's topic has. A lower count than before is ignored, unless the
    * topic has a new id.
    */

@@ -113,14 +113,19 @@ final class PlacementRules {
 
   /** What was accepted before the epoch may be on only a minority of its members until then. */
   private static ShardPlacement release(ShardPlacement shard, PlacementStep.ReleaseRetiring step) {
-    Epoch epoch = shard.currentEpoch();
-    if (epoch == null) {
-      return shard;
-    }
-    return holders(shard, step.heldThrough(), epoch.start()).size() < shard.majority()
-        ? shard
-        : new ShardPlacement(
-            shard.shard(), shard.members(), shard.learners(), List.of(), shard.epochs());
+    return holdsItsStart(shard, step)
+        ? new ShardPlacement(
+            shard.shard(), shard.members(), shard.learners(), List.of(), shard.epochs())
+        : shard;
+  }
+
+  /**
+   * Whether a majority of the members have said, in the current epoch, that they hold its start.
+   */
+  static boolean holdsItsStart(ShardPlacement shard, PlacementStep.ReleaseRetiring word) {
+    return shard.currentEpoch() instanceof Epoch epoch
+        && epoch.epoch() == word.expectedEpoch()
+        && holders(shard, word.heldThrough(), epoch.start()).size() >= shard.majority();
   }
 
   static Result report(Decision decision, Command.ReportPartitions command) {

@@ -39,8 +39,8 @@ public final class RestorePlan {
       case Change.PutCluster _, Change.PutNode _, Change.PutPlacement _ -> Stream.of();
       case Change.PutPartitions(Partitions old) ->
           Stream.of(new Change.PutPartitions(old.keeping(_ -> false)));
-      case Change.PutSplits(Splits(int done, _, _)) ->
-          Stream.of(new Splits(done, done, done)).filter(_ -> done > 0).map(Change.PutSplits::new);
+      case Change.PutSplits(Splits(int done, _, _, _)) ->
+          Stream.of(Splits.settled(done)).filter(_ -> done > 0).map(Change.PutSplits::new);
       default -> Stream.of(change);
     };
   }

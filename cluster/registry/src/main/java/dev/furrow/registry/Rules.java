@@ -92,6 +92,10 @@ final class Rules {
       case Command.RecordTimeAhead ahead -> ClusterRules.recordTimeAhead(decision, ahead);
       case Command.ConfirmTime confirm -> ClusterRules.confirmTime(decision, confirm);
       case Command.Place place -> PlacementRules.place(decision, ledger, place);
+      case Command.SplitShards split -> SplitRules.want(decision, split.to());
+      case Command.BeginSplit begin -> SplitRules.begin(decision, begin.shard());
+      case Command.CommitSplit commit -> SplitRules.commit(decision, ledger, commit.shard());
+      case Command.RetireParent retire -> SplitRules.retire(decision, ledger, retire);
       case Command.ReportPartitions report -> PlacementRules.report(decision, report);
       case Command.ReportMisKeying report -> PlacementRules.report(decision, report);
       case Command.ReportNamedFields report -> FieldRules.report(decision, report);

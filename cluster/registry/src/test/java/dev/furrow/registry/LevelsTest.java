@@ -59,6 +59,15 @@ class LevelsTest {
   }
 
   @Test
+  void shardsSplitOnlyOnceTheUpgradeIsFinished() {
+    apply(100, CREATE, Level.V0_3);
+    apply(200, new Command.SplitShards(2), Level.V0_3);
+    assertThat(registry.catalog().splits().wanted()).isZero();
+    apply(300, new Command.SplitShards(2), Level.V0_4);
+    assertThat(registry.catalog().splits().wanted()).isOne();
+  }
+
+  @Test
   void aNewClusterHasAlwaysBeenAtTheNewestLevel() {
     assertThat(apply(100, CREATE, Level.NEWEST).beganAt(Level.NEWEST)).isEqualTo(Times.BEGINNING);
   }

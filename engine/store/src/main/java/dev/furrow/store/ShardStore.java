@@ -1,9 +1,12 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +43,9 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
 
   /** Declares that every entry accepted at or before {@code time} is applied. Never waits. */
   void advance(long time);
+
+  /** Those of its shard's entities. */
+  HashRange hashes();
 
   /** The newest acceptance time that may be read, or 0 for a new store. */
   long readableAt();
@@ -148,6 +154,11 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
 
   /** Pins the files of {@link #flushed()}. Call {@link #flush()} first for a recent one. */
   Snapshot snapshot();
+
+  /**
+   * Makes an empty folder a store as of {@link #flushed()}, by hard links. See {@link Heritage}.
+   */
+  void forkInto(Path folder) throws IOException;
 
   /**
    * Digests every row accepted or published by {@code at}. Copies agree on it however they flushed

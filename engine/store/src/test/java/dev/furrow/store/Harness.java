@@ -5,6 +5,8 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.engine.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +70,18 @@ final class Harness implements AutoCloseable {
 
   void save() {
     store.save().join();
+  }
+
+  /** Opens a child on what is saved, and gives it the rest of the log. */
+  ShardStore fork(Path into, Heritage heritage) throws IOException {
+    store.forkInto(Files.createDirectory(into));
+    return reopen(into, heritage);
+  }
+
+  ShardStore reopen(Path child, Heritage heritage) {
+    ShardStore opened = storage.open(child, loads, Rounds.NONE, heritage, damage::add);
+    replayInto(opened);
+    return opened;
   }
 
   /** Loses whatever was not saved, and replays it. */

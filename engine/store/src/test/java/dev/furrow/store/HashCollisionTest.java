@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Dictionaries;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HashCollisionTest {
   private static final long HASH = EntityKey.of("k07").hash();
 
-  private final Table table = new Table(16, new LoadCache());
+  private final Table table = new Table(16, new LoadCache(), HashRange.ALL);
   private final Health health = new Health();
 
   @Test
@@ -37,7 +38,7 @@ class HashCollisionTest {
     List<MemTable> parts = List.of(everyNth(2), everyNth(3), everyNth(7));
     Path path = folder.resolve("merged");
     RunWriter writer = new RunWriter(table.id(), table.dictionaries(), parts, 1, _ -> path, health);
-    PartMerger.write(parts, List.of(), writer, false);
+    PartMerger.write(parts, List.of(), writer, false, HashRange.ALL);
     SegmentInfo only = writer.finish().getFirst();
     Run segment =
         new Run(

@@ -1,18 +1,24 @@
 package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.LoadState.Kind;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.Heritage.Birth;
 import dev.furrow.store.bytes.DirectReads;
 import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.engine.CacheFiller;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +110,11 @@ class StoreModelTest {
         read();
       }
       finalChecks();
+      if (seed % 2 == 0) {
+        split();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -282,6 +293,50 @@ class StoreModelTest {
           harness.store, rows.entity(), Sight.at(anyInstant(), harness.loads), harness.loads);
       checks.scan(harness.store, rows.range(), anySight());
     }
+  }
+
+  /** The halves add up to their parent, before and after they drop each other's rows. */
+  private void split() throws IOException {
+    for (int step = 0; step < 12; step++) {
+      change();
+    }
+    long end = harness.store.position();
+    ShardMap map = new ShardMap(1, 1);
+    Map<Integer, ShardStore> children = new HashMap<>();
+    for (int child : map.ids()) {
+      children.put(
+          child,
+          harness.fork(
+              folder.resolve("child" + child),
+              new Heritage(
+                  map.rangeOf(child),
+                  child == 1 ? Birth.LOWER_HALF : Birth.UPPER_HALF,
+                  () -> end)));
+    }
+    for (int round = 0; round < 2; round++) {
+      long at = anyInstant();
+      assertThat(children.values().stream().mapToLong(child -> child.digest(at)).sum())
+          .isEqualTo(harness.store.digest(at));
+      assertThat(children.values().stream().mapToLong(child -> child.hiddenRows(TABLE)).sum())
+          .isEqualTo(hiddenRows);
+      for (int i = 0; i < 10; i++) {
+        EntityKey entity = rows.entity();
+        checks.events(children.get(map.shardOf(entity)), entity, TimeRange.ALL, anySight());
+      }
+      harness.flush();
+      children.values().forEach(child -> child.flush().join());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInterval(Duration.ofMillis(2))
+          .until(
+              () ->
+                  harness.storage.isIdle()
+                      && children.values().stream()
+                              .mapToLong(child -> child.stats().segmentRows())
+                              .sum()
+                          == harness.store.stats().segmentRows());
+    }
+    children.values().forEach(ShardStore::close);
   }
 
   private void finalChecks() {

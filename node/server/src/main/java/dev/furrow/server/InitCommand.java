@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.UnknownLevelException;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.Backup;
@@ -36,7 +37,6 @@ final class InitCommand implements Callable<Integer> {
   private static final Pattern FOUNDER =
       Pattern.compile("(" + NAME + ")=([^@=]+)(?:@(" + NAME + "))?");
   private static final int SHARDS_PER_NODE = 4;
-  private static final int MAX_SHARDS = 16_384;
 
   @Option(
       names = "--dir",
@@ -96,7 +96,7 @@ final class InitCommand implements Callable<Integer> {
     ClusterIdentity identity =
         ClusterIdentity.generate(
             founders,
-            within("--shards", shards == null ? defaultShards : shards, MAX_SHARDS),
+            within("--shards", shards == null ? defaultShards : shards, ShardMap.MAX_SHARDS),
             within(
                 "--copies",
                 copies == null ? Math.min(3, founders.size()) : copies,

@@ -43,6 +43,11 @@ public record ShardPlacement(
     return new ShardPlacement(shard, members, learners, retiring, all);
   }
 
+  /** A child starts on its parent's nodes, with its parent's log. */
+  public ShardPlacement inheritedBy(int child) {
+    return new ShardPlacement(child, members, learners, retiring, epochs);
+  }
+
   public @Nullable String primary() {
     return epochs.isEmpty() ? null : epochs.getLast().primary();
   }

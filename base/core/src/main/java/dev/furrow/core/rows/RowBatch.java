@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
@@ -226,6 +227,17 @@ public final class RowBatch {
       parts.add(builder == null ? EMPTY : builder.build());
     }
     return parts;
+  }
+
+  /** The rows of some entities, in order. */
+  public RowBatch within(HashRange wanted) {
+    Builder some = new Builder(types);
+    for (int row = 0; row < size; row++) {
+      if (wanted.contains(hashes[row])) {
+        some.add(this, row);
+      }
+    }
+    return some.size() == 0 ? EMPTY : some.build();
   }
 
   /** Collects the rows of one batch; it is spent after {@link #build()}. */

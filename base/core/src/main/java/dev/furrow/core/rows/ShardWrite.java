@@ -1,6 +1,7 @@
 package dev.furrow.core.rows;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
@@ -107,6 +108,20 @@ public record ShardWrite(
   public ShardWrite carrying(List<Rider> others) {
     return new ShardWrite(
         tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others);
+  }
+
+  /** A child's part of a write to its parent. Each child gets all marks, and all rejects. */
+  public ShardWrite within(HashRange hashes) {
+    return new ShardWrite(
+        tableId,
+        loadId,
+        tableId == TableSchema.REJECTS_ID ? rows : rows.within(hashes),
+        marks,
+        deadline,
+        fieldsKnown,
+        replay == null ? null : new Replay(replay.readAt(), replay.notes().within(hashes)),
+        rejectMarks.within(hashes),
+        riders);
   }
 
   /** What takes the place of a write that came too late. */

@@ -73,6 +73,7 @@ public final class Placer {
   private final Map<String, Duration> behindAt = new HashMap<>();
   private Duration improvedAt = Duration.ZERO;
   private long mostLive;
+  private boolean hasWatched;
   private Duration grewAt = Duration.ZERO;
   private Duration bridgesUntil = Duration.ZERO;
 
@@ -129,6 +130,7 @@ public final class Placer {
         steps.add(step);
       }
     }
+    hasWatched = true;
     List<Command> commands = new ArrayList<>();
     Map<String, Integer> regrouped = improve ? round.copies().groups().unrecorded() : Map.of();
     if (!regrouped.isEmpty()) {
@@ -163,7 +165,7 @@ public final class Placer {
     Watch watch = watches.computeIfAbsent(placement.shard(), _ -> new Watch());
     if (watch.epoch != placement.epochNumber()) {
       // An epoch that was there before this placer has had its time.
-      watch.epochSince = watch.epoch < 0 ? roster.now().minus(FIRST_PATIENCE) : roster.now();
+      watch.epochSince = hasWatched ? roster.now() : roster.now().minus(FIRST_PATIENCE);
       watch.epoch = placement.epochNumber();
     } else if (age(watch).compareTo(MAX_PATIENCE.multipliedBy(2)) > 0) {
       watch.patience = FIRST_PATIENCE;

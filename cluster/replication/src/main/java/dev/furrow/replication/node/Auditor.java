@@ -72,7 +72,7 @@ final class Auditor implements AutoCloseable {
     int shards = Math.max(1, peers.catalog().placements().size());
     for (int shard : folders.keySet()) {
       ShardStore store = readable(shard);
-      if (store != null && store.readableAt() > 0) {
+      if (store != null && store.readableAt() > 0 && peers.catalog().shardMap().has(shard)) {
         // Half an interval on, every copy that is not badly behind can be read at that instant.
         long settled = store.readableAt() - Math.min(interval / 2, Times.MINUTE);
         long at = settled - Math.floorMod(settled - interval / shards * shard, interval);

@@ -69,6 +69,10 @@ final class Peers {
     return time;
   }
 
+  boolean hasSplit(int shard) {
+    return shard < catalog.splits().done();
+  }
+
   /** Has no members until this node has heard from the registry. */
   ShardPlacement placement(int shard) {
     List<ShardPlacement> all = catalog.allPlacements();

@@ -45,6 +45,9 @@ final class ReadWaiters {
     ShardPlacement placement = peers.placement(waiter.shard());
     if (store != null && store.readableAt() >= waiter.time()) {
       waiter.reader().complete(store);
+    } else if (peers.hasSplit(waiter.shard())
+        && waiter.time() >= peers.catalog().splits().endOf(waiter.shard())) {
+      refuse(waiter, "has split it");
     } else if (!placement.members().isEmpty() && !placement.hosts(peers.self())) {
       refuse(waiter, "holds no copy");
     } else if (System.nanoTime() - waiter.deadlineNanos() >= 0) {

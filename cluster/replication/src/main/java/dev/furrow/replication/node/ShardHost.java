@@ -238,7 +238,13 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
     Executor way = HELD_WRITES.isBound() ? HELD_WRITES.get()::add : turns::handOver;
     return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, caller))
-        .whenComplete((_, _) -> queued.add(shard, -weight));
+        .whenComplete((_, _) -> queued.add(shard, -weight))
+        .exceptionallyCompose(
+            failure ->
+                peers.hasSplit(shard) && FurrowException.of(failure).code() == ErrorCode.UNAVAILABLE
+                    ? DividedWrite.send(
+                        this, peers.catalog().shardMap(), shard, ShardWrite.decode(payload))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Watermarks and Furrow's own tables may use the reserve. */

@@ -3,8 +3,10 @@ package dev.furrow.replication.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
@@ -13,6 +15,8 @@ import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.FileTrees;
+import dev.furrow.store.Heritage;
+import dev.furrow.store.Heritage.Birth;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
@@ -24,6 +28,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +69,7 @@ final class StoreFolder implements CopyStore {
                   path,
                   table -> node.peers().catalog().loadStates(table),
                   Rounds.of(shard),
+                  heritage(),
                   cause -> condemn(cause.getMessage()));
     }
 
@@ -90,6 +96,22 @@ final class StoreFolder implements CopyStore {
     this.shard = shard;
     this.folder = folder;
     this.node = node;
+  }
+
+  private Heritage heritage() {
+    ShardMap map = node.peers().catalog().shardMap();
+    int parent = map.parentOf(shard);
+    return parent == ShardMap.NO_PARENT
+        ? Heritage.ofFounder(map.rangeOf(shard))
+        : new Heritage(
+            map.rangeOf(shard),
+            shard == map.childrenOf(parent).getFirst() ? Birth.LOWER_HALF : Birth.UPPER_HALF,
+            () -> node.peers().hasSplit(parent) ? endOf(parent) : Long.MAX_VALUE);
+  }
+
+  /** A restored cluster knows nothing of it, and has no store that is so old. */
+  private long endOf(int parent) {
+    return node.peers().placement(parent).currentEpoch() instanceof Epoch last ? last.start() : 0;
   }
 
   @Nullable ShardStore readable() {
@@ -246,6 +268,19 @@ final class StoreFolder implements CopyStore {
                     incoming,
                     partial,
                     () -> verify(node.storage(), node.peers().catalog(), partial)));
+  }
+
+  /** The flush spares both children a copy of the parent's tails. */
+  @Override
+  public Progress fork(CopyStore parent, long position) throws IOException {
+    ShardStore source = ((StoreFolder) parent).readable();
+    if (source == null
+        || Futures.await(source.flushThrough(source.readableAt()).orTimeout(5, TimeUnit.MINUTES))
+                .position()
+            <= position) {
+      throw new IOException("the parent has no newer store");
+    }
+    return addGeneration(source::forkInto);
   }
 
   /** Reads every checksum of the store in a folder. */

@@ -130,6 +130,13 @@ final class WriteRouter {
     }
 
     void send() {
+      while (!waiting.isEmpty() && peers.hasSplit(key.shard())) {
+        waiting
+            .remove()
+            .caller
+            .completeExceptionally(
+                FurrowException.unavailable("shard " + key.shard() + " has split"));
+      }
       Epoch epoch = peers.placement(key.shard()).currentEpoch();
       if (epoch == null || System.nanoTime() - pausedUntil < 0) {
         return;

@@ -38,7 +38,7 @@ final class Applier {
   private long retryAt;
   private long applied;
   private long readableAt;
-  private @Nullable String restoreFrom;
+  private @Nullable Replacement restoreFrom;
 
   /** Leftovers may be all that remains of some entry, until the copy holds this much again. */
   private long keepLeftoversUntil;
@@ -126,7 +126,16 @@ final class Applier {
   }
 
   void restoreFrom(String peer) {
-    restoreFrom = peer;
+    LOG.info("Shard {}: copying the store of {}, as no peer's log reaches back", shard, peer);
+    restoreFrom = position -> store.restore(peer, position);
+  }
+
+  /** Starts over from the parent's store, if this one is empty or the log won't take it as far. */
+  void forkIfBehind(Applier parent) {
+    long reach = applied == 0 ? 0 : Math.max(applied, Math.min(log.logged(), log.timed()));
+    if (opened && !busy && restoreFrom == null && parent.opened && parent.applied > reach) {
+      restoreFrom = position -> store.fork(parent.store, position);
+    }
   }
 
   /** Takes the next step towards {@code accepted}, the shard's state at the node's newest time. */
@@ -180,13 +189,12 @@ final class Applier {
     writers.abandonThrough(applied);
   }
 
-  private void restore(String peer, Progress accepted) {
-    LOG.info("Shard {}: copying the store of {}, as no peer's log reaches back", shard, peer);
+  private void restore(Replacement replacement, Progress accepted) {
     restoreFrom = null;
     restoring = true;
     keepLeftoversUntil = accepted.position();
     long position = applied;
-    run("restore", () -> store.restore(peer, position), found -> startFrom(found, accepted));
+    run("restore", () -> replacement.beyond(position), found -> startFrom(found, accepted));
   }
 
   /** Time passes for an idle shard without a job, a record or a message. */
@@ -244,6 +252,10 @@ final class Applier {
   private static boolean finish(Chore chore) throws IOException {
     chore.run();
     return true;
+  }
+
+  private interface Replacement {
+    Progress beyond(long position) throws IOException;
   }
 
   private interface Chore {

@@ -36,6 +36,9 @@ public interface CopyStore {
   /** Replaces the store with a peer's, if that reaches beyond {@code position}. */
   Progress restore(String peer, long position) throws IOException;
 
+  /** The same with this node's copy of the shard's parent, as far as that has been applied. */
+  Progress fork(CopyStore parent, long position) throws IOException;
+
   /** Whether a damaged or superseded store still lies on disk. */
   boolean hasLeftovers();
 

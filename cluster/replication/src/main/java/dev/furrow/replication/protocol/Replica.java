@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * the primary of each epoch, and its cuts say what is accepted.
  *
  * <p>Every input ends in {@link #step}, which does whatever has become possible.
+ *
+ * <p>While a shard splits, each child is first a <em>bud</em>: it has its parent's placement, log
+ * and cuts, and says nothing to any peer. Then it gets an epoch of its own, and is a replica like
+ * any.
  */
 final class Replica {
   /** Long enough for the next primary to be sent a write, and to fail at it too. */
@@ -40,6 +44,11 @@ final class Replica {
   /** The shard's position at the newest time that this node has seen. Null until it is fed. */
   private @Nullable Progress accepted;
 
+  /** Null unless this node holds that shard too. */
+  private @Nullable Replica parent;
+
+  private boolean isBud;
+  private long closedAt = Times.NEVER;
   private @Nullable Leadership leadership;
   private List<String> peers = List.of();
   private Epoch epoch = new Epoch(0, "", 0, 0);
@@ -63,6 +72,13 @@ final class Replica {
     return log;
   }
 
+  /** Call before {@link #place}. */
+  void relate(@Nullable Replica heldParent, boolean bud, long splitAt) {
+    parent = heldParent;
+    isBud = bud;
+    closedAt = splitAt;
+  }
+
   void place(ShardPlacement next) {
     Epoch newest = next.currentEpoch();
     if (newest == null) {
@@ -75,7 +91,8 @@ final class Replica {
       }
       // A process leads an epoch once, from its start, so it never reuses a position.
       epoch = newest;
-      boolean mine = isMe(epoch.primary()) && epoch.processId() == environment.processId();
+      boolean mine =
+          !isBud && isMe(epoch.primary()) && epoch.processId() == environment.processId();
       leadership = mine ? new Leadership(next, epoch, environment) : null;
       primaryLogEnd = acknowledged = epoch.start();
       log.adopt(next.epochs());
@@ -96,8 +113,11 @@ final class Replica {
   }
 
   /** The shard has reached {@code position}, or has not moved if that is null, as of a time. */
-  void feed(@Nullable Long position, long time) {
-    if (placement != null && position != null) {
+  void feed(@Nullable Long position, long now) {
+    long time = Math.min(now, closedAt);
+    if (isBud) {
+      accepted = parent == null ? null : parent.accepted;
+    } else if (placement != null && position != null) {
       accepted = new Progress(position, time);
     } else if (accepted != null) {
       accepted = new Progress(accepted.position(), time);
@@ -169,8 +189,11 @@ final class Replica {
       return;
     }
     log.raiseFloor(applier.flushed());
+    if (parent != null) {
+      applier.forkIfBehind(parent.applier);
+    }
     applier.pursue(accepted);
-    if (!applier.isSettledBy(accepted)) {
+    if (isBud || !applier.isSettledBy(accepted)) {
       return;
     }
     acknowledge(placement);
@@ -240,7 +263,7 @@ final class Replica {
   }
 
   @Nullable CopyStatus status() {
-    if (placement == null) {
+    if (placement == null || isBud || closedAt != Times.NEVER) {
       return null;
     }
     Progress target = accepted == null ? Progress.START : accepted;

@@ -6,8 +6,10 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.ShardMap;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Receipt;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -55,7 +57,7 @@ public final class Replicas implements Journal.Recovery {
   public void onUpdate(TimelineUpdate update) {
     if (update.catalog() != catalog) {
       catalog = update.catalog();
-      catalog.placements().forEach(this::place);
+      placeAll(catalog);
     }
     Map<Integer, Long> positions = new HashMap<>(update.positions());
     for (Cut cut : update.cuts()) {
@@ -69,9 +71,34 @@ public final class Replicas implements Journal.Recovery {
     step();
   }
 
-  private void place(ShardPlacement placement) {
-    if (replicas.containsKey(placement.shard()) || placement.hosts(environment.node())) {
-      replica(placement.shard()).place(placement);
+  /** Children come first, to take their part of a log before its shard's retirement clears it. */
+  private void placeAll(Catalog next) {
+    if (!next.created()) {
+      return;
+    }
+    ShardMap map = next.shardMap();
+    List<ShardPlacement> all = new ArrayList<>(next.allPlacements());
+    for (int begun = map.splits(); begun < next.splits().begun(); begun++) {
+      map.childrenOf(begun).stream().map(next.placement(begun)::inheritedBy).forEach(all::add);
+    }
+    for (ShardPlacement placement : all.reversed()) {
+      int shard = placement.shard();
+      if (replicas.containsKey(shard) || placement.hosts(environment.node())) {
+        int parent = map.parentOf(shard);
+        boolean holdsParent =
+            parent != ShardMap.NO_PARENT && all.get(parent).hosts(environment.node());
+        Replica replica = replica(shard);
+        replica.relate(
+            holdsParent ? replica(parent) : null,
+            shard >= map.idLimit(),
+            next.splits().endOf(shard));
+        replica.place(placement);
+        for (int ancestor : map.ancestorsOf(shard)) {
+          if (replica.isPlaced() && replicas.get(ancestor) instanceof Replica known) {
+            replica.log().inherit(known.log());
+          }
+        }
+      }
     }
   }
 

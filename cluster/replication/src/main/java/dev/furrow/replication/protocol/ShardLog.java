@@ -35,6 +35,11 @@ final class ShardLog {
   private final Environment environment;
   private final PositionMap<Logged> entries = new PositionMap<>();
   private final PositionMap<LoggedCut> cutsByEnd = new PositionMap<>();
+
+  /** The logs of this shard's descendants, which are shown each of its records. */
+  private final List<ShardLog> heirs = new ArrayList<>();
+
+  private final List<ShardLog> ancestors = new ArrayList<>();
   private List<Epoch> epochs = List.of();
   private List<Epoch> recoveries = List.of();
 
@@ -101,6 +106,33 @@ final class ShardLog {
         && recoveries.stream().anyMatch(epoch -> epoch.undoes(position, time));
   }
 
+  /**
+   * Shares an ancestor's records from now on, with no second copy in the journal. Those beyond its
+   * last cut are of an earlier epoch than belongs there, and so are dropped like any such.
+   */
+  void inherit(ShardLog ancestor) {
+    if (!ancestors.contains(ancestor)) {
+      ancestors.add(ancestor);
+      ancestor.heirs.add(this);
+      ancestor
+          .entries
+          .valuesAfter(0)
+          .forEach(entry -> recover(entry.epoch(), entry.position(), entry.slot()));
+      ancestor.cutsByEnd.valuesAfter(0).forEach(logged -> inherit(logged.cut(), logged.sequence()));
+    }
+  }
+
+  private void inherit(Cut ancestral, long sequence) {
+    Cut cut = new Cut(shard, ancestral.from(), ancestral.to(), ancestral.time());
+    if (!has(cut) && !isUndone(cut.to(), cut.time())) {
+      recover(cut, sequence);
+    }
+  }
+
+  private boolean has(Cut cut) {
+    return cutsByEnd.get(cut.to()) instanceof LoggedCut held && held.cut().equals(cut);
+  }
+
   void add(Entry entry) {
     if (entry.position() > floor && isNews(entry.epoch(), entry.position())) {
       recover(entry.epoch(), entry.position(), environment.journal().append(shard, entry));
@@ -108,13 +140,15 @@ final class ShardLog {
   }
 
   void add(Cut cut) {
-    LoggedCut held = cutsByEnd.get(cut.to());
-    if (cut.to() > floor && (held == null || !held.cut().equals(cut))) {
+    if (cut.to() > floor && !has(cut)) {
       recover(cut, environment.journal().append(cut));
     }
   }
 
   void recover(int epoch, long position, Slot slot) {
+    for (ShardLog heir : heirs) {
+      heir.recover(epoch, position, slot);
+    }
     if (isNews(epoch, position)) {
       entries.set(position, new Logged(epoch, position, slot));
       if (position <= logged) {
@@ -128,6 +162,9 @@ final class ShardLog {
 
   /** After a recovery, the survivor's log may cut the same entries otherwise than the lost did. */
   void recover(Cut cut, long sequence) {
+    for (ShardLog heir : heirs) {
+      heir.inherit(cut, sequence);
+    }
     for (long end; (end = cutsByEnd.firstAfter(cut.from())) < cut.to(); ) {
       cutsByEnd.set(end, null);
     }
@@ -272,6 +309,8 @@ final class ShardLog {
   }
 
   void clear() {
+    ancestors.forEach(ancestor -> ancestor.heirs.remove(this));
+    ancestors.clear();
     entries.clear();
     cutsByEnd.clear();
     restartFrom(0);

@@ -11,6 +11,8 @@ enum Bug {
   OLD_EPOCHS_ARE_HEARD,
   /** Retiring copies are deleted without waiting for the new members. */
   RETIRE_AT_ONCE,
+  /** A shard that has split is deleted without waiting for its children. */
+  RETIRE_PARENTS_AT_ONCE,
   /** The registry forgets a cut before any disk has its time. */
   FORGET_CUTS_AT_ONCE,
   /** The store claims to have flushed all that it applied, so the journal is trimmed too soon. */

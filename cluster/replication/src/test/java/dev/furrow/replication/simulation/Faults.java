@@ -26,6 +26,7 @@ final class Faults {
     NEEDLESS_EPOCH,
     MOVE,
     CALL_OFF_MOVE,
+    SPLIT,
     WRONG_CLOCKS
   }
 
@@ -69,6 +70,7 @@ final class Faults {
       case NEEDLESS_EPOCH -> cluster.leader.startEpoch(placement, placement.members());
       case MOVE -> setLearners(placement, List.of(node.name));
       case CALL_OFF_MOVE -> setLearners(placement, List.of());
+      case SPLIT -> cluster.leader.wantASplit();
       case WRONG_CLOCKS -> {
         cluster.leader.clockError = world.between(-10, 10) * Times.MINUTE;
         node.strike(process -> process.clockJump += world.between(0, 600_000));

@@ -24,7 +24,7 @@ public final class Feed {
   public TimelineUpdate next(String node, Registry registry, List<Cut> newCuts) {
     List<Cut> cuts = new ArrayList<>();
     Map<Integer, Long> positions = new HashMap<>();
-    for (ShardPlacement placement : registry.catalog().placements()) {
+    for (ShardPlacement placement : registry.catalog().allPlacements()) {
       int shard = placement.shard();
       if (!placement.hosts(node)) {
         started.remove(shard);

@@ -13,6 +13,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.core.ShardMap;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.Entry;
 import dev.furrow.replication.simulation.SimulatedDisk.CutFact;
@@ -48,6 +49,7 @@ final class History {
   private final Map<Integer, Long> logEnds = new HashMap<>();
   private final Map<Integer, List<Accepted>> accepted = new HashMap<>();
   private final Map<Write, Accepted> byWrite = new HashMap<>();
+  private final Map<Integer, Long> closedAt = new HashMap<>();
   private final Set<Write> refused = new HashSet<>();
   private final Map<Long, List<Chunk>> confirmedChunks = new HashMap<>();
   private final List<Loss> unrepaired = new ArrayList<>();
@@ -69,6 +71,25 @@ final class History {
 
   private List<Accepted> log(int shard) {
     return accepted.computeIfAbsent(shard, _ -> new ArrayList<>());
+  }
+
+  void onSplit(int parent, List<Integer> children) {
+    closedAt.put(parent, cluster.leader.registry.time());
+    for (int child : children) {
+      log(child).addAll(log(parent));
+      logEnds.put(child, (long) log(parent).size());
+      for (Loss loss : unrepaired) {
+        loss.logEnds().put(child, loss.logEnds().getOrDefault(parent, 0L));
+        loss.epochs().put(child, loss.epochs().get(parent));
+      }
+    }
+    cluster.tally(parent < cluster.shards ? "shards split" : "children split");
+  }
+
+  /** Whether a shard's log starts with another's, or is it. */
+  private boolean descends(int shard, int from) {
+    return shard == from
+        || (shard > from && descends(ShardMap.of(cluster.shards).parentOf(shard), from));
   }
 
   void onLogged(int shard, Entry entry) {
@@ -143,10 +164,12 @@ final class History {
   }
 
   void checkReadable(Object copy, int shard, List<Accepted> rows, int checked, long time) {
-    List<Accepted> truth = log(shard);
+    ShardMap map = cluster.leader.registry.catalog().shardMap();
+    List<Accepted> truth = log(shard < map.idLimit() ? shard : map.parentOf(shard));
     int size = rows.size();
     READS_NEVER_CHANGE.require(
         time <= cluster.leader.registry.time()
+            && time <= closedAt.getOrDefault(shard, Long.MAX_VALUE)
             && size <= truth.size()
             && rows.subList(checked, size).equals(truth.subList(checked, size))
             && (size == 0 || rows.getLast().time() <= time)
@@ -164,7 +187,8 @@ final class History {
             known != null
                 && known.state().visibleAt(time)
                 && confirmedChunks.getOrDefault(load.id(), List.of()).stream()
-                    .allMatch(chunk -> chunk.shard() != shard || rows.contains(chunk.row())),
+                    .allMatch(
+                        chunk -> !descends(shard, chunk.shard()) || rows.contains(chunk.row())),
             () -> copy + " shows only part of load " + load.id());
       }
     }
@@ -174,12 +198,18 @@ final class History {
     for (ShardPlacement placement : cluster.leader.placements()) {
       int shard = placement.shard();
       Holdings all = new Holdings(new BitSet(), new BitSet());
-      cluster.leader.registry.retainedCuts(shard).forEach(cut -> mark(cut, all.times()));
-      for (SimulatedNode node : cluster.nodes) {
-        if (placement.hosts(node.name)) {
-          Holdings one = holdings(node.name, shard);
-          all.entries().or(one.entries());
-          all.times().or(one.times());
+      for (ShardPlacement keeper : cluster.leader.registry.catalog().allPlacements()) {
+        if (descends(shard, keeper.shard())) {
+          cluster
+              .leader
+              .registry
+              .retainedCuts(keeper.shard())
+              .forEach(cut -> mark(cut, all.times()));
+          for (String node : keeper.hosts()) {
+            Holdings one = holdings(node, keeper.shard());
+            all.entries().or(one.entries());
+            all.times().or(one.times());
+          }
         }
       }
       NOTHING_ACCEPTED_IS_LOST.require(
@@ -196,7 +226,7 @@ final class History {
     }
     Map<Integer, Integer> epochs = new HashMap<>();
     cluster.leader.placements().forEach(placed -> epochs.put(placed.shard(), placed.epochNumber()));
-    return unrepaired.add(new Loss(Map.copyOf(logEnds), epochs));
+    return unrepaired.add(new Loss(new HashMap<>(logEnds), epochs));
   }
 
   /** True once all members hold whatever the lost disk may have vouched for. */
@@ -220,10 +250,10 @@ final class History {
     holdings.entries().set(1, disk.store(shard).rows().size() + 1);
     holdings.times().or(holdings.entries());
     for (Fact fact : disk.journal.values()) {
-      if (fact instanceof CutFact(Cut cut) && cut.shard() == shard) {
+      if (fact instanceof CutFact(Cut cut) && descends(shard, cut.shard())) {
         mark(cut, holdings.times());
       } else if (fact instanceof EntryFact(int of, Entry entry)
-          && of == shard
+          && descends(shard, of)
           && entry.position() <= truth.size()
           && truth.get((int) entry.position() - 1).write().equals(Write.decode(entry.payload()))) {
         holdings.entries().set((int) entry.position());

@@ -5,11 +5,14 @@ import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
+import dev.furrow.catalog.shards.Splits;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.PlacementStep;
 import dev.furrow.registry.Registry;
+import dev.furrow.registry.Result;
 import dev.furrow.registry.ShardProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,6 +60,42 @@ final class Leader {
     }
     world.every(25, this::tick);
     world.every(100, () -> placements().forEach(this::repair));
+    world.every(100, this::split);
+  }
+
+  void wantASplit() {
+    commit(new Command.SplitShards(cluster.shards + registry.catalog().splits().wanted() + 1))
+        .result(Result.Done.class);
+  }
+
+  /** Closes a shard whether or not any child is ready. */
+  private void split() {
+    Splits splits = registry.catalog().splits();
+    ShardMap map = registry.catalog().shardMap();
+    if (splits.retired() < splits.done()) {
+      commit(
+          new Command.RetireParent(
+              splits.retired(),
+              map.childrenOf(splits.retired()).stream()
+                  .map(this::placement)
+                  .map(
+                      child ->
+                          cluster.bug == Bug.RETIRE_PARENTS_AT_ONCE
+                              ? falseRelease(child)
+                              : reports.release(child))
+                  .toList()));
+    }
+    if (splits.mayBegin(map)) {
+      commit(new Command.BeginSplit(splits.begun()));
+    }
+    if (splits.done() < registry.catalog().splits().begun() && world.chance(40)) {
+      commit(new Command.CommitSplit(splits.done()));
+      cluster.history.onSplit(splits.done(), map.childrenOf(splits.done()));
+    }
+  }
+
+  ShardPlacement placement(int shard) {
+    return registry.catalog().placement(shard);
   }
 
   List<ShardPlacement> placements() {
@@ -75,7 +114,7 @@ final class Leader {
     Outcome outcome = registry.apply(clock, Actor.CLUSTER, null, command);
     for (ShardPlacement old : before) {
       old.hosts().stream()
-          .filter(node -> !placements().get(old.shard()).hosts(node))
+          .filter(node -> !placement(old.shard()).hosts(node))
           .forEach(cluster.history::onCopyLost);
     }
     outcome.cuts().forEach(cluster.history::onCut);
@@ -166,15 +205,15 @@ final class Leader {
     world.after(
         world.latency(),
         () -> {
-          int before = placements().get(step.shard()).epochNumber();
+          int before = placement(step.shard()).epochNumber();
           place(step);
-          if (placements().get(step.shard()).epochNumber() > before) {
-            cluster.history.onReform(placements().get(step.shard()));
+          if (placement(step.shard()).epochNumber() > before) {
+            cluster.history.onReform(placement(step.shard()));
           }
         });
   }
 
-  private static PlacementStep falseRelease(ShardPlacement placement) {
+  private static PlacementStep.ReleaseRetiring falseRelease(ShardPlacement placement) {
     return new PlacementStep.ReleaseRetiring(
         placement.shard(),
         placement.epochNumber(),

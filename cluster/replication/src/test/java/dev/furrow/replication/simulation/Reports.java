@@ -44,7 +44,7 @@ public final class Reports {
         times[times.length - placement.majority()]);
   }
 
-  public PlacementStep release(ShardPlacement placement) {
+  public PlacementStep.ReleaseRetiring release(ShardPlacement placement) {
     return new PlacementStep.ReleaseRetiring(
         placement.shard(),
         placement.epochNumber(),

@@ -121,6 +121,20 @@ final class SimulatedStore implements CopyStore {
   }
 
   @Override
+  public Progress fork(CopyStore parent, long position) throws IOException {
+    maybeFail();
+    SimulatedStore source = (SimulatedStore) parent;
+    source.flush();
+    Flushed offered = disk.store(source.shard);
+    if (source.needsOpening() || offered.rows().size() <= position) {
+      throw new IOException("the parent has no newer store");
+    }
+    cluster.tally("stores forked");
+    leftovers = true;
+    return install(offered);
+  }
+
+  @Override
   public boolean hasLeftovers() {
     return leftovers;
   }

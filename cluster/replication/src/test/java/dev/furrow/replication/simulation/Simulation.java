@@ -44,6 +44,7 @@ final class Simulation {
     world.run(STORM_MILLIS);
     world.stormy = false;
     world.run(1_600); // The longest fault, and the latest message.
+    await("splits to end", () -> !cluster.leader.registry.catalog().splits().underWay());
 
     requireWrites(workload);
     await("copies to be current and moves to end", this::isSettledNow);
@@ -87,7 +88,7 @@ final class Simulation {
   }
 
   private void requireWrites(Workload workload) {
-    for (int shard = 0; shard < cluster.shards; shard++) {
+    for (int shard : cluster.leader.registry.catalog().shardMap().ids()) {
       requireWrite(workload, shard);
     }
   }
@@ -102,7 +103,7 @@ final class Simulation {
     await(
         "a write to shard " + shard,
         () -> {
-          String primary = cluster.leader.placements().get(shard).primary();
+          String primary = cluster.leader.placement(shard).primary();
           CompletableFuture<Receipt> answer = workload.write(cluster.node(primary), shard, 0);
           world.run(150);
           return answer.isDone() && !answer.isCompletedExceptionally();
@@ -112,7 +113,8 @@ final class Simulation {
   private boolean isSettledNow() {
     long time = cluster.leader.registry.time();
     world.run(50);
-    return cluster.leader.placements().stream().allMatch(placement -> isSettled(placement, time));
+    return cluster.leader.registry.catalog().allPlacements().stream()
+        .allMatch(placement -> isSettled(placement, time));
   }
 
   private boolean isSettled(ShardPlacement placement, long time) {

@@ -28,13 +28,15 @@ class SimulationTest {
       assertThat(totals)
           .as("the runs must reach the hard cases")
           .containsKeys(
+              "children split",
               "copies retired",
               "deadlines missed",
               "disks hurt",
               "loads published",
               "majorities lost",
               "shards re-formed",
-              "stores copied");
+              "stores copied",
+              "stores forked");
     }
   }
 
@@ -64,6 +66,7 @@ class SimulationTest {
     "PROCESS_ID_SURVIVES_RESTART, WRITERS_ARE_TOLD_THE_TRUTH",
     "OLD_EPOCHS_ARE_HEARD, ACCEPTED_ONLY_ON_A_MAJORITY",
     "RETIRE_AT_ONCE, NOTHING_ACCEPTED_IS_LOST",
+    "RETIRE_PARENTS_AT_ONCE, NOTHING_ACCEPTED_IS_LOST",
     "FORGET_CUTS_AT_ONCE, NOTHING_ACCEPTED_IS_LOST",
     "TRIM_BEFORE_FLUSH, NOTHING_ACCEPTED_IS_LOST",
     "DEADLINES_ARE_JUDGED_AT_APPLY, READS_NEVER_CHANGE",

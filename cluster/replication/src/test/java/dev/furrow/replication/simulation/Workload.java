@@ -44,8 +44,7 @@ final class Workload {
   CompletableFuture<Receipt> write(SimulatedNode node, int shard, long forLoad) {
     long id = world.uniqueId();
     long deadline = id % 4 == 0 ? cluster.leader.registry.time() + ALLOWANCE : Times.NEVER;
-    Write write =
-        new Write(id, forLoad, deadline, cluster.leader.placements().get(shard).epochNumber());
+    Write write = new Write(id, forLoad, deadline, cluster.leader.placement(shard).epochNumber());
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     // A future would swallow a violation, so the check runs as an event of its own.
     var _ =

@@ -11,6 +11,7 @@ import dev.furrow.registry.Proposal;
 import dev.furrow.timeline.gate.LogPosition;
 import dev.furrow.timeline.placement.Placer;
 import dev.furrow.timeline.placement.Roster;
+import dev.furrow.timeline.placement.Splitter;
 import dev.furrow.timeline.raft.RaftGroup;
 import dev.furrow.timeline.threads.Loop;
 import dev.furrow.timeline.wire.Ballast;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -244,7 +246,10 @@ final class Leader {
     if (placing.isDone() && timekeeper.clock().isReady()) {
       List<Command> commands =
           catalog.created()
-              ? placer.propose(catalog, state::position)
+              ? Stream.concat(
+                      placer.propose(catalog, state::position).stream(),
+                      new Splitter(catalog, roster).propose(state.newest().time()).stream())
+                  .toList()
               : List.of(genesis.next(catalog));
       commands.forEach(Leader::logPrimaries);
       placing =

@@ -1,6 +1,7 @@
 package dev.furrow.store.block;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.bytes.Buffer;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ public final class EntityWalk {
   private final BlockSet blocks = new BlockSet(HEAVY_BYTES);
   private final Dictionaries dictionaries;
   private final TimeRange range;
+  private HashRange hashes = HashRange.ALL;
   private int currentCount;
 
   public EntityWalk(List<? extends Part> parts, Dictionaries dictionaries, TimeRange range) {
@@ -43,6 +45,12 @@ public final class EntityWalk {
     if (cursors.length > MAX_DIRECT_CURSORS) {
       Arrays.stream(cursors).forEach(Part.Cursor::usePageCache);
     }
+  }
+
+  /** Has it pass over all other entities. */
+  public EntityWalk within(HashRange wanted) {
+    hashes = wanted;
+    return this;
   }
 
   /** See {@link Part.Cursor#skipBodies}. */
@@ -74,6 +82,10 @@ public final class EntityWalk {
       selectLeastHash();
       selectLeastKey();
       blocks.reset(dictionaries, range.from(), range.to());
+      if (currentCount > 0 && !hashes.contains(hash())) {
+        currentCount = hashes.endsBefore(hash()) ? 0 : currentCount;
+        continue;
+      }
       for (int i = 0; i < currentCount; i++) {
         cursors[current[i]].addBlocks(blocks);
       }

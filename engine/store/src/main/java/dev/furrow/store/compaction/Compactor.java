@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,6 +170,22 @@ public final class Compactor {
                     FurrowException.unavailable("the run is being merged")));
   }
 
+  /** Starts a job on a run, unless that has gone, is being merged, or has no room beside it. */
+  synchronized @Nullable CompletableFuture<Void> startOn(
+      Table table, Run run, Function<Purpose, Jobs.Job> job) {
+    if (busy.contains(run)
+        || !List.of(table.parts()).contains(run)
+        || System.nanoTime() - pausedUntil < 0
+        || freeBytesBeside(List.of(run)) < 2 * run.info().bytes()) {
+      return null;
+    }
+    Purpose purpose =
+        run.isStreamed() && run.maxAccepted() > segments.closedAt()
+            ? Purpose.ROUTINE
+            : Purpose.AGEING;
+    return submit(table, new Merge(purpose, List.of(run.info())), List.of(run), job.apply(purpose));
+  }
+
   /** A load in one run and in short lists is read quickly, and not worth an early flush. */
   private static boolean awaitsFlush(Table table, LoadIndex index) {
     Map<Long, Integer> runsOfSealed = new HashMap<>();
@@ -217,7 +234,7 @@ public final class Compactor {
     return runs.getFirst().files().getFirst().file().path().toFile().getUsableSpace();
   }
 
-  private void merge(Table table, List<Run> inputs, Purpose purpose) throws IOException {
+  void merge(Table table, List<Run> inputs, Purpose purpose) throws IOException {
     segments.install(table, inputs, segments.write(table, inputs, purpose != Purpose.ROUTINE));
   }
 

@@ -2,9 +2,11 @@ package dev.furrow.store.engine;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.Heritage;
 import dev.furrow.store.LanePosition;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.Loads;
@@ -26,6 +28,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.compaction.Compactor;
 import dev.furrow.store.compaction.Jobs;
+import dev.furrow.store.compaction.Trimmer;
 import dev.furrow.store.manifest.Folder;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.read.Scans;
@@ -56,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 public final class FolderStore implements ShardStore {
   private final Storage storage;
   private final Loads loads;
+  private final Heritage heritage;
   private final Health health = new Health();
   private final Tables tables;
   private final Jobs jobs = new Jobs(health);
@@ -66,14 +70,23 @@ public final class FolderStore implements ShardStore {
   private final WatermarkHistory recentWatermarks;
   private final WatermarkHistory keptWatermarks;
   private final Compactor compactor;
+  private final Trimmer trimmer;
   private final SummaryShelf summaries;
   private final StoreFiles files;
 
-  FolderStore(Storage storage, Path path, Loads loads, Rounds rounds, StoreListener listener)
+  FolderStore(
+      Storage storage,
+      Path path,
+      Loads loads,
+      Rounds rounds,
+      Heritage heritage,
+      StoreListener listener)
       throws IOException {
     this.storage = storage;
     this.loads = loads;
-    tables = new Tables(storage::loadCache);
+    this.heritage = heritage;
+    tables =
+        new Tables(storage::loadCache, heritage.hasSibling() ? heritage.hashes() : HashRange.ALL);
     segments =
         new Segments(
             new Folder(path, health),
@@ -95,6 +108,8 @@ public final class FolderStore implements ShardStore {
     recentWatermarks = new LaneWatermarks(applier, false);
     keptWatermarks = new LaneWatermarks(applier, true);
     compactor = new Compactor(segments, tables, jobs, health, loads, rounds, storage::threadsFor);
+    trimmer = new Trimmer(segments, tables, compactor);
+    dropSiblingsCounts();
     summaries = new SummaryShelf(path, flushed().time(), storage.fileBytes(), health);
     files = new FolderFiles(this, tables, segments, compactor, summaries, loads, health);
     health.reportTo(listener);
@@ -116,8 +131,15 @@ public final class FolderStore implements ShardStore {
       health.close();
       throw e;
     }
+    dropSiblingsCounts();
     storage.flushIfFull();
     return stored;
+  }
+
+  private void dropSiblingsCounts() {
+    if (!heritage.countsAt(position())) {
+      applier.forgetCounts();
+    }
   }
 
   @Override
@@ -125,6 +147,11 @@ public final class FolderStore implements ShardStore {
     if (health.isUsable()) {
       applier.advance(time);
     }
+  }
+
+  @Override
+  public HashRange hashes() {
+    return heritage.hashes();
   }
 
   @Override
@@ -167,6 +194,16 @@ public final class FolderStore implements ShardStore {
   }
 
   public void maintain() {
+    if (!heritage.isWholeAt(flushed().position())) {
+      // A merge now would only write the sibling's rows again.
+      if (heritage.isWholeAt(position()) && applier.lastFlush().isDone()) {
+        var _ = save();
+      }
+      return;
+    }
+    if (health.isUsable() && heritage.hasSibling()) {
+      trimmer.startDue();
+    }
     if (health.isUsable() && compactor.startDue()) {
       var _ = save();
     }
@@ -366,6 +403,12 @@ public final class FolderStore implements ShardStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public void forkInto(Path folder) throws IOException {
+    health.check();
+    segments.forkInto(folder);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.Heritage;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.SegmentHook;
@@ -88,19 +89,27 @@ public final class Storage implements AutoCloseable {
    *
    * @throws CorruptStoreException if it is damaged; the listener hears only of later damage
    */
-  public ShardStore open(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
-    return budget.restoring(Spills.bytesIn(folder), () -> openNow(folder, loads, rounds, listener));
+  public ShardStore open(
+      Path folder, Loads loads, Rounds rounds, Heritage heritage, StoreListener listener) {
+    return budget.restoring(
+        Spills.bytesIn(folder), () -> openNow(folder, loads, rounds, heritage, listener));
   }
 
-  private ShardStore openNow(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
+  private ShardStore openNow(
+      Path folder, Loads loads, Rounds rounds, Heritage heritage, StoreListener listener) {
     try {
-      FolderStore store = new FolderStore(this, folder, loads, rounds, listener);
+      FolderStore store = new FolderStore(this, folder, loads, rounds, heritage, listener);
       stores.add(store);
       flushIfFull();
       return store;
     } catch (IOException e) {
       throw new UncheckedIOException("Could not open the store in " + folder, e);
     }
+  }
+
+  /** Opens the store of a shard that has no parent. */
+  public ShardStore open(Path folder, Loads loads, Rounds rounds, StoreListener listener) {
+    return open(folder, loads, rounds, Heritage.NONE, listener);
   }
 
   /** Opens a store that has no other copies. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -183,6 +184,25 @@ public final class Folder {
     } catch (IOException | RuntimeException e) {
       deleteSnapshot(folder);
       throw e;
+    }
+  }
+
+  void fork(Snapshot snapshot, Path target) throws IOException {
+    for (Path file : snapshot.files()) {
+      Files.createLink(target.resolve(name(file)), file);
+    }
+    try (FileChannel manifest = FileChannel.open(target.resolve(MANIFEST))) {
+      manifest.force(true);
+    }
+    for (Path file : list(path)) {
+      String name = name(file);
+      if ((name.contains(SEGMENT + ".") || name.endsWith(".summary")) && !name.endsWith("draft")) {
+        try {
+          Files.createLink(target.resolve(name), file);
+        } catch (NoSuchFileException _) {
+          // It has just been replaced, and the child can build its own.
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.store.manifest;
 
+import dev.furrow.core.HashRange;
 import dev.furrow.core.Miniature;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.TableSchema;
@@ -59,6 +60,7 @@ public final class Segments {
   private final Spills spills;
   private final List<SegmentFile> undecided = new ArrayList<>();
   private volatile Manifest manifest;
+  private volatile boolean trims;
 
   /** Some parts of a table, and the run that takes their place, if any does. */
   public record Swap(Table table, List<? extends Part> removed, List<Run> added) {}
@@ -187,7 +189,12 @@ public final class Segments {
         part -> settles && part instanceof Run && part.isStreamed() && part.maxAccepted() < start;
     try (writer;
         Table.Pinned earlier = table.pin(health, isEarlier)) {
-      PartMerger.write(parts, settles ? earlier.parts() : null, writer, isStreamed && !isClosed);
+      PartMerger.write(
+          parts,
+          settles ? earlier.parts() : null,
+          writer,
+          isStreamed && !isClosed,
+          keptOf(table, parts));
       Run run = openNew(table, writer.finish());
       upkeep.countSettled(writer.settledRows());
       return run;
@@ -195,6 +202,26 @@ public final class Segments {
       folder.deleteSegments(writer.paths());
       throw e;
     }
+  }
+
+  /**
+   * From now on, new runs leave out the rows that are not their table's {@linkplain Table#hashes
+   * own}.
+   */
+  public void startTrimming() {
+    trims = true;
+  }
+
+  /** A run can't be empty. */
+  private HashRange keptOf(Table table, List<? extends Part> parts) {
+    return trims && hasOwnRows(table, parts) ? table.hashes() : HashRange.ALL;
+  }
+
+  public static boolean hasOwnRows(Table table, List<? extends Part> parts) {
+    EntityWalk walk =
+        new EntityWalk(parts, table.dictionaries(), TimeRange.ALL).within(table.hashes());
+    walk.skipTowards(table.hashes().first());
+    return walk.next();
   }
 
   private Run openNew(Table table, List<SegmentInfo> infos) throws IOException {
@@ -335,6 +362,13 @@ public final class Segments {
 
   public synchronized Snapshot snapshot() throws IOException {
     return folder.snapshot(manifest);
+  }
+
+  /** Hard-links the saved store into an empty folder, with its sidecars and summaries. */
+  public void forkInto(Path target) throws IOException {
+    try (Snapshot snapshot = snapshot()) {
+      folder.fork(snapshot, target);
+    }
   }
 
   public void scrub() throws IOException {

@@ -103,7 +103,8 @@ public final class LatestRows implements Slice {
       Table table, Edition edition, Table.Pinned parts, long from, Sight sight, long room) {
     LatestFinder finder = new LatestFinder(/* residentOnly= */ false);
     EntityWalk walk =
-        new EntityWalk(parts.parts(), table.dictionaries(), new TimeRange(from, Times.NEVER));
+        new EntityWalk(parts.parts(), table.dictionaries(), new TimeRange(from, Times.NEVER))
+            .within(table.hashes());
     long taken = 0;
     while (taken < room && walk.next()) {
       if (finder.findIn(walk.blocks(), edition.loads(), sight) instanceof Slice found) {

@@ -202,7 +202,8 @@ public final class Scans {
 
   public void scan(TimeRange range, Sight sight, Predicate<RowVersion> visitor) {
     try (Table.Pinned pinned = table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
-      EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), range);
+      EntityWalk walk =
+          new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
       Versions versions = versions(walk.blocks(), pinned, sight, range);
       while (walk.next()) {
         EntityKey entity = EntityWalk.toEntity(walk.key());
@@ -219,7 +220,8 @@ public final class Scans {
   /** See {@link ShardStore#keys}. */
   public List<EntityKey> keys(TimeRange range, Sight sight, long leastHash, int limit) {
     try (Table.Pinned pinned = table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
-      EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), range);
+      EntityWalk walk =
+          new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
       walk.skipTowards(leastHash);
       walk.skipBodies();
       Versions versions = versions(walk.blocks(), pinned, sight, range);
@@ -267,7 +269,8 @@ public final class Scans {
             part.overlaps(range.from(), range.to())
                 && (part.holds(load.id()) || visibility.maySee(part));
     try (Table.Pinned pinned = table.pin(health, wanted)) {
-      EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), range);
+      EntityWalk walk =
+          new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
       Versions versions = versions(walk.blocks(), pinned, before, range);
       LoadComparer comparer = new LoadComparer(load, streamed, walk, versions, visibility);
       while (walk.next()) {
@@ -323,7 +326,8 @@ public final class Scans {
   }
 
   private long readDigest(Table.Pinned pinned, Sight sight) {
-    EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL);
+    EntityWalk walk =
+        new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL).within(table.hashes());
     Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
     long sum = 0;
     while (walk.next()) {

@@ -5,6 +5,7 @@ import static dev.furrow.store.block.BlockHeader.ECHO;
 import static dev.furrow.store.block.BlockHeader.MAIN;
 import static dev.furrow.store.block.BlockHeader.SUPERSEDED;
 
+import dev.furrow.core.HashRange;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Segment;
@@ -68,14 +69,16 @@ public final class PartMerger {
    * @param earlier all the streamed runs that were accepted before them, or null if the new run is
    *     not to be settled
    * @param isOpen whether they are streamed, and will be rewritten when their day closes
+   * @param kept the entities to write
    */
   public static void write(
       List<? extends Part> parts,
       @Nullable List<? extends Part> earlier,
       RunWriter writer,
-      boolean isOpen)
+      boolean isOpen,
+      HashRange kept)
       throws IOException {
-    EntityWalk walk = new EntityWalk(parts, writer.dictionaries(), TimeRange.ALL);
+    EntityWalk walk = new EntityWalk(parts, writer.dictionaries(), TimeRange.ALL).within(kept);
     PartMerger merger = new PartMerger(walk, earlier, writer, isOpen);
     if (isOpen && earlier != null) {
       writer.filterIdentities();

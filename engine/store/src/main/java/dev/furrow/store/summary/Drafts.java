@@ -39,7 +39,8 @@ public final class Drafts extends RecordMaker {
     super(shelf, table, order, loads, health);
     walk =
         new EntityWalk(
-            pinned.parts(), table.dictionaries(), new TimeRange(order.from(), Times.NEVER));
+                pinned.parts(), table.dictionaries(), new TimeRange(order.from(), Times.NEVER))
+            .within(table.hashes());
     walk.skipBodies();
   }
 

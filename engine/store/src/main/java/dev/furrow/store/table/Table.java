@@ -1,6 +1,8 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.Dictionaries;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One table in one store. Readers take its parts as an immutable array, and need no lock. */
 public final class Table {
   /** Stands in, for readers, for a table that has no rows here. */
-  static final Table EMPTY = new Table(Integer.MIN_VALUE, new LoadCache());
+  static final Table EMPTY = new Table(Integer.MIN_VALUE, new LoadCache(), HashRange.ALL);
 
   private static final Comparator<Part> MEMORY_THEN_NEWEST =
       Comparator.comparingLong(
@@ -35,6 +37,7 @@ public final class Table {
   public final AtomicLong hiddenRows = new AtomicLong();
 
   private final int id;
+  private final HashRange hashes;
   private final long uid = EntityCache.newOwner();
   private final long undoubledUid = EntityCache.newOwner();
   private final Dictionaries dictionaries = new Dictionaries();
@@ -49,10 +52,21 @@ public final class Table {
   /** Which of some parts may be seen by any sight that is past the last change of some loads. */
   private record Current(Part[] all, LoadIndex loads, Part[] visible) {}
 
-  public Table(int id, LoadCache loadCache) {
+  public Table(int id, LoadCache loadCache, HashRange ofStore) {
     this.id = id;
+    hashes = isByEntity(id) ? ofStore : HashRange.ALL;
     this.loadCache = loadCache;
     hasOnlyLoads = id >= 0;
+  }
+
+  /** Watermarks and rejects are about a whole shard. */
+  private static boolean isByEntity(int id) {
+    return Companion.of(id) != null || (id >= 0 && id != TableSchema.REJECTS_ID);
+  }
+
+  /** Its parts may also have rows of other entities, which are left from a split. */
+  public HashRange hashes() {
+    return hashes;
   }
 
   /** Negative for the store's own tables, which have no loads. */

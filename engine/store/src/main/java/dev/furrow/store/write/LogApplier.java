@@ -318,6 +318,12 @@ public final class LogApplier {
     return streams.get(tableId);
   }
 
+  /** Forgets how many rows were hidden, or came while a load was sealed. */
+  public synchronized void forgetCounts() {
+    tables.all().forEach(table -> table.hiddenRows.set(0));
+    hidden.whileSealed().clear();
+  }
+
   public long rowsWhileSealed(long loadId) {
     return hidden.whileSealed().getOrDefault(loadId, 0L);
   }

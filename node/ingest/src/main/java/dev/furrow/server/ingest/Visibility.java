@@ -44,7 +44,8 @@ public final class Visibility {
     Catalog catalog = timeline.catalog();
     Set<String> live = timeline.liveNodes();
     Map<String, Bytes.Writer> questions = new HashMap<>();
-    for (int shard : shards) {
+    for (int shard :
+        shards.stream().flatMap(written -> catalog.shardMap().heirsOf(written).stream()).toList()) {
       for (String member : catalog.placement(shard).members()) {
         if (live.contains(member)) {
           questions

@@ -1,5 +1,6 @@
 package dev.furrow.server.admin;
 
+import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
@@ -93,7 +94,7 @@ public final class BackupRoutes implements RouteGroup {
   private BackupPlan begin(Request request) throws InterruptedException {
     String cluster = timeline.catalog().cluster().id();
     // A backup takes every borrower's data away, so it is audited before anything is handed out.
-    Command note = new Command.Note("backup", cluster, "", null);
+    Command note = new Command.Note(AuditLog.BACKUP, cluster, "", null);
     Futures.await(timeline.submit(request.actor(), null, note));
     for (long notice = FIRST_NOTICE; ; notice *= 2) {
       try {

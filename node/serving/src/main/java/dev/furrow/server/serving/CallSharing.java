@@ -74,9 +74,10 @@ public final class CallSharing implements AutoCloseable {
   }
 
   private void send(Heard heard) {
+    int shard = shardOf(heard);
     Catalog catalog = timeline.catalog();
     byte[] body = Json.bytes(heard);
-    for (String member : catalog.placement(shardOf(heard)).members()) {
+    for (String member : catalog.placement(shard).members()) {
       if (!member.equals(self.name()) && catalog.findNode(member) instanceof NodeRecord peer) {
         transport.send(Addresses.of(peer), SHARE, body);
       }

@@ -1,0 +1,107 @@
+package dev.furrow.timeline.placement;
+
+import dev.furrow.catalog.AuditLog;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.ShardReport;
+import dev.furrow.catalog.shards.Splits;
+import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
+import dev.furrow.registry.PlacementStep;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Proposes the next steps of the splits that are wanted. The registry checks that each is safe. */
+public final class Splitter {
+  /** A child's first writer waits for as long as it lags. */
+  private static final long READY_LAG_MILLIS = 200;
+
+  /** A closed shard goes on answering the nodes that have yet to hear of its split. */
+  private static final long LINGER = 2 * Times.SECOND;
+
+  /** A backup needs one map from its start until the instant that it chooses. */
+  private static final long BACKUP_START = 10 * Times.SECOND;
+
+  private final Catalog catalog;
+  private final Roster roster;
+
+  public Splitter(Catalog catalog, Roster roster) {
+    this.catalog = catalog;
+    this.roster = roster;
+  }
+
+  /**
+   * @param time of the registry's newest entry
+   */
+  public List<Command> propose(long time) {
+    Splits splits = catalog.splits();
+    List<Command> commands = new ArrayList<>();
+    if (!splits.underWay() || isBackupStarting(time)) {
+      return commands;
+    }
+    if (time - LINGER > splits.endOf(splits.retired())) {
+      List<PlacementStep.ReleaseRetiring> words =
+          catalog.shardMap().childrenOf(splits.retired()).stream().map(this::holders).toList();
+      if (words.stream()
+          .allMatch(
+              word -> word.heldThrough().size() >= catalog.placement(word.shard()).majority())) {
+        commands.add(new Command.RetireParent(splits.retired(), words));
+      }
+    }
+    if (splits.done() < splits.begun() && isReady(catalog.placement(splits.done()))) {
+      commands.add(new Command.CommitSplit(splits.done()));
+    }
+    if (splits.mayBegin(catalog.shardMap()) && hasIdleNodes(catalog.placement(splits.begun()))) {
+      commands.add(new Command.BeginSplit(splits.begun()));
+    }
+    return commands;
+  }
+
+  private boolean isBackupStarting(long time) {
+    return catalog.audit().reversed().stream()
+        .takeWhile(entry -> entry.time() > time - BACKUP_START)
+        .anyMatch(entry -> entry.action().equals(AuditLog.BACKUP));
+  }
+
+  /** A node applies a begun shard's writes three times, so it takes one such shard at a time. */
+  private boolean hasIdleNodes(ShardPlacement next) {
+    return !next.members().isEmpty()
+        && IntStream.range(catalog.splits().done(), next.shard())
+            .allMatch(
+                begun -> Collections.disjoint(catalog.placement(begun).hosts(), next.hosts()));
+  }
+
+  /** Whether the children keep up wherever the parent does, and that is enough to take writes. */
+  private boolean isReady(ShardPlacement parent) {
+    List<String> able =
+        parent.members().stream().filter(node -> keepsUp(node, parent.shard())).toList();
+    return able.size() >= parent.majority()
+        && able.contains(parent.primary())
+        && catalog.shardMap().childrenOf(parent.shard()).stream()
+            .allMatch(child -> able.stream().allMatch(node -> keepsUp(node, child)));
+  }
+
+  private boolean keepsUp(String node, int shard) {
+    return roster.report(node, shard) instanceof ShardReport report
+        && report.healthy()
+        && report.lagMillis() <= READY_LAG_MILLIS;
+  }
+
+  private PlacementStep.ReleaseRetiring holders(int child) {
+    ShardPlacement placement = catalog.placement(child);
+    Map<String, Long> held = new HashMap<>();
+    for (String member : placement.members()) {
+      if (roster.report(member, child) instanceof ShardReport report
+          && report.healthy()
+          && report.epoch() == placement.epochNumber()
+          && report.heldThrough() >= placement.epochs().getLast().start()) {
+        held.put(member, report.heldThrough());
+      }
+    }
+    return new PlacementStep.ReleaseRetiring(child, placement.epochNumber(), held);
+  }
+}
