@@ -19,6 +19,22 @@ class CanaryCheckTest {
         .at(2, new Fact.CanaryMove("promote", 2, 0.7, 2, 1, 20));
   }
 
+  @Test
+  void onlyAShareThatIsUnchangedMayLackItsAuditEntry() {
+    var started = new Fact.AuditEntry(10, "promote", "run_canaried", "");
+    var grown = new Fact.AuditEntry(20, "promote", "run_canaried", "");
+    MadeUp repeated = raised().at(3, new Fact.CanaryMove("promote", 2, 0.7, 2, 1, 30));
+
+    assertThat(
+            repeated
+                .at(4, new Fact.AuditLog(List.of(started, grown), true))
+                .objections(Promise.AUDIT_LOG))
+        .isEmpty();
+    assertThat(
+            raised().at(4, new Fact.AuditLog(List.of(started), true)).objections(Promise.AUDIT_LOG))
+        .contains("logged 0 times");
+  }
+
   private static Fact.Pick pick(int entity, long instant, int version) {
     return new Fact.Pick(entity, instant, version, version);
   }

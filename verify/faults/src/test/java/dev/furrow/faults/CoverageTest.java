@@ -11,13 +11,13 @@ class CoverageTest {
 
   @Test
   void aRunMustReachEveryWayToAnAnswer() {
-    assertThat(history.at(1, new Fact.Counters(0, 7, 7, 0)).objections(COVERAGE))
-        .contains("no summary", "no flush", "past the page cache");
+    assertThat(history.at(1, new Fact.Counters(0, 7, 7, 0, 0)).objections(COVERAGE))
+        .contains("no summary", "no flush", "no live fold", "past the page cache");
   }
 
   @Test
   void whatANodeCountedBeforeItsRestartCounts() {
-    history.at(1, new Fact.Counters(5, 7, 6, 1)).at(2, new Fact.Counters(0, 0, 0, 0));
+    history.at(1, new Fact.Counters(5, 7, 6, 1, 2)).at(2, new Fact.Counters(0, 0, 0, 0, 0));
     assertThat(history.objections(COVERAGE)).isEmpty();
   }
 }

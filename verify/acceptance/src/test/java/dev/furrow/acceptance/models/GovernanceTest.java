@@ -240,9 +240,25 @@ class GovernanceTest extends ModelFixture {
     owner.apply(applicants.formatted("[cards]"));
     try (FurrowClient ads = connect(token("campaigns", "ads", "reader", "scorer"));
         FurrowClient cards = connect(token("analyst", "cards", "reader", "scorer"))) {
-      for (Request call : calls) {
+      List<String> ways =
+          List.of(
+              "read",
+              "read",
+              "score",
+              "score",
+              "score",
+              "history",
+              "decision",
+              "training_set",
+              "explanation");
+      assertThat(ways).hasSameSizeAs(calls);
+      for (int i = 0; i < calls.size(); i++) {
+        Request call = calls.get(i);
         assertFails(ErrorCode.FORBIDDEN, "may not read", () -> ads.send(call).orThrow());
-        cards.send(call).orThrow();
+        // A caller of its own, so that no other call's entry can pass for this one's.
+        try (FurrowClient caller = connect(token("analyst" + i, "cards", "reader", "scorer"))) {
+          caller.send(call).orThrow();
+        }
       }
       for (int key = 0; key < 100; key++) {
         assertThat(
@@ -263,33 +279,9 @@ class GovernanceTest extends ModelFixture {
       onlyReadersSeeDeciles(ads, cards, then);
 
       Object search = Map.of("entity", 7, "caller", "analyst");
-      Map<String, Integer> callsByWay =
-          Map.of(
-              "read",
-              2,
-              "score",
-              3,
-              "history",
-              1,
-              "decision",
-              1,
-              "training_set",
-              1,
-              "explanation",
-              1);
-      await()
-          .untilAsserted(
-              () -> {
-                List<String> ways =
-                    admin.post("/v1/disclosures/search", search).findValuesAsString("way");
-                assertThat(ways).hasSameElementsAs(callsByWay.keySet());
-                // A slow copy is raced against the other two, and each that answers logs it.
-                callsByWay.forEach(
-                    (way, count) ->
-                        assertThat(Collections.frequency(ways, way))
-                            .as(way)
-                            .isBetween(count, 3 * count));
-              });
+      for (int i = 0; i < calls.size(); i++) {
+        assertDisclosed("analyst" + i, ways.get(i));
+      }
       assertThat(admin.post("/v1/disclosures/search", Map.of("team", "ads")).get("disclosures"))
           .isEmpty();
       assertThat(cli.text("disclosures", "--target", "applicants@v1", "--caller", "admin"))
@@ -300,6 +292,23 @@ class GovernanceTest extends ModelFixture {
       assertFails(
           ErrorCode.FORBIDDEN, "its own team", () -> cards.post("/v1/disclosures/search", search));
     }
+  }
+
+  private static void assertDisclosed(String caller, String way) {
+    // A slow copy is raced against the other two, and each that answers logs it.
+    int most = List.of("read", "score", "history").contains(way) ? 3 : 1;
+    Object search = Map.of("entity", 7, "caller", caller);
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        owner
+                            .client()
+                            .post("/v1/disclosures/search", search)
+                            .findValuesAsString("way"))
+                    .as(caller)
+                    .containsOnly(way)
+                    .hasSizeBetween(1, most));
   }
 
   private static void onlyReadersSeeDeciles(FurrowClient ads, FurrowClient cards, JsonNode then) {

@@ -22,10 +22,12 @@ final class AuditLogCheck {
 
   private final History history;
   private final Findings findings;
+  private final Set<Fact.CanaryMove> idleCanaryMoves;
   private final String run;
   private final Map<Long, String> targetsByLoad = new HashMap<>();
 
-  AuditLogCheck(History history, Findings findings) {
+  AuditLogCheck(History history, Findings findings, Set<Fact.CanaryMove> idleCanaryMoves) {
+    this.idleCanaryMoves = idleCanaryMoves;
     this.history = history;
     this.findings = findings;
     run = history.began().run();
@@ -64,11 +66,9 @@ final class AuditLogCheck {
         .forEach(change -> findings.add(AUDIT_LOG, "no caller was told of " + change));
   }
 
-  /** A canary's answer does not say whether it had that share already. */
-  private static boolean mayBeIdle(Fact fact) {
+  private boolean mayBeIdle(Fact fact) {
     return (fact instanceof Fact.Move move && move.version() == move.previous())
-        || (fact instanceof Fact.CanaryMove canary
-            && (canary.version() == canary.previous() || canary.share() % 1 != 0));
+        || (fact instanceof Fact.CanaryMove canary && idleCanaryMoves.contains(canary));
   }
 
   private @Nullable Change changeBy(Fact fact) {

@@ -7,9 +7,11 @@ import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class CanaryCheck {
   private final List<Op<Fact.CanaryMove>> moves;
   private final NavigableMap<Long, State> states =
       new TreeMap<>(Map.of(0L, WITHDRAWN.moved(false, 1)));
+  private final Set<Fact.CanaryMove> idleMoves = new HashSet<>();
   private final Map<Trial, Double> leastShareIn = new HashMap<>();
   private final Map<Trial, Double> mostShareOut = new HashMap<>();
 
@@ -68,6 +71,9 @@ final class CanaryCheck {
       if (after == null || op.fact().instant() <= history.knownBefore(op.start())) {
         findings.add(Promise.P5_LINEARIZABLE_ALIAS, op, op.fact() + " can't follow " + before);
       }
+      if (before.equals(after)) {
+        idleMoves.add(op.fact());
+      }
       states.put(op.fact().instant(), after == null ? before : after);
     }
     List<Op<Fact.CanaryCall>> answered = history.succeeded(Fact.CanaryCall.class);
@@ -76,6 +82,11 @@ final class CanaryCheck {
     history.all(Fact.CanaryCall.class).stream()
         .filter(CanaryCheck::judges)
         .forEach(this::wasWithdrawn);
+  }
+
+  /** The moves that {@link #run} found to change nothing. */
+  Set<Fact.CanaryMove> idleMoves() {
+    return idleMoves;
   }
 
   /** Null if the rules refuse the move, or give it another answer. */

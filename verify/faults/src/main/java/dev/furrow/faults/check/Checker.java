@@ -64,7 +64,8 @@ public final class Checker {
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());
-    new CanaryCheck(history, findings).run();
+    CanaryCheck canaries = new CanaryCheck(history, findings);
+    canaries.run();
     ScoreCheck scores = new ScoreCheck(history, findings);
     scores.run();
     Oracle oracle = new Oracle(history);
@@ -82,7 +83,7 @@ public final class Checker {
       }
       new GapCheck(history, findings, oracle).run();
       scores.durableDecisionsAreLogged();
-      new AuditLogCheck(history, findings).run();
+      new AuditLogCheck(history, findings, canaries.idleMoves()).run();
       history
           .facts(Fact.Restore.class)
           .forEach(restore -> new RestoreCheck(history, findings, restore).run());

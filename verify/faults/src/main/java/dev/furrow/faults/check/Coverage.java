@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
  * How often the nodes took the store's short cuts, by their own metrics. What a node counted just
  * before it died is missed.
  */
-public record Coverage(long summaryScans, long directReads, long settledRows) {
+public record Coverage(long summaryScans, long directReads, long settledRows, long liveFoldScans) {
   /** A node's files must first outgrow its cache. */
   private static final long ENOUGH_EVICTION = 2 * Times.MINUTE;
 
@@ -26,12 +26,16 @@ public record Coverage(long summaryScans, long directReads, long settledRows) {
                 0,
                 total(history, Fact.Counters::diskWaits)
                     - total(history, Fact.Counters::diskRestarts)),
-            total(history, Fact.Counters::settledRows));
+            total(history, Fact.Counters::settledRows),
+            total(history, Fact.Counters::liveFoldScans));
     if (history.began().wide() && reached.summaryScans == 0) {
       findings.add(COVERAGE, "no summary served a read");
     }
     if (history.began().wide() && reached.settledRows == 0) {
       findings.add(COVERAGE, "no flush or merge set a repeated or replaced row apart");
+    }
+    if (history.began().wide() && reached.liveFoldScans == 0) {
+      findings.add(COVERAGE, "no live fold served a read");
     }
     if (reached.directReads == 0
         && history.all(Fact.Evicted.class).stream()

@@ -231,7 +231,8 @@ public sealed interface Fact {
    * @param diskRestarts those of the scores that waited for the disk which direct reads did not
    *     serve
    */
-  record Counters(long summaryScans, long diskWaits, long diskRestarts, long settledRows)
+  record Counters(
+      long summaryScans, long diskWaits, long diskRestarts, long settledRows, long liveFoldScans)
       implements Fact {}
 
   /** The nodes' files were kept out of the page cache for as long as this operation lasts. */

@@ -19,7 +19,8 @@ record NodeMetrics(Session session) {
         sum(page, "furrow_summary_scans_total"),
         sum(page, "furrow_disk_requests_total"),
         sum(page, "furrow_disk_restarts_total"),
-        sum(page, "furrow_settled_rows_total"));
+        sum(page, "furrow_settled_rows_total"),
+        sum(page, "furrow_busy_scans_total"));
   }
 
   private static long sum(String page, String name) {
