@@ -15,7 +15,7 @@ final class Admission {
   private static final int BYTES_PER_REQUEST = 4 << 10;
 
   private static final int USUAL_HEAD_BYTES = 2 << 10;
-  private static final int BYTES_PER_HEADER = 96;
+  
   private static final int TINY_ANSWER_BYTES = 1 << 10;
   private static final int LARGE_BODY_BYTES = 32 << 10;
   private static final int LARGE_ANSWER_BYTES = 64 << 10;
@@ -37,22 +37,15 @@ final class Admission {
   }
 
   /** It holds nothing yet. */
-  Seat seat(Account team, Routes.Route route, HttpRequest head) {
+  Seat seat(Account team, Routes.Route route, Head head) {
     Room room = route.access.equals(Access.PUBLIC) ? publicRequests : requests;
     return new Seat(
         team,
         route.isVital ? null : room.shareFor(team),
-        BYTES_PER_REQUEST + Math.max(0, bytesOf(head) - USUAL_HEAD_BYTES));
+        BYTES_PER_REQUEST + Math.max(0, head.weight() - USUAL_HEAD_BYTES));
   }
 
-  private static int bytesOf(HttpRequest head) {
-    int bytes = head.uri().length();
-    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      Map.Entry<CharSequence, CharSequence> header = headers.next();
-      bytes += BYTES_PER_HEADER + header.getKey().length() + header.getValue().length();
-    }
-    return bytes;
-  }
+  
 
   /** What one request holds. Each method throws OVERLOADED if its team has no more room. */
   final class Seat {

@@ -1,5 +1,6 @@
 package dev.furrow.server.http;
 
+import java.util.Objects;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
 import java.util.Set;
@@ -27,8 +28,9 @@ final class Authenticator {
       return ANONYMOUS;
     }
     if (header == null || !header.equals(lastHeader)) {
-      lastHash = Tokens.hashOf(header);
-      lastHeader = header;
+      // A token's connections share these, so that they stay in the processor's caches.
+      lastHash = Tokens.hashOf(header).intern();
+      lastHeader = Objects.requireNonNull(header).intern();
     }
     Actor actor = tokens.actorOf(lastHash);
     if (!hasTeam) {

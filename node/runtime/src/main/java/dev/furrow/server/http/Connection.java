@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * One client's connection. Refuses a request before reading its body, and makes changes in order.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+final class Connection extends RequestReader implements Outbox.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_PIPELINED = 1_024;
   private static final int MAX_OFF_LOOP = 8;
@@ -45,25 +45,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Freezes freezes;
   private final LoopBinding binding;
   private final HttpServer.Observer observer;
-  private final RequestDecoder decoder;
-  private final RequestOrder<Exchange> order =
-      new RequestOrder<>(exchange -> exchange.route().changes, this::start);
-  private final Backoff backoff = new Backoff();
+  private final RequestOrder order = new RequestOrder();
+  private @Nullable Backoff backoff;
   private @Nullable Exchange reading;
-  private boolean closing;
+  private boolean isStarting;
   private long pausedAt;
 
   /** Whether it was not being read at a thaw, so that any request may be from before that. */
   private boolean hasOldBacklog;
 
   @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
-  private ChannelHandlerContext context;
-
-  @SuppressWarnings("NullAway.Init")
   private Outbox outbox;
 
   Connection(
-      RequestDecoder decoder,
       Routes routes,
       Authenticator authenticator,
       Admission admission,
@@ -71,7 +65,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       Freezes freezes,
       LoopBinding binding,
       HttpServer.Observer observer) {
-    this.decoder = decoder;
+    
     this.routes = routes;
     this.authenticator = authenticator;
     this.admission = admission;
@@ -83,53 +77,68 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    this.context = context;
-    outbox = new Outbox(context, this::pace);
+    super.handlerAdded(context);
+    outbox = new Outbox(context, this);
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    if (closing || outbox.isClosed()) {
+  void onHead(Head head, long now) {
+    if (outbox.isClosed()) {
+      readNoMore();
       return;
     }
-    if (part instanceof HttpRequest head) {
-      reading = new Exchange(head);
-      outbox.expect(reading);
-      outbox.send(); // A refusal that is being held must not hold up this one.
-    }
-    Exchange exchange = reading;
-    if (exchange == null) {
-      return; // The rest of a body that was refused.
-    }
+    Exchange exchange = begin(head, now);
     try {
-      if (part instanceof HttpRequest) {
-        admit(exchange);
-      }
-      if (part instanceof HttpContent content) {
-        requireValid(exchange, content);
-        exchange.append(content.content());
-      }
+      admit(exchange);
     } catch (Tokens.Unknown unknown) {
       refuseOnceSure(exchange, unknown);
-      return;
     } catch (RuntimeException failure) {
       refuseUnread(exchange, failure);
-      return;
-    }
-    if (part instanceof LastHttpContent) {
-      stopReading(exchange);
-      order.add(exchange);
-      pace();
     }
   }
 
-  private static void requireValid(Exchange exchange, HttpObject part) {
-    if (part.decoderResult().isFailure()) {
-      exchange.keepAlive = false;
-      throw FurrowException.badInput(
-          "the request is not valid HTTP, or its head is too long or has over %d lines"
-              .formatted(RequestDecoder.MOST_HEADERS));
+  private Exchange begin(Head head, long now) {
+    Exchange exchange = new Exchange(head, now);
+    reading = exchange;
+    outbox.expect(exchange);
+    outbox.send(); // A refusal that is being held must not hold up this one.
+    return exchange;
+  }
+
+  @Override
+  boolean onBody(RequestDecoder body) {
+    if (!(reading instanceof Exchange exchange)) {
+      return body.readBody(RequestDecoder.Sink.NOWHERE); // Its request was refused.
     }
+    try {
+      if (!body.readBody(exchange) || outbox.isClosed()) {
+        return false;
+      }
+    } catch (Head.Malformed failure) {
+      throw failure;
+    } catch (RuntimeException failure) {
+      refuseUnread(exchange, failure);
+      return true;
+    }
+    stopReading(exchange);
+    order.add(exchange);
+    startWhatMay();
+    pace();
+    return true;
+  }
+
+  @Override
+  void onMalformed(Head.Malformed failure) {
+    if (outbox.isClosed()) {
+      return;
+    }
+    Exchange exchange = reading;
+    if (exchange == null) {
+      exchange = begin(Head.UNREADABLE, System.nanoTime());
+      outbox.count(exchange);
+    }
+    exchange.keepAlive = false;
+    refuseUnread(exchange, failure);
   }
 
   /** Most bodies come whole, and need no timer. */
@@ -138,12 +147,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (reading != null && reading.watch != null && reading.alarm == null) {
       watchBody(reading, reading.watch);
     }
-    context.fireChannelReadComplete();
+    super.channelReadComplete(context);
   }
 
   private void watchBody(Exchange exchange, BodyWatch watch) {
     long now = System.nanoTime();
-    if (decoder.isPaused()) {
+    if (isPaused()) {
       watch.restart(now);
     }
     if (watch.hasStalled(now)) {
@@ -169,30 +178,34 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void stopReading(Exchange exchange) {
     reading = null;
+    exchange.awaitsGoAhead = false;
     exchange.cancelAlarm();
+    if (!exchange.keepAlive) {
+      readNoMore();
+    }
   }
 
   private void admit(Exchange exchange) {
-    HttpRequest head = exchange.head;
-    boolean holdsBack = HttpUtil.is100ContinueExpected(head);
+    boolean holdsBack = exchange.head.holdsBodyBack();
     // A client that holds its body back never sends it after a refusal, so the stream is lost.
     exchange.keepAlive &= !holdsBack;
     try {
-      requireValid(exchange, head);
+      
       seat(exchange);
     } finally {
       outbox.count(exchange);
     }
     if (holdsBack) {
-      exchange.keepAlive = HttpUtil.isKeepAlive(head);
-      context.writeAndFlush(ResponseEncoder.goAhead());
+      exchange.keepAlive = exchange.head.keepsAlive();
+      exchange.awaitsGoAhead = true;
+      outbox.send();
     }
   }
 
   private void seat(Exchange exchange) {
-    HttpRequest head = exchange.head;
+    Head head = exchange.head;
     try {
-      exchange.match = routes.find(head.method(), head.uri());
+      exchange.match = routes.find(head.method, head.uri);
     } catch (IllegalArgumentException e) {
       throw FurrowException.badInput("the URL has a malformed % escape");
     }
@@ -200,13 +213,27 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     exchange.pass =
         new Exchange.Pass(exchange.ticketFor(team), admission.seat(team, exchange.route(), head));
     exchange.watch = exchange.route().changes ? new BodyWatch(exchange.startedAt) : null;
-    exchange.reserve(HttpUtil.getContentLength(head, 0L));
+    exchange.reserve(head.bodyLength == Head.CHUNKED ? 0 : head.bodyLength);
     exchange.isSeated = !exchange.route().isVital;
   }
 
   private Actor authenticate(Exchange exchange) {
     return authenticator.admit(
-        exchange.route(), exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        exchange.route(), exchange.authorization);
+  }
+
+  private void startWhatMay() {
+    if (isStarting) {
+      return; // A request ended as it started, and the loop below goes on.
+    }
+    isStarting = true;
+    try {
+      while (order.takeNext() instanceof Exchange next) {
+        start(next);
+      }
+    } finally {
+      isStarting = false;
+    }
   }
 
   private void start(Exchange exchange) {
@@ -247,19 +274,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return exchange.route().handler.handle(request);
   }
 
-  /** Netty hears of a failure only in its own calls, and not in a future's or a timer's. */
-  private void guard(Runnable step) {
-    try {
-      step.run();
-    } catch (Throwable failure) {
-      exceptionCaught(context, failure);
-    }
-  }
-
-  private Future<?> after(long nanos, Runnable step) {
-    return context.executor().schedule(() -> guard(step), nanos, NANOSECONDS);
-  }
-
   private void end(Exchange exchange, Response answer, @Nullable Throwable failure) {
     Throwable problem = failure;
     Response response = failure == null ? answer : refusal(exchange, failure);
@@ -279,6 +293,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     finish(exchange, response);
     order.ended();
+    startWhatMay();
     pace();
   }
 
@@ -289,8 +304,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void dropUnstarted() {
-    closing = true;
-    order.dropWaiting().forEach(Exchange::releaseAll);
+    readNoMore();
+    order.dropWaiting();
     if (reading != null) {
       reading.releaseAll();
       stopReading(reading);
@@ -326,9 +341,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         && exchange.route().access != Access.PUBLIC) {
       // A lone team's overload is best refused quickly, which frees its connections.
       boolean hindersOthers = isOverloaded ? LoopQueue.ofThisLoop().isShared() : CpuWait.isLong();
+      backoff = backoff == null ? new Backoff() : backoff;
       return backoff.refused(exchange.startedAt, System.nanoTime(), hindersOthers);
     }
-    backoff.answered();
+    if (backoff != null) {
+ backoff.answered();
+}
     return 0;
   }
 
@@ -359,18 +377,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         hasRoom
             && !addsToACrowd()
             && !order.hasWaiting()
-            && context.channel().isWritable()
+            && !outbox.isBackedUp()
             && !isLeaving;
-    if (keepsUp == decoder.isPaused()) {
+    if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());
       }
       if (keepsUp) {
         hasOldBacklog |= freezes.mayHaveHeld(pausedAt);
-        decoder.resume();
+        resume();
       } else {
         pausedAt = System.nanoTime();
-        decoder.pause();
+        pause();
       }
     }
   }
@@ -396,13 +414,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
+  public void onSent() {
+    noteActivity();
     pace();
   }
 
-  /** Unlike {@code channelInactive}, this also comes if the channel closes between two loops. */
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    super.handlerRemoved(context);
     dropUnstarted();
     outbox.close();
   }
@@ -410,8 +429,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The connection was silent for long. Only a wait for this node's answer excuses that. */
   @Override
   @SuppressWarnings("ReferenceEquality")
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && outbox.oldest() == reading) {
+  void onSilence() {
+    if ( outbox.oldest() == reading) {
       outbox.close();
     }
   }

@@ -15,9 +15,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request on a {@link Connection}, from its head to its answer. */
-final class Exchange {
-  /** Comes back with the answer, so that a caller can tell that the answer is its own. */
-  static final String REQUEST_ID = "furrow-request-id";
+final class Exchange implements RequestDecoder.Sink {
 
   private static final String TIMEOUT = "Furrow-Timeout";
   private static final byte[] NO_BODY = {};
@@ -25,10 +23,14 @@ final class Exchange {
   /** What a request gets once its caller is known. */
   record Pass(Ticket ticket, Admission.Seat seat) {}
 
-  final HttpRequest head;
-  final @Nullable String requestId;
-  final long startedAt = System.nanoTime();
+  final Head head;
+  final @Nullable String authorization;
+
+  /** The {@code nanoTime} when its head was read. */
+  final long startedAt;
+
   boolean keepAlive;
+  boolean awaitsGoAhead;
   Routes.@Nullable Match match;
   @Nullable Pass pass;
   boolean isSeated;
@@ -36,13 +38,21 @@ final class Exchange {
   @Nullable BodyWatch watch;
   @Nullable Future<?> alarm;
   @Nullable Response response;
+  @Nullable EncodedResponse encoded;
+
+  // Its links in the chains of its connection's Outbox and RequestOrder.
+  @Nullable Exchange next;
+  @Nullable Exchange nextToStart;
+
+
   private byte[] body = NO_BODY;
   private int length;
 
-  Exchange(HttpRequest head) {
+  Exchange(Head head, long startedAt) {
     this.head = head;
-    this.requestId = head.headers().get(REQUEST_ID);
-    this.keepAlive = HttpUtil.isKeepAlive(head);
+    this.startedAt = startedAt;
+    authorization = head.header("authorization");
+    keepAlive = head.keepsAlive();
   }
 
   Routes.Match match() {
@@ -80,8 +90,8 @@ final class Exchange {
     body = Arrays.copyOf(body, (int) capacity);
   }
 
-  void append(ByteBuf content) {
-    int size = content.readableBytes();
+  @Override
+  public void append(ByteBuf bytes, int from, int size) {
     if (watch != null) {
       watch.received(size, System.nanoTime());
     }
@@ -89,16 +99,16 @@ final class Exchange {
     if (needed > body.length) {
       reserve(Math.max(needed, Math.min(2L * needed, route().bodyLimit)));
     }
-    content.readBytes(body, length, size);
+    bytes.getBytes(from, body, length, size);
     length = needed;
   }
 
   Request requestOf(Actor actor, BooleanSupplier mayPredateAThaw) {
     return new Request(
         actor,
-        head.uri(),
+        head.uri,
         match().parameters(),
-        head.headers(),
+        head::header,
         length == body.length ? body : Arrays.copyOf(body, length),
         pass().seat().parsed,
         pass().ticket(),
@@ -123,9 +133,7 @@ final class Exchange {
   /** It has its answer, which keeps the rest of its room until it has left. */
   void releaseRequest() {
     body = NO_BODY;
-    if (!isSeated) {
-      head.headers().clear();
-    }
+    
     if (pass != null) {
       pass.seat().releaseBody();
     }
@@ -138,7 +146,7 @@ final class Exchange {
   }
 
   private long timeoutNanos() {
-    String given = head.headers().get(TIMEOUT);
+    String given = head.header(TIMEOUT);
     if (given == null) {
       return Ticket.FOREVER.toNanos();
     }

@@ -30,8 +30,7 @@ public final class HttpServer implements AutoCloseable {
     void answered(Routes.Route route, int status, long nanos);
   }
 
-  private static final int IDLE_SECONDS = 120;
-  private static final int ANSWERS_PER_FLUSH = 256;
+  
   private static final int CORES_PER_HANDSHAKE = 2;
   private static final Duration DRAIN_TIME = Duration.ofSeconds(2);
 
@@ -39,7 +38,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int HEAP_PER_CONNECTION = 128 << 10;
 
   private static final RecvByteBufAllocator READS =
-      new AdaptiveRecvByteBufAllocator(64, 2 << 10, RequestDecoder.READ_BYTES);
+      new AdaptiveRecvByteBufAllocator(64, 2 << 10, RequestReader.READ_BYTES);
 
   private final ConnectionLimit limit = new ConnectionLimit(mostConnections());
   private final Crew crew = new Crew(Runtime.getRuntime().availableProcessors());
@@ -69,19 +68,14 @@ public final class HttpServer implements AutoCloseable {
             self.address().port(),
             channel -> {
               channel.config().setRecvByteBufAllocator(READS);
-              RequestDecoder decoder = new RequestDecoder();
+              
               if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
               }
               channel
                   .pipeline()
                   .addLast(
-                      new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true),
-                      new IdleStateHandler(0, 0, IDLE_SECONDS),
-                      new PieceWriter(channel),
-                      decoder,
                       new Connection(
-                          decoder,
                           routes,
                           new Authenticator(tokens, team -> limit.belongsTo(channel, team)),
                           admission,

@@ -2,35 +2,63 @@ package dev.furrow.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one connection's answers in the order of its requests. HTTP pairs them by that order alone,
  * so once one can't be sent, the connection ends and no later one is.
+ *
+ * <p>The exchanges form one chain, whose stretches are, from the oldest: in the piece that is on its
+ * way, due to be written, and unanswered. One piece is on its way at a time, or Netty would encrypt
+ * everything at once, whether or not the client reads. The answers of a loop's round share a piece.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A close has no failure to act on.
-final class Outbox {
+@SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"}) // A close can't fail.
+final class Outbox implements Runnable {
+  static final int PIECE_BYTES = 64 << 10;
+
+  /** Hears whenever a piece has left. */
+  @FunctionalInterface
+  interface Owner {
+    void onSent();
+  }
+
   private final ChannelHandlerContext context;
-  private final Runnable onProgress;
-  private final Queue<Exchange> unanswered = new ArrayDeque<>();
-  private int leaving;
+  private final Owner owner;
+
+  // The first of each stretch, or else of the next.
+  private @Nullable Exchange leaving;
+  private @Nullable Exchange due;
+  private @Nullable Exchange oldest;
+  private @Nullable Exchange newest;
+
+  private long dueBytes;
+
+  /** Of the first answer that is due. */
+  private int bytesWritten;
+
+  private int unanswered;
   private int seatless;
   private int offLoop;
+  private boolean isSending;
   private boolean closed;
 
-  /**
-   * @param onProgress runs whenever an answer has left
-   */
-  Outbox(ChannelHandlerContext context, Runnable onProgress) {
+  Outbox(ChannelHandlerContext context, Owner owner) {
     this.context = context;
-    this.onProgress = onProgress;
+    this.owner = owner;
   }
 
   /** Keeps the next place for a request's answer. */
   void expect(Exchange exchange) {
-    unanswered.add(exchange);
+    if (newest != null) {
+      newest.next = exchange;
+    }
+    newest = exchange;
+    oldest = oldest == null ? exchange : oldest;
+    due = due == null ? exchange : due;
+    leaving = leaving == null ? exchange : leaving;
+    unanswered++;
   }
 
   /** Counts a request, once it has been admitted or refused, until its answer has left. */
@@ -53,15 +81,21 @@ final class Outbox {
   }
 
   int unanswered() {
-    return unanswered.size();
+    return unanswered;
   }
 
+  /** The first that is unanswered. */
   @Nullable Exchange oldest() {
-    return unanswered.peek();
+    return oldest;
   }
 
   boolean isEmpty() {
-    return unanswered.isEmpty() && leaving == 0;
+    return leaving == null && !isSending;
+  }
+
+  /** Whether the client has so much to take that no more should be read from it. */
+  boolean isBackedUp() {
+    return dueBytes > PIECE_BYTES;
   }
 
   /** Gives a request its answer, which goes with a later {@link #send}. */
@@ -72,44 +106,103 @@ final class Outbox {
     }
   }
 
-  /** Sends the answers whose turn has come. */
+  /** Sends the answers whose turn has come, once the loop has done its round. */
   void send() {
-    while (unanswered.peek() instanceof Exchange next && next.response instanceof Response ready) {
-      unanswered.remove();
+    while (oldest instanceof Exchange next && next.response instanceof Response ready) {
       next.cancelAlarm();
       try {
-        write(next, ready);
+        next.encoded = EncodedResponse.of(ready, next.head, next.keepAlive);
       } catch (Throwable failure) {
-        next.releaseAll();
         close();
         throw failure;
       }
+      dueBytes += next.encoded.length();
+      oldest = next.next;
+      unanswered--;
+    }
+    if (!isSending && hasWork()) {
+      isSending = true;
+      context.executor().execute(this);
     }
   }
 
-  private void write(Exchange exchange, Response response) {
-    ByteBuf answer = ResponseEncoder.encode(response, exchange, context.alloc());
-    leaving++;
-    context.writeAndFlush(answer).addListener(written -> left(exchange, written.isSuccess()));
+  private boolean hasWork() {
+    return dueBytes > 0 || (oldest != null && oldest.awaitsGoAhead);
   }
 
-  private void left(Exchange exchange, boolean whole) {
-    leaving--;
-    tally(exchange, -1);
-    exchange.releaseAll();
-    if (whole && exchange.keepAlive) {
-      onProgress.run();
-    } else {
+  /** Writes the next piece. */
+  @Override
+  public void run() {
+    try {
+      isSending = hasWork();
+      if (isSending) {
+        ByteBuf piece = dueBytes > 0 ? nextPiece() : goAhead();
+        context.writeAndFlush(piece).addListener(sent -> left(sent.isSuccess()));
+      }
+    } catch (Throwable failure) {
       close();
+      throw failure;
     }
   }
 
-  /** Ends the connection, and gives up the requests that it has not answered. */
+  private ByteBuf goAhead() {
+    Objects.requireNonNull(oldest).awaitsGoAhead = false;
+    return EncodedResponse.goAhead();
+  }
+
+  private ByteBuf nextPiece() {
+    int size = (int) Math.min(dueBytes, PIECE_BYTES);
+    ByteBuf piece = context.alloc().ioBuffer(size, size);
+    while (piece.isWritable()) {
+      Exchange exchange = Objects.requireNonNull(due);
+      EncodedResponse answer = Objects.requireNonNull(exchange.encoded);
+      bytesWritten = answer.writeTo(piece, bytesWritten);
+      if (bytesWritten == answer.length()) {
+        bytesWritten = 0;
+        due = exchange.next;
+        if (!exchange.keepAlive) {
+          break;
+        }
+      }
+    }
+    dueBytes -= piece.readableBytes();
+    return piece;
+  }
+
+  private void left(boolean isWhole) {
+    boolean staysOpen = isWhole;
+    while (leaving instanceof Exchange gone && gone != due) {
+      tally(gone, -1);
+      gone.releaseAll();
+      staysOpen &= gone.keepAlive;
+      leaving = gone.next;
+      gone.next = null; // Or one that grew old would keep all that follow from being collected.
+    }
+    newest = leaving == null ? null : newest;
+    if (!staysOpen) {
+      close();
+      return;
+    }
+    isSending = hasWork();
+    if (isSending) {
+      // Unlike a plain task, this one waits until the loop has looked at its sockets.
+      context.executor().schedule(this, 0, TimeUnit.NANOSECONDS);
+    }
+    owner.onSent();
+  }
+
+  /** Ends the connection, and gives up the requests whose answers have not left. */
   void close() {
     if (!closed) {
       closed = true;
-      unanswered.forEach(Exchange::abandon);
-      unanswered.clear();
+      for (Exchange exchange = leaving; exchange != null; exchange = exchange.next) {
+        exchange.abandon();
+      }
+      leaving = null;
+      due = null;
+      oldest = null;
+      dueBytes = 0;
+      unanswered = 0;
       context.channel().close();
     }
   }

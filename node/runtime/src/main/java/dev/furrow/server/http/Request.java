@@ -1,5 +1,6 @@
 package dev.furrow.server.http;
 
+import java.util.function.Function;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.scheduling.Ticket;
@@ -21,7 +22,7 @@ public record Request(
     Actor actor,
     String uri,
     Map<String, String> parameters,
-    HttpHeaders headers,
+    Function<String, @Nullable String> headers,
     byte[] body,
     JsonMemory.Share memory,
     Ticket ticket,
@@ -47,7 +48,7 @@ public record Request(
   }
 
   public @Nullable String header(String name) {
-    return headers.get(name);
+    return headers.apply(name);
   }
 
   public @Nullable String idempotencyKey() {

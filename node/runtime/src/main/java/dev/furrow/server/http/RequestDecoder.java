@@ -1,161 +1,178 @@
 package dev.furrow.server.http;
 
+import static dev.furrow.server.http.Head.require;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.DefaultHeaders.NameValidator;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.util.ByteProcessor;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Netty's decoder, with bounds on a head's lines and time, and a pause. Without that, one read
- * makes thousands of requests, whether or not the connection has room for them.
+ * Cuts one connection's bytes into heads and bodies, as far as its owner asks. Once it has thrown
+ * {@link Head.Malformed}, it can only be released.
+ *
+ * <p>Netty's decoder keeps a dozen objects for a connection, and a request finds each of them out of
+ * the processor's caches. See journal/score-path.md.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A close has no failure to act on.
-final class RequestDecoder extends HttpRequestDecoder {
-  static final int READ_BYTES = 32 << 10;
-  static final int MOST_HEADERS = 100;
-  static final Duration HEAD_TIME = Duration.ofSeconds(10);
+final class RequestDecoder {
+  private static final int MOST_SIZE_DIGITS = 15;
 
+  /** Takes the next part of a body. If it throws, that part still counts as read. */
+  @FunctionalInterface
+  interface Sink {
+    Sink NOWHERE = (_, _, _) -> {};
+
+    void append(ByteBuf bytes, int from, int length);
+  }
+
+  /** What the next byte belongs to. */
   private enum Place {
-    BETWEEN_REQUESTS,
-    IN_HEAD,
-    IN_BODY
+    HEAD,
+    BODY,
+    CHUNK_SIZE,
+    CHUNK,
+    CHUNK_END,
+    TRAILERS
   }
 
-  /** A line of five bytes takes a hundred on the heap. Trailers count too. */
-  private static final class HeaderCount {
-    int lines;
+  private ByteBuf unread = Unpooled.EMPTY_BUFFER;
+  private Place place = Place.HEAD;
 
-    DefaultHttpHeadersFactory limiting(DefaultHttpHeadersFactory headers) {
-      NameValidator<CharSequence> usual = headers.getNameValidator();
-      return headers.withNameValidator(
-          name -> {
-            if (++lines > MOST_HEADERS) {
-              throw new TooLongHttpHeaderException();
-            }
-            usual.validateName(name);
-          });
+  /** The bytes left of a body or a chunk, or that trailers may still take. */
+  private long left;
+
+  /** Takes over the buffer. */
+  void add(ByteBuf bytes) {
+    if (unread.isReadable()) {
+      unread =
+          ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
+              bytes.alloc(), unread.discardSomeReadBytes(), bytes);
+    } else {
+      release();
+      unread = bytes;
     }
   }
 
-  private final HeaderCount headers;
-  private Place place = Place.BETWEEN_REQUESTS;
-  private @Nullable Future<?> headAlarm;
-  private boolean paused;
-
-  @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
-  private ChannelHandlerContext context;
-
-  RequestDecoder() {
-    this(new HeaderCount());
+  boolean isInBody() {
+    return place != Place.HEAD;
   }
 
-  private RequestDecoder(HeaderCount headers) {
-    super(
-        new HttpDecoderConfig()
-            .setMaxChunkSize(READ_BYTES)
-            .setHeadersFactory(headers.limiting(DefaultHttpHeadersFactory.headersFactory()))
-            .setTrailersFactory(headers.limiting(DefaultHttpHeadersFactory.trailersFactory())));
-    this.headers = headers;
+  boolean hasUnread() {
+    return unread.isReadable();
   }
 
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    this.context = context;
-  }
-
-  boolean isPaused() {
-    return paused;
-  }
-
-  /** Reads and decodes nothing until {@link #resume}. */
-  void pause() {
-    paused = true;
-    context.channel().config().setAutoRead(false);
-    cancelAlarm();
-  }
-
-  void resume() {
-    paused = false;
-    context.executor().execute(this::catchUp);
-  }
-
-  /** What was read comes first, so that no more than one read ever waits here. */
-  private void catchUp() {
-    if (paused || context.isRemoved()) {
-      return;
-    }
-    try {
-      channelRead(context, Unpooled.EMPTY_BUFFER);
-      readComplete();
-      context.channel().config().setAutoRead(!paused);
-    } catch (Throwable failure) {
-      context.fireExceptionCaught(failure);
-    }
-  }
-
-  @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> parts)
-      throws Exception {
-    if (paused && place != Place.IN_BODY) {
-      return;
-    }
+  /** Null until all of it has come. Its body, even an empty one, must be read next. */
+  @Nullable Head readHead() {
     // Some clients end a body with a blank line, which begins nothing.
-    if (place == Place.BETWEEN_REQUESTS && bytes.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
-      place = Place.IN_HEAD;
-      headers.lines = 0;
+    while (hasUnread() && !Head.isInTokens(unread.getByte(unread.readerIndex()))) {
+      byte blank = unread.readByte();
+      require(blank == '\r' || blank == '\n');
     }
-    super.decode(context, bytes, parts);
-    for (int i = 0; i < parts.size(); i++) {
-      if (parts.get(i) instanceof HttpRequest) {
-        place = Place.IN_BODY;
-        cancelAlarm();
+    int start = unread.readerIndex();
+    int lines = 0;
+    int at = start;
+    for (int next = afterLine(at); next != at + 2; next = afterLine(at)) {
+      if (next < 0) {
+        if (lines > 0) {
+          parse(start, at, lines); // What is not HTTP may never send a blank line.
+        }
+        return null;
       }
-      if (parts.get(i) instanceof LastHttpContent) {
-        place = Place.BETWEEN_REQUESTS;
+      require(lines++ <= Head.MOST_HEADERS);
+      at = next;
+    }
+    Head head = parse(start, at, lines);
+    unread.readerIndex(at + 2);
+    left = head.bodyLength;
+    place = left == Head.CHUNKED ? Place.CHUNK_SIZE : Place.BODY;
+    return head;
+  }
+
+  private Head parse(int from, int to, int lines) {
+    return Head.parse(ByteBufUtil.getBytes(unread, from, to - from), lines - 1);
+  }
+
+  /** Where the next line starts, or -1 if this one has not ended. */
+  private int afterLine(int from) {
+    int limit = unread.readerIndex() + Head.MOST_BYTES;
+    int feed = unread.indexOf(from, Math.min(unread.writerIndex(), limit), (byte) '\n');
+    if (feed < 0) {
+      require(unread.writerIndex() < limit);
+      return -1;
+    }
+    require(feed > from && unread.getByte(feed - 1) == '\r');
+    return feed + 1;
+  }
+
+  /** Passes on what has come of the body, and returns whether that was its end. */
+  boolean readBody(Sink sink) {
+    while (place != Place.HEAD) {
+      if (!(place == Place.BODY || place == Place.CHUNK ? readData(sink) : readLineOfChunks())) {
+        return false;
       }
     }
+    return true;
   }
 
-  /** Netty's own would read on while nothing is decoded, and so undo a pause. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    readComplete();
-  }
-
-  /** Most heads come whole, and need no timer. */
-  private void readComplete() {
-    discardSomeReadBytes();
-    if (place == Place.IN_HEAD && !paused && headAlarm == null) {
-      headAlarm =
-          context
-              .executor()
-              .schedule(() -> context.close(), HEAD_TIME.toNanos(), TimeUnit.NANOSECONDS);
+  private boolean readData(Sink sink) {
+    int from = unread.readerIndex();
+    int length = (int) Math.min(left, unread.readableBytes());
+    if (length > 0) {
+      left -= length;
+      sink.append(unread.skipBytes(length), from, length);
     }
-    context.fireChannelReadComplete();
-  }
-
-  @Override
-  protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
-    cancelAlarm();
-    super.handlerRemoved0(context);
-  }
-
-  private void cancelAlarm() {
-    if (headAlarm != null) {
-      headAlarm.cancel(false);
-      headAlarm = null;
+    if (left == 0) {
+      place = place == Place.BODY ? Place.HEAD : Place.CHUNK_END;
     }
+    return left == 0;
+  }
+
+  private boolean readLineOfChunks() {
+    int end = afterLine(unread.readerIndex());
+    if (end < 0) {
+      return false;
+    }
+    byte[] line = new byte[end - unread.readerIndex()];
+    unread.readBytes(line);
+    if (place == Place.CHUNK_SIZE) {
+      long size = chunkSize(line);
+      place = size > 0 ? Place.CHUNK : Place.TRAILERS;
+      left = size > 0 ? size : Head.MOST_BYTES;
+    } else if (line.length == 2) {
+      place = place == Place.CHUNK_END ? Place.CHUNK_SIZE : Place.HEAD;
+    } else {
+      left -= Head.nextLine(line, Head.tokenEnd(line, 0, ':'));
+      require(place == Place.TRAILERS && left >= 0);
+    }
+    return true;
+  }
+
+  private static long chunkSize(byte[] line) {
+    long size = 0;
+    int at = 0;
+    for (; HexFormat.isHexDigit(line[at]); at++) {
+      size = 16 * size + HexFormat.fromHexDigit(line[at]);
+    }
+    require(at > 0 && at <= MOST_SIZE_DIGITS);
+    while (line[at] == ' ' || line[at] == '\t') {
+      at++;
+    }
+    require(line[at] == ';' || line[at] == '\r');
+    // Nothing here has a use for an extension, and a proxy may read on to the end of a quoted one.
+    int quotes = 0;
+    for (int end = Head.nextLine(line, at); at < end; at++) {
+      require(line[at] != '\\');
+      quotes += line[at] == '"' ? 1 : 0;
+    }
+    require(quotes % 2 == 0);
+    return size;
+  }
+
+  /** Drops what is unread. */
+  void release() {
+    unread.release();
+    unread = Unpooled.EMPTY_BUFFER;
   }
 }

@@ -1,69 +1,59 @@
 package dev.furrow.server.http;
 
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts one connection's requests so that they take effect in order (RFC 9112, 9.3.2): those that
- * only read run together, and a change runs alone. Only the connection's event loop may use it.
+ * Says when one connection's requests may start, so that they take effect in order (RFC 9112,
+ * 9.3.2): those that only read run together, and a change runs alone.
  */
-final class RequestOrder<R> {
-  private final Predicate<R> isChange;
-  private final Consumer<R> start;
-  private final Queue<R> waiting = new ArrayDeque<>();
+final class RequestOrder {
+  private @Nullable Exchange firstWaiting;
+  private @Nullable Exchange lastWaiting;
   private int running;
   private boolean changing;
-  private boolean starting;
 
-  RequestOrder(Predicate<R> isChange, Consumer<R> start) {
-    this.isChange = isChange;
-    this.start = start;
+  void add(Exchange request) {
+    if (lastWaiting == null) {
+      firstWaiting = request;
+    } else {
+      lastWaiting.nextToStart = request;
+    }
+    lastWaiting = request;
   }
 
-  void add(R request) {
-    waiting.add(request);
-    startWhatMay();
+  /** The request to start now, if any may. */
+  @Nullable Exchange takeNext() {
+    Exchange next = firstWaiting;
+    if (next == null || (running > 0 && (changing || next.route().changes))) {
+      return null;
+    }
+    remove(next);
+    running++;
+    changing = next.route().changes;
+    return next;
   }
 
   /** One of the requests that were started has ended. */
   void ended() {
     running--;
     changing = false;
-    startWhatMay();
   }
 
   boolean hasWaiting() {
-    return !waiting.isEmpty();
+    return firstWaiting != null;
   }
 
-  /** Returns the requests that now will never start. */
-  List<R> dropWaiting() {
-    List<R> dropped = List.copyOf(waiting);
-    waiting.clear();
-    return dropped;
-  }
-
-  private void startWhatMay() {
-    if (starting) {
-      return; // A request ended as it started, and the loop below goes on.
-    }
-    starting = true;
-    try {
-      while (!waiting.isEmpty() && mayStart(waiting.element())) {
-        R next = waiting.remove();
-        running++;
-        changing = isChange.test(next);
-        start.accept(next);
-      }
-    } finally {
-      starting = false;
+  /** Those that wait will never start, and give up their room. */
+  void dropWaiting() {
+    while (firstWaiting instanceof Exchange dropped) {
+      remove(dropped);
+      dropped.releaseAll();
     }
   }
 
-  private boolean mayStart(R request) {
-    return running == 0 || !(changing || isChange.test(request));
+  private void remove(Exchange first) {
+    firstWaiting = first.nextToStart;
+    first.nextToStart = null;
+    lastWaiting = firstWaiting == null ? null : lastWaiting;
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
   public static final int DEFAULT_BODY_LIMIT = 1 << 20;
 
-  private static final int RECENT_URIS = 1024;
+  
 
   /** Runs on a virtual thread, so it may wait. Returns a {@link Response} or a value for JSON. */
   @FunctionalInterface
@@ -35,7 +35,12 @@ public final class Routes {
   public static final class Route {
     private final HttpMethod method;
     private final String pattern;
+    
+    /** The pattern up to its first parameter, the segments of the rest, and the parameters' names. */
+    private final String fixedStart;
+
     private final String[] segments;
+    private final @Nullable String[] names;
     final Access access;
     final AsyncHandler handler;
     boolean runsOnLoop;
@@ -50,7 +55,14 @@ public final class Routes {
         HttpMethod method, String pattern, Access access, Function<Route, AsyncHandler> handler) {
       this.method = method;
       this.pattern = pattern;
-      this.segments = pattern.split("/", -1);
+      fixedStart = pattern.split("\\{", 2)[0];
+      segments = pattern.substring(fixedStart.length()).split("/", -1);
+      names = new String[segments.length];
+      for (int i = 0; i < segments.length; i++) {
+        if (segments[i].startsWith("{")) {
+          names[i] = segments[i].substring(1, segments[i].length() - 1);
+        }
+      }
       this.access = access;
       this.changes = method.equals(HttpMethod.POST);
       this.handler = handler.apply(this);
@@ -114,32 +126,40 @@ public final class Routes {
       }
     }
 
-    private @Nullable Map<String, String> match(String[] path) {
-      if (path.length != segments.length) {
+    private @Nullable Map<String, String> match(String path) {
+      if (!path.startsWith(fixedStart)) {
         return null;
       }
-      for (int i = 0; i < path.length; i++) {
-        if (!segments[i].startsWith("{") && !segments[i].equals(path[i])) {
+      // Every score comes this way, so the path is not split.
+      Map<String, String> parameters = Map.of();
+      int from = fixedStart.length();
+      for (int i = 0; i < segments.length; i++) {
+        int slash = path.indexOf('/', from);
+        int to = slash < 0 ? path.length() : slash;
+        if ((slash < 0) != (i == segments.length - 1)) {
           return null;
         }
-      }
-      Map<String, String> parameters = new HashMap<>(4);
-      for (int i = 0; i < path.length; i++) {
-        if (segments[i].startsWith("{")) {
-          String name = segments[i].substring(1, segments[i].length() - 1);
-          parameters.put(name, QueryStringDecoder.decodeComponent(path[i]));
+        if (names[i] instanceof String name) {
+          String value = QueryStringDecoder.decodeComponent(path.substring(from, to));
+          parameters = parameters.isEmpty() ? Map.of(name, value) : with(parameters, name, value);
+        } else if (to - from != segments[i].length() || !path.startsWith(segments[i], from)) {
+          return null;
         }
+        from = to + 1;
       }
       return parameters;
+    }
+
+    private static Map<String, String> with(Map<String, String> known, String name, String value) {
+      Map<String, String> all = new HashMap<>(known);
+      all.put(name, value);
+      return all;
     }
   }
 
   record Match(Route route, Map<String, String> parameters) {}
 
-  private record Recent(String uri, Match match) {}
-
-  /** Scores repeat a few URIs, and are spared the search. Threads race on this, harmlessly. */
-  private final @Nullable Recent[] recent = new Recent[RECENT_URIS];
+  
 
   private final NotFoundCheck notFoundCheck;
   private final List<Route> routes = new ArrayList<>();
@@ -164,6 +184,7 @@ public final class Routes {
   public Route postAsync(String pattern, Access access, AsyncHandler handler) {
     Route route = add(HttpMethod.POST, pattern, access, _ -> handler);
     route.runsOnLoop = true;
+    routes.addFirst(routes.removeLast());
     return route.onlyReads();
   }
 
@@ -171,28 +192,14 @@ public final class Routes {
     return List.copyOf(routes);
   }
 
-  /** The first route added that fits. */
-  Match find(HttpMethod method, String uri) {
-    int slot = uri.hashCode() & (RECENT_URIS - 1);
-    Recent known = recent[slot];
-    if (known != null && known.uri().equals(uri) && known.match().route().method.equals(method)) {
-      return known.match();
-    }
-    Match match = search(method, uri);
-    if (match.route().runsOnLoop) {
-      recent[slot] = new Recent(uri, match);
-    }
-    return match;
-  }
-
-  private Match search(HttpMethod method, String uri) {
+  /** The first route that fits: those of the event loops, and then the others as they were added. */
+  Match find(String method, String uri) {
     QueryStringDecoder decoder = new QueryStringDecoder(uri);
     String path = decoder.rawPath();
-    String[] segments = path.split("/", -1);
     String hint = "";
     for (Route route : routes) {
-      Map<String, String> parameters = route.match(segments);
-      if (parameters != null && route.method.equals(method)) {
+      Map<String, String> parameters = route.match(path);
+      if (parameters != null && route.method().equals(method)) {
         // Browsers, probes and other protocols' clients add parameters of their own.
         if (path.startsWith("/v1/")) {
           route.requireKnown(decoder.parameters().keySet());
@@ -200,7 +207,7 @@ public final class Routes {
             && decoder.parameters().containsKey("as_of")) {
           route.requireKnown(List.of("as_of"));
         }
-        return new Match(route, Map.copyOf(parameters));
+        return new Match(route, parameters);
       }
       hint = parameters == null ? hint : "; use " + route.method;
     }

@@ -1,5 +1,7 @@
 package dev.furrow.server.http;
 
+import io.netty.buffer.ByteBuf;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -28,9 +31,37 @@ class OutboxTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  @Test
+  void answersOfAnySizeLeaveWholeAndInOrderAndAGoAheadFollowsThem() {
+    EmbeddedChannel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
+    Outbox outbox = new Outbox(channel.pipeline().firstContext(), () -> {});
+    StringBuilder wanted = new StringBuilder();
+    for (int size : List.of(0, Outbox.PIECE_BYTES - 130, 7, 3 * Outbox.PIECE_BYTES, 1)) {
+      String body = Integer.toString(size % 10).repeat(size);
+      outbox.put(expected(outbox), Response.of("t", body.getBytes(ISO_8859_1)));
+      wanted.append("HTTP/1.1 200 OK\r\ncontent-type: t\r\ncontent-length: ");
+      wanted.append(size).append("\r\n\r\n").append(body);
+    }
+    expected(outbox).awaitsGoAhead = true;
+
+    outbox.send();
+    StringBuilder sent = new StringBuilder();
+    for (int round = 0; round < 10; round++) {
+      channel.runPendingTasks();
+    }
+    while (channel.readOutbound() instanceof ByteBuf piece) {
+      assertThat(piece.readableBytes()).isLessThanOrEqualTo(Outbox.PIECE_BYTES);
+      sent.append(piece.toString(ISO_8859_1));
+      piece.release();
+    }
+
+    assertThat(sent.toString()).isEqualTo(wanted + "HTTP/1.1 100 Continue\r\n\r\n");
+    assertThat(outbox.unanswered()).isOne();
+  }
+
   private static Exchange expected(Outbox outbox) {
     Exchange exchange =
-        new Exchange(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+        new Exchange(Head.parse("GET / HTTP/1.1\r\n".getBytes(ISO_8859_1), 0), 0);
     outbox.expect(exchange);
     return exchange;
   }
