@@ -29,8 +29,7 @@ public final class LoopBinding {
   }
 
   public boolean isDueToMove() {
-    return isMoving || (!crew.loopOf(number).inEventLoop()
-            && System.nanoTime() - staysUntil >= 0);
+    return isMoving || (!crew.loopOf(number).inEventLoop() && System.nanoTime() - staysUntil >= 0);
   }
 
   /**

@@ -224,7 +224,8 @@ final class Node implements AutoCloseable {
                 gatherer,
                 logs.decisions(),
                 disclosures));
-    Reading reading = serve(new Reading(timeline, calls, evaluators, gatherer, disclosures));
+    Reading reading =
+        serve(new Reading(timeline, shards, calls, evaluators, gatherer, disclosures));
     serve(new History(timeline, calls, workers, disclosures));
     Training training = new Training(timeline, calls, workers, evaluators, gatherer);
     serve(new TrainingRoutes(timeline, largeBodies, workers, training, disclosures));

@@ -2,8 +2,6 @@ package dev.furrow.server.http;
 
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Room;
-import io.netty.handler.codec.http.HttpRequest;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +13,7 @@ final class Admission {
   private static final int BYTES_PER_REQUEST = 4 << 10;
 
   private static final int USUAL_HEAD_BYTES = 2 << 10;
-  
+
   private static final int TINY_ANSWER_BYTES = 1 << 10;
   private static final int LARGE_BODY_BYTES = 32 << 10;
   private static final int LARGE_ANSWER_BYTES = 64 << 10;
@@ -44,8 +42,6 @@ final class Admission {
         route.isVital ? null : room.shareFor(team),
         BYTES_PER_REQUEST + Math.max(0, head.weight() - USUAL_HEAD_BYTES));
   }
-
-  
 
   /** What one request holds. Each method throws OVERLOADED if its team has no more room. */
   final class Seat {

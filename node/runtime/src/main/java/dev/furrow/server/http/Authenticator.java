@@ -1,8 +1,8 @@
 package dev.furrow.server.http;
 
-import java.util.Objects;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,7 +1,5 @@
 package dev.furrow.server.http;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -12,18 +10,9 @@ import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.LoopQueue;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +54,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
       Freezes freezes,
       LoopBinding binding,
       HttpServer.Observer observer) {
-    
+
     this.routes = routes;
     this.authenticator = authenticator;
     this.admission = admission;
@@ -190,7 +179,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
     // A client that holds its body back never sends it after a refusal, so the stream is lost.
     exchange.keepAlive &= !holdsBack;
     try {
-      
+
       seat(exchange);
     } finally {
       outbox.count(exchange);
@@ -218,8 +207,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
   }
 
   private Actor authenticate(Exchange exchange) {
-    return authenticator.admit(
-        exchange.route(), exchange.authorization);
+    return authenticator.admit(exchange.route(), exchange.authorization);
   }
 
   private void startWhatMay() {
@@ -345,8 +333,8 @@ final class Connection extends RequestReader implements Outbox.Owner {
       return backoff.refused(exchange.startedAt, System.nanoTime(), hindersOthers);
     }
     if (backoff != null) {
- backoff.answered();
-}
+      backoff.answered();
+    }
     return 0;
   }
 
@@ -374,11 +362,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
                 && outbox.offLoop() < MAX_OFF_LOOP
                 && outbox.seatless() < MAX_SEATLESS);
     boolean keepsUp =
-        hasRoom
-            && !addsToACrowd()
-            && !order.hasWaiting()
-            && !outbox.isBackedUp()
-            && !isLeaving;
+        hasRoom && !addsToACrowd() && !order.hasWaiting() && !outbox.isBackedUp() && !isLeaving;
     if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());
@@ -430,7 +414,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
   @Override
   @SuppressWarnings("ReferenceEquality")
   void onSilence() {
-    if ( outbox.oldest() == reading) {
+    if (outbox.oldest() == reading) {
       outbox.close();
     }
   }

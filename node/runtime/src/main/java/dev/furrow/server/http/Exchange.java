@@ -6,8 +6,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Ticket;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +41,6 @@ final class Exchange implements RequestDecoder.Sink {
   // Its links in the chains of its connection's Outbox and RequestOrder.
   @Nullable Exchange next;
   @Nullable Exchange nextToStart;
-
 
   private byte[] body = NO_BODY;
   private int length;
@@ -133,7 +130,7 @@ final class Exchange implements RequestDecoder.Sink {
   /** It has its answer, which keeps the rest of its room until it has left. */
   void releaseRequest() {
     body = NO_BODY;
-    
+
     if (pass != null) {
       pass.seat().releaseBody();
     }

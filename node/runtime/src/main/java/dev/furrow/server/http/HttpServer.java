@@ -10,10 +10,8 @@ import dev.furrow.server.scheduling.Accounts;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -30,7 +28,6 @@ public final class HttpServer implements AutoCloseable {
     void answered(Routes.Route route, int status, long nanos);
   }
 
-  
   private static final int CORES_PER_HANDSHAKE = 2;
   private static final Duration DRAIN_TIME = Duration.ofSeconds(2);
 
@@ -68,7 +65,7 @@ public final class HttpServer implements AutoCloseable {
             self.address().port(),
             channel -> {
               channel.config().setRecvByteBufAllocator(READS);
-              
+
               if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
               }

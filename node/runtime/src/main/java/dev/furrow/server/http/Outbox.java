@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Sends one connection's answers in the order of its requests. HTTP pairs them by that order alone,
  * so once one can't be sent, the connection ends and no later one is.
  *
- * <p>The exchanges form one chain, whose stretches are, from the oldest: in the piece that is on its
- * way, due to be written, and unanswered. One piece is on its way at a time, or Netty would encrypt
- * everything at once, whether or not the client reads. The answers of a loop's round share a piece.
+ * <p>The exchanges form one chain, whose stretches are, from the oldest: in the piece that is on
+ * its way, due to be written, and unanswered. One piece is on its way at a time, or Netty would
+ * encrypt everything at once, whether or not the client reads. The answers of a loop's round share
+ * a piece.
  */
 @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"}) // A close can't fail.
 final class Outbox implements Runnable {

@@ -1,14 +1,13 @@
 package dev.furrow.server.http;
 
-import java.util.function.Function;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.scheduling.Ticket;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Cuts one connection's bytes into heads and bodies, as far as its owner asks. Once it has thrown
  * {@link Head.Malformed}, it can only be released.
  *
- * <p>Netty's decoder keeps a dozen objects for a connection, and a request finds each of them out of
- * the processor's caches. See journal/score-path.md.
+ * <p>Netty's decoder keeps a dozen objects for a connection, and a request finds each of them out
+ * of the processor's caches. See journal/score-path.md.
  */
 final class RequestDecoder {
   private static final int MOST_SIZE_DIGITS = 15;

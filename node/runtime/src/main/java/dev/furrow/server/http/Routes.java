@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
   public static final int DEFAULT_BODY_LIMIT = 1 << 20;
 
-  
-
   /** Runs on a virtual thread, so it may wait. Returns a {@link Response} or a value for JSON. */
   @FunctionalInterface
   public interface Handler {
@@ -35,8 +33,10 @@ public final class Routes {
   public static final class Route {
     private final HttpMethod method;
     private final String pattern;
-    
-    /** The pattern up to its first parameter, the segments of the rest, and the parameters' names. */
+
+    /**
+     * The pattern up to its first parameter, the segments of the rest, and the parameters' names.
+     */
     private final String fixedStart;
 
     private final String[] segments;
@@ -159,8 +159,6 @@ public final class Routes {
 
   record Match(Route route, Map<String, String> parameters) {}
 
-  
-
   private final NotFoundCheck notFoundCheck;
   private final List<Route> routes = new ArrayList<>();
   private final Waiters waiters = new Waiters();
@@ -192,7 +190,9 @@ public final class Routes {
     return List.copyOf(routes);
   }
 
-  /** The first route that fits: those of the event loops, and then the others as they were added. */
+  /**
+   * The first route that fits: those of the event loops, and then the others as they were added.
+   */
   Match find(String method, String uri) {
     QueryStringDecoder decoder = new QueryStringDecoder(uri);
     String path = decoder.rawPath();

@@ -1,15 +1,12 @@
 package dev.furrow.server.http;
 
-import io.netty.buffer.ByteBuf;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,8 +57,7 @@ class OutboxTest {
   }
 
   private static Exchange expected(Outbox outbox) {
-    Exchange exchange =
-        new Exchange(Head.parse("GET / HTTP/1.1\r\n".getBytes(ISO_8859_1), 0), 0);
+    Exchange exchange = new Exchange(Head.parse("GET / HTTP/1.1\r\n".getBytes(ISO_8859_1), 0), 0);
     outbox.expect(exchange);
     return exchange;
   }

@@ -7,6 +7,7 @@ import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.core.Durations;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
@@ -39,6 +40,7 @@ public record Assessment(
     long asOf,
     ModelVersion version,
     LoadedModel model,
+    long toleratedLag,
     Feeds.Lag feeds,
     Others others) {
   public record Answer(Decision decision, byte[] body, @Nullable Grant grant) {}
@@ -82,16 +84,52 @@ public record Assessment(
         asOf,
         version,
         model,
-        question.request().isReplay()
-            ? model.feeds().replayedLag(catalog, store, question.request().entity(), asOf)
-            : model.feeds().lag(catalog, store, question.request().entity(), asOf),
+        catalog.model(question.model()).toleratedLag(version, asOf),
+        lagOf(catalog, store, question, asOf, model),
         Others.NONE);
+  }
+
+  static Assessment of(
+      Timeline timeline,
+      Catalog catalog,
+      ShardStore store,
+      Question question,
+      long asOf,
+      Holders.Holder holder) {
+    return new Assessment(
+        timeline,
+        catalog,
+        store,
+        question,
+        asOf,
+        holder.version(),
+        holder.loaded(),
+        holder.toleratedLag(),
+        lagOf(catalog, store, question, asOf, holder.loaded()),
+        Others.NONE);
+  }
+
+  private static Feeds.Lag lagOf(
+      Catalog catalog, ShardStore store, Question question, long asOf, LoadedModel model) {
+    EntityKey entity = question.request().entity();
+    return question.request().isReplay()
+        ? model.feeds().replayedLag(catalog, store, entity, asOf)
+        : model.feeds().lag(catalog, store, entity, asOf);
   }
 
   /** A model whose plan has parts can only be assessed with their values. */
   public Assessment with(Others found) {
     return new Assessment(
-        timeline, catalog, store, question, asOf, version, model, feeds.worse(found.lag()), found);
+        timeline,
+        catalog,
+        store,
+        question,
+        asOf,
+        version,
+        model,
+        toleratedLag,
+        feeds.worse(found.lag()),
+        found);
   }
 
   /** See {@link Gatherer#gather}. */
@@ -206,13 +244,12 @@ public record Assessment(
     if (question.request().isReplay()) {
       return feeds.micros();
     }
-    long tolerated = toleratedLag();
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());
-    if (lag > Math.min(tolerated, CatalogFreshness.STRICT_LAG)) {
+    if (lag > Math.min(toleratedLag, CatalogFreshness.STRICT_LAG)) {
       // A lag within the strict limit has shown the instant to be fresh.
       Instants.requireStillFresh(timeline, store, asOf);
     }
-    if (lag > tolerated) {
+    if (lag > toleratedLag) {
       long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
       if (staleOnEveryNode(feeds) instanceof FurrowException stale) {
         throw stale;
@@ -223,7 +260,7 @@ public record Assessment(
               : feeds.micros() > proofAge
                   ? feeds.describe()
                   : Instants.explainAge(timeline, store, asOf);
-      throw stale(cause, tolerated);
+      throw stale(cause);
     }
     return lag;
   }
@@ -235,24 +272,20 @@ public record Assessment(
 
   /** A copy that is behind may just have missed the feed's recovery, so it can't tell. */
   private @Nullable FurrowException staleOnEveryNode(Feeds.Lag feeds) {
-    long tolerated = toleratedLag();
-    return feeds.micros() > tolerated && CatalogFreshness.isCurrent(timeline, store, 0)
-        ? stale(feeds.describe(), tolerated).onEveryNode()
+
+    return feeds.micros() > toleratedLag && CatalogFreshness.isCurrent(timeline, store, 0)
+        ? stale(feeds.describe()).onEveryNode()
         : null;
   }
 
-  private long toleratedLag() {
-    return catalog.model(question.model()).toleratedLag(version, asOf);
-  }
-
-  private FurrowException stale(String cause, long tolerated) {
+  private FurrowException stale(String cause) {
     return new FurrowException(
         ErrorCode.STALE,
         cause
             + ", and "
             + question.model()
             + " accepts a lag of "
-            + Durations.formatMicros(tolerated)
+            + Durations.formatMicros(toleratedLag)
             + "; see `furrow override` to accept more");
   }
 

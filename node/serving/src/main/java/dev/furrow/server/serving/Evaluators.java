@@ -115,6 +115,16 @@ public final class Evaluators {
     };
   }
 
+  /**
+   * Goes on here if the step is done, and else in its team's turn on a thread that may evaluate.
+   */
+  <T, R> CompletableFuture<R> after(
+      CompletableFuture<T> step, Ticket ticket, Function<T, CompletableFuture<R>> next) {
+    return step.isDone()
+        ? step.thenCompose(next)
+        : step.thenComposeAsync(next, threadsForForwarded(ticket));
+  }
+
   private void queueHere(Ticket ticket, Runnable task) {
     adoptThread();
     LoopQueue.ofThisLoop().add(ticket, task);
@@ -263,8 +273,9 @@ public final class Evaluators {
   }
 
   /** Runs work on this thread, and over again elsewhere if it would wait or take long. */
-  <T> CompletableFuture<T> hereIfQuick(Ticket ticket, Function<Evaluator, T> work) {
-    return new OnLoop<>(work, ticket, null).start(null);
+  <T> CompletableFuture<T> hereIfQuick(
+      Ticket ticket, Consumer<Evaluator> listsNeeds, Function<Evaluator, T> work) {
+    return new OnLoop<>(work, ticket, null).start(listsNeeds);
   }
 
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +72,14 @@ public final class Gatherer {
 
   private final Timeline timeline;
   private final Shards shards;
+  private final Evaluators evaluators;
   private final PartReader reader;
 
   public Gatherer(
       Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
     this.timeline = timeline;
     this.shards = shards;
+    this.evaluators = evaluators;
     reader = new PartReader(timeline, shards, calls, workers, evaluators);
   }
 
@@ -158,11 +161,11 @@ public final class Gatherer {
       Column column = new Column(new EntityKey[asks.size()], new Answer[asks.size()]);
       if (part.link() instanceof PlanPart.Link link) {
         CompletableFuture<Column> source = columns.get(link.part());
-        boolean mayStill = mayEvaluate && source.isDone();
+        Function<Column, CompletableFuture<Column>> next =
+            links ->
+                read(part, asks, follow(part, link, links, column), order, ticket, mayEvaluate);
         columns.add(
-            source.thenCompose(
-                links ->
-                    read(part, asks, follow(part, link, links, column), order, ticket, mayStill)));
+            mayEvaluate ? evaluators.after(source, ticket, next) : source.thenCompose(next));
       } else {
         columns.add(
             read(part, asks, takeKeys(plan, part, asks, column), order, ticket, mayEvaluate));

@@ -100,12 +100,7 @@ final class PartReader {
         && shards.local(shard) instanceof ShardStore store
         && store.readableAt() >= order.instant()
         && plans.getIfPresent(part.spec()) instanceof Compiled compiled) {
-      return evaluators.hereIfQuick(
-          ticket,
-          evaluator ->
-              List.of(
-                  evaluate(
-                      evaluator, timeline.catalog(), compiled, store, order, lookups.getFirst())));
+      return evaluateHere(compiled, store, order, lookups.getFirst(), ticket).thenApply(List::of);
     }
     Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
     out.string(order.kind().name()).int64(order.instant()).varint(order.bytesPerValue());
@@ -115,6 +110,17 @@ final class PartReader {
     return ticket
         .call(() -> call.on(shard, order.instant(), out.toArray()))
         .thenApply(PartReader::decode);
+  }
+
+  private CompletableFuture<Answer> evaluateHere(
+      Compiled part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
+    Catalog catalog = timeline.catalog();
+    return evaluators.hereIfQuick(
+        ticket,
+        evaluator ->
+            evaluator.prefetch(
+                part.plan(), catalog, store, lookup.key(), lookup.eventTime(), lookup.asOf()),
+        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup));
   }
 
   private static List<Answer> decode(byte[] body) {
@@ -138,24 +144,29 @@ final class PartReader {
 
   private CompletableFuture<byte[]> answerPromptly(
       int shard, ShardStore store, byte[] body, Ticket ticket) {
-    return evaluators.onWorker(
-        ticket,
-        evaluator -> {
-          Call call = new Call(store, body);
-          call.answerNext(evaluator);
-          return call.out.toArray();
-        });
+    Call call = new Call(store, body);
+    Lookup lookup = call.nextLookup();
+    CompletableFuture<Compiled> part =
+        plans.getIfPresent(call.spec) instanceof Compiled known
+            ? CompletableFuture.completedFuture(known)
+            : workers.interactive().run(ticket, call::compiled);
+    return part.thenComposeAsync(
+            compiled -> evaluateHere(compiled, store, call.order, lookup, ticket),
+            evaluators.threadsForForwarded(ticket))
+        .thenApply(answer -> call.write(answer).toArray());
   }
 
   private CompletableFuture<byte[]> answerInSlices(
       int shard, ShardStore store, byte[] body, Ticket ticket) {
     FairPool threads = workers.background();
+    Call call = new Call(store, body);
     return threads
-        .run(ticket, () -> new Call(store, body))
+        .run(ticket, call::compiled)
         .thenCompose(
-            call ->
+            compiled ->
                 threads
-                    .runInSlices(ticket, call.count, _ -> call.answerNext(evaluators.ofWorker()))
+                    .runInSlices(
+                        ticket, call.count, _ -> call.answerNext(compiled, evaluators.ofWorker()))
                     .thenApply(_ -> call.out.toArray()));
   }
 
@@ -165,30 +176,42 @@ final class PartReader {
     final Bytes.Writer out = new Bytes.Writer();
     private final ShardStore store;
     private final Bytes.Reader in;
-    private final Compiled compiled;
+    private final String spec;
     private final Order order;
-    private final Catalog catalog;
+    private Catalog catalog = timeline.catalog();
     private long valueBytes;
 
     Call(ShardStore store, byte[] body) {
       this.store = store;
       in = new Bytes.Reader(body);
-      String spec = in.string();
+      spec = in.string();
       order =
           new Order(
               Kind.valueOf(in.string()), in.int64(), in.varint(), DraftViews.decode(in.sized()));
-      catalog = order.draft().over(timeline.catalog());
-      compiled = compile(catalog, spec, order.draft());
+
       count = in.count();
       // The node that asks may have seen the instant, and not yet heard that it was lost.
       catalog.cluster().requireKnown(order.instant());
     }
 
-    void answerNext(Evaluator evaluator) {
-      Lookup lookup = new Lookup(EntityKey.ofCanonical(in.sized()), in.int64(), in.int64());
-      Answer answer = evaluate(evaluator, catalog, compiled, store, order, lookup);
+    /** May take long. */
+    Compiled compiled() {
+      catalog = order.draft().over(catalog);
+      return compile(catalog, spec, order.draft());
+    }
+
+    Lookup nextLookup() {
+      return new Lookup(EntityKey.ofCanonical(in.sized()), in.int64(), in.int64());
+    }
+
+    Bytes.Writer write(Answer answer) {
       answer.lag().writeTo(out.sized(answer.values()));
-      out.varint(answer.nanos());
+      return out.varint(answer.nanos());
+    }
+
+    void answerNext(Compiled compiled, Evaluator evaluator) {
+      Answer answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup());
+      write(answer);
       valueBytes += answer.values().length;
       if (order.kind().isBulk()
           && valueBytes > order.bytesPerValue() * count * compiled.plan().size() + SPARE_BYTES) {

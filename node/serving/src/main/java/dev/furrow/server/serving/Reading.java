@@ -12,6 +12,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
@@ -21,6 +22,7 @@ import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
+import dev.furrow.replication.Shards;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
 import dev.furrow.server.http.Disclosures;
@@ -31,6 +33,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.node.DiskFailure;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.scheduling.Ticket;
@@ -95,9 +98,11 @@ public final class Reading implements RouteGroup {
     }
   }
 
+  private static final int FEW_FEATURES = 256;
+
   private final Timeline timeline;
   private final Disclosures disclosures;
-  private final ShardCalls calls;
+  private final Shards shards;
   private final Evaluators evaluators;
   private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> onAnyCopy;
@@ -106,6 +111,7 @@ public final class Reading implements RouteGroup {
 
   public Reading(
       Timeline timeline,
+      Shards shards,
       ShardCalls calls,
       Evaluators evaluators,
       Gatherer gatherer,
@@ -114,9 +120,9 @@ public final class Reading implements RouteGroup {
     this.evaluators = evaluators;
     this.gatherer = gatherer;
     this.timeline = timeline;
-    this.calls = calls;
-    onAnyCopy = call("read", false);
-    onAnyFreshCopy = call("fresh-read", true);
+    this.shards = shards;
+    onAnyCopy = call(calls, "read", false);
+    onAnyFreshCopy = call(calls, "fresh-read", true);
   }
 
   @Override
@@ -125,12 +131,43 @@ public final class Reading implements RouteGroup {
         "/v1/read",
         Access.role(Role.READER),
         request ->
-            read(request.actor(), request.json(Query.class), onAnyCopy)
+            readHereIfQuick(request.actor(), request.json(Query.class), request.ticket())
                 .thenApply(answer -> Response.of(Response.JSON, answer)));
   }
 
+  /** A small read of the present, of features that were read before, stays on its event loop. */
+  private CompletableFuture<byte[]> readHereIfQuick(Actor recipient, Query query, Ticket ticket) {
+    if (query.asOf() == Times.NEVER
+        && query.eventTime() == Times.NEVER
+        && query.features().size() <= FEW_FEATURES
+        && shards.local(timeline.shardMap().shardOf(query.entity())) instanceof ShardStore store
+        && CatalogFreshness.isCurrent(timeline, store, 0)
+        && plans.getIfPresent(query.features()) instanceof Plan plan
+        && !plan.hasParts()) {
+      Gatherer.Ask ask = choose(store, query);
+      ask.requireKeys(plan);
+      Read read = new Read(store, new Order(recipient, query), plan, false);
+      evaluators.adoptThread();
+      return evaluators
+          .hereIfQuick(
+              ticket,
+              evaluator ->
+                  evaluator.prefetch(
+                      plan, timeline.catalog(), store, ask.entity(), ask.eventTime(), ask.asOf()),
+              evaluator -> answer(evaluator, read, ask, Others.NONE))
+          .exceptionallyCompose(
+              thrown -> {
+                FurrowException failure = DiskFailure.explain(thrown, ErrorCode.UNAVAILABLE);
+                return failure.anotherNodeMayDoBetter() && ticket.whyEnded() == null
+                    ? ticket.call(() -> read(recipient, query, onAnyCopy))
+                    : Futures.refusal(failure);
+              });
+    }
+    return read(recipient, query, onAnyCopy);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes up the inner future.
-  private ShardCall<byte[], byte[]> call(String name, boolean refusesLag) {
+  private ShardCall<byte[], byte[]> call(ShardCalls calls, String name, boolean refusesLag) {
     return calls.cancellable(
         name,
         ShardCalls.Pace.INTERACTIVE,

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -91,19 +92,42 @@ public final class RecentCalls {
     sharing = listener;
   }
 
-  /** Costs nearly every request one look-up. */
+  /** Spares the calls to one alias the look-up, while they keep coming in the way last answered. */
+  final class Usual {
+    private volatile @Nullable Kept last;
+
+    void note(Question question, long time) {
+      if (!isKept(question, time)) {
+        RecentCalls.this.note(question, time);
+      }
+    }
+
+    /** Kept beside the newest, since one that the holder refuses tells nothing about a target. */
+    void noteAnswered(Question question, long time) {
+      if (!isKept(question, time)
+          && RecentCalls.this.note(question, time, true) instanceof Call kept) {
+        last = new Kept(question.caller(), kept.inputNames, kept.time);
+      }
+    }
+
+    private boolean isKept(Question question, long time) {
+      return last instanceof Kept kept
+          && time - kept.time() <= REFRESHED_AFTER
+          && kept.caller().equals(question.caller())
+          && kept.inputNames() == Way.of(question, true).inputNames();
+    }
+  }
+
+  private record Kept(String caller, int inputNames, long time) {}
+
   void note(Question question, long time) {
     note(question, time, false);
   }
 
-  /** Kept beside the newest, since one that the holder refuses tells nothing about a target. */
-  void noteAnswered(Question question, long time) {
-    note(question, time, true);
-  }
-
-  private void note(Question question, long time, boolean answered) {
+  /** Returns what is then kept of its way. */
+  private @Nullable Call note(Question question, long time, boolean answered) {
     if (question.request().isReplay()) {
-      return;
+      return null;
     }
     Way way = Way.of(question, answered);
     Call last = calls.get(way);
@@ -113,6 +137,7 @@ public final class RecentCalls {
     } else if (time - last.time > REFRESHED_AFTER) {
       keep(way, new Call(question, way, time, last.sharedAt));
     }
+    return calls.get(way);
   }
 
   /** Takes a request that another node has answered. */

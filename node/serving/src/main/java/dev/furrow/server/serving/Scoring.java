@@ -8,6 +8,7 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.Times;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.ShardedLog;
@@ -22,8 +23,10 @@ import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.Holders.Holder;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
@@ -56,6 +59,7 @@ public final class Scoring implements RouteGroup {
   private final ShardedLog<Decision> log;
   private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
+  private final Holders holders = new Holders();
   private final RecentCalls recentCalls = new RecentCalls();
   private final AtomicInteger forwarded = new AtomicInteger();
   private final Counter forwardedInAll;
@@ -118,15 +122,22 @@ public final class Scoring implements RouteGroup {
     return Futures.attempt(() -> route(question, body))
         .whenComplete(
             (_, failure) -> {
-              if (timeline.catalog().findModel(question.model()) != null) {
-                accounts
-                    .ofModel(question.model())
-                    .record(failure == null, System.nanoTime() - began);
+              if (accountOf(question) instanceof Account account) {
+                account.record(failure == null, System.nanoTime() - began);
               }
               if (failure != null) {
                 logRefusal(question, FurrowException.of(failure));
               }
             });
+  }
+
+  /** Null if there is no such model. */
+  private @Nullable Account accountOf(Question question) {
+    Catalog catalog = timeline.catalog();
+    if (holders.find(catalog, question, Times.NEVER) instanceof Holder holder) {
+      return holder.account();
+    }
+    return catalog.findModel(question.model()) == null ? null : accounts.ofModel(question.model());
   }
 
   private CompletableFuture<byte[]> route(Question question, byte @Nullable [] body) {
@@ -161,7 +172,9 @@ public final class Scoring implements RouteGroup {
 
   private CompletableFuture<byte[]> answerHere(
       int shard, ShardStore store, Question question, Ticket ticket) {
-    Model model = timeline.catalog().findModel(question.model());
+    Catalog catalog = timeline.catalog();
+    boolean isSettled = holders.find(catalog, question, store.readableAt()) != null;
+    Model model = isSettled ? null : catalog.findModel(question.model());
     long moved =
         model == null || model.moves().isEmpty() ? 0 : model.moves().getLast().acceptedAt();
     if (moved <= store.readableAt() || question.request().isReplay()) {
@@ -184,56 +197,68 @@ public final class Scoring implements RouteGroup {
     ticket.check();
     long asOf = Instants.toRead(timeline, store, question.request().asOf());
     Catalog catalog = timeline.catalog();
+    Function<Holder, CompletableFuture<byte[]>> answerBy =
+        holder -> {
+          ticket.alsoCharge(holder.account());
+          Assessment assessment = Assessment.of(timeline, catalog, store, question, asOf, holder);
+          return holder.loaded().plan().hasParts()
+              ? gatherAndAssess(assessment, holder, ticket, isCaughtUp)
+              : assess(assessment, holder, ticket);
+        };
+    if (holders.find(catalog, question, asOf) instanceof Holder holder) {
+      holder.calls().note(question, asOf);
+      return answerBy.apply(holder);
+    }
+    return resolve(catalog, question, asOf).thenCompose(answerBy);
+  }
+
+  private CompletableFuture<Holder> resolve(Catalog catalog, Question question, long asOf) {
     ModelVersion version = question.resolve(catalog, asOf);
-    recentCalls.note(question, asOf);
-    ticket.alsoCharge(accounts.ofModel(question.model()));
+    RecentCalls.Usual calls = recentCalls.new Usual();
+    calls.note(question, asOf);
+    long lag = catalog.model(question.model()).toleratedLag(version, asOf);
     return models
         .get(version)
-        .thenCompose(
+        .thenApply(
             loaded -> {
-              Assessment assessment =
-                  new Assessment(timeline, catalog, store, question, asOf, version, loaded);
-              return loaded.plan().hasParts()
-                  ? gatherAndAssess(assessment, ticket, isCaughtUp)
-                  : assess(assessment, ticket);
+              Account account = accounts.ofModel(question.model());
+              Holder holder = new Holder(asOf, version, loaded, lag, account, calls);
+              holders.offer(catalog, question, holder);
+              return holder;
             });
   }
 
-  private CompletableFuture<byte[]> assess(Assessment assessment, Ticket ticket) {
+  private CompletableFuture<byte[]> assess(Assessment assessment, Holder holder, Ticket ticket) {
     if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
       return Futures.refusal(stale);
     }
-    return evaluators.assess(assessment, ticket).thenCompose(answer -> logged(assessment, answer));
+    return evaluators
+        .assess(assessment, ticket)
+        .thenCompose(answer -> logged(assessment, holder, answer));
   }
 
   private CompletableFuture<byte[]> gatherAndAssess(
-      Assessment assessment, Ticket ticket, boolean isCaughtUp) {
+      Assessment assessment, Holder holder, Ticket ticket, boolean isCaughtUp) {
     Question question = assessment.question();
     ShardStore store = assessment.store();
     return isCaughtUp || assessment.asOf() >= timeline.time()
-        ? after(assessment.gathered(gatherer, ticket), ticket, whole -> assess(whole, ticket))
-        : after(
+        ? evaluators.after(
+            assessment.gathered(gatherer, ticket), ticket, whole -> assess(whole, holder, ticket))
+        : evaluators.after(
             gatherer.caughtUp(question.request().entity(), store),
             ticket,
             _ -> answer(store, question, ticket, true));
   }
 
-  /** Goes on here if the step is done, and else never on the thread that completes it. */
-  private <T> CompletableFuture<byte[]> after(
-      CompletableFuture<T> step, Ticket ticket, Function<T, CompletableFuture<byte[]>> next) {
-    return step.isDone()
-        ? step.thenCompose(next)
-        : step.thenComposeAsync(next, evaluators.threadsForForwarded(ticket));
-  }
-
-  private CompletableFuture<byte[]> logged(Assessment assessment, Assessment.Answer answer) {
+  private CompletableFuture<byte[]> logged(
+      Assessment assessment, Holder holder, Assessment.Answer answer) {
     if (answer.grant() instanceof Disclosures.Grant grant) {
       disclosures.record(grant, answer.decision().entity());
       new PartGrants(disclosures, grant, assessment.catalog(), assessment.model().plan())
           .record(assessment.others());
     }
     CompletableFuture<Void> stored = log.record(answer.decision());
-    recentCalls.noteAnswered(assessment.question(), answer.decision().asOf());
+    holder.calls().noteAnswered(assessment.question(), answer.decision().asOf());
     if (!assessment.question().request().durable()) {
       return CompletableFuture.completedFuture(answer.body());
     }
