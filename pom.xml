@@ -21,6 +21,7 @@
     <module>cluster/placement</module>
     <module>cluster/timeline</module>
     <module>cluster/replication</module>
+    <module>cluster/backup</module>
     <module>node/runtime</module>
     <module>node/ingest</module>
     <module>node/kafka</module>
@@ -113,6 +114,11 @@
       <dependency>
         <groupId>dev.furrow</groupId>
         <artifactId>furrow-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.furrow</groupId>
+        <artifactId>furrow-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -63,6 +63,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has under a quarter of its disk left, which compaction needs"}
+      - alert: FurrowRestorePointOld
+        expr: max(furrow_restore_point_age_seconds) > 30
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The archive lacks recent writes; see restore_point in furrow status"}
       - alert: FurrowNightlyOverdue
         expr: min(furrow_nightly_age_seconds) > 26 * 3600
         labels: {severity: ticket}

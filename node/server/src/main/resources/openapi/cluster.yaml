@@ -19,6 +19,13 @@ paths:
                   time_problem: {type: string, description: Present while that time is far from most nodes' clocks.}
                   registry_problem: {type: string, description: Present while a member of the registry can't vote.}
                   restore_problem: {type: string, description: Present until a restore is confirmed.}
+                  restore_point:
+                    type: object
+                    description: The newest instant that the archive can restore. Absent without an archive or a leader.
+                    properties:
+                      as_of: {$ref: '#/components/schemas/Time'}
+                      age_ms: {type: integer, description: 'Without `as_of`, how long the leader has known of none.'}
+                      problem: {type: string}
                   shards: {type: integer}
                   copies: {type: integer}
                   nodes:

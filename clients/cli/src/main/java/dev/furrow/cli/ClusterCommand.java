@@ -49,11 +49,7 @@ final class ClusterCommand extends Subcommand {
     @Option(names = "--zones", paramLabel = "N", description = "Spread the nodes over N zones.")
     int zones;
 
-    @Option(names = "--restore", paramLabel = "BACKUP", description = "Start from a backup.")
-    @Nullable Path restore;
-
-    @Option(names = "--nothing-lost", paramLabel = "REASON", description = InitCommand.NOTHING_LOST)
-    @Nullable String nothingLost;
+    @Mixin Restoring restoring = new Restoring();
 
     @Option(names = "--archive", paramLabel = "URL", description = InitCommand.ARCHIVE)
     @Nullable String archive;
@@ -72,7 +68,7 @@ final class ClusterCommand extends Subcommand {
               .copies(copies)
               .zones(zones)
               .archive(ArchiveSettings.parse(archive, restoreWindow))
-              .restore(restore, nothingLost);
+              .restore(restoring.options());
       return nodes == null ? options : options.nodes(nodes);
     }
   }
@@ -94,7 +90,7 @@ final class ClusterCommand extends Subcommand {
     }
     session().remember(cluster);
     show(cluster);
-    InitCommand.adviseOnRestore(output(), shape.restore, shape.nothingLost);
+    shape.restoring.advise(output(), shape.archive);
   }
 
   @Command(name = "stop", description = "Shut the nodes down. Their data stays.")

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,8 +19,6 @@ import picocli.CommandLine.Option;
 final class InitCommand extends Subcommand implements Runnable {
   static final String ARCHIVE = "Keep old history in s3://BUCKET/PREFIX or file:///FOLDER.";
   static final String RESTORE_WINDOW = "With --archive: how far back it can restore. Default: 14d.";
-  static final String NOTHING_LOST =
-      "With --restore: nothing followed the backup. Otherwise values are degraded until `furrow confirm-restore`.";
 
   // These are handed to the node program as they are.
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "A new folder.")
@@ -43,14 +42,7 @@ final class InitCommand extends Subcommand implements Runnable {
   @Option(names = "--tls", description = "Use TLS on loopback too. Elsewhere it is always on.")
   boolean tls;
 
-  @Option(
-      names = "--restore",
-      paramLabel = "BACKUP",
-      description = "Start from a backup, which the nodes must find at this same path.")
-  @Nullable Path restore;
-
-  @Option(names = "--nothing-lost", paramLabel = "REASON", description = NOTHING_LOST)
-  @Nullable String nothingLost;
+  @Mixin Restoring restoring = new Restoring();
 
   @Option(names = "--archive", paramLabel = "URL", description = ARCHIVE)
   @Nullable String archive;
@@ -61,13 +53,6 @@ final class InitCommand extends Subcommand implements Runnable {
   @Override
   public void run() {
     output().result(object("token", ClusterInit.run(givenOptions())));
-    adviseOnRestore(output(), restore, nothingLost);
-  }
-
-  static void adviseOnRestore(Output output, @Nullable Path backup, @Nullable String nothingLost) {
-    if (backup != null && nothingLost == null) {
-      output.note(
-          "With the new token, repeat whatever followed the backup, rollbacks and revocations first. Values are degraded, promotions are refused and older tokens change nothing until `furrow confirm-restore --reason TEXT`.");
-    }
+    restoring.advise(output(), archive);
   }
 }

@@ -58,14 +58,13 @@ final class ClusterFounder {
       init.add("--tls");
     }
     if (options.restore() != null) {
-      init.add("--restore=" + options.restore().toAbsolutePath());
-    }
-    if (options.nothingLost() != null) {
-      init.add("--nothing-lost=" + options.nothingLost());
+      init.addAll(options.restore().asArguments());
     }
     if (options.archive() instanceof ArchiveSettings archive) {
       init.add("--archive=" + archive.url());
-      init.add("--restore-window=" + Durations.format(archive.restoreWindow()));
+      if (archive.restoreWindow() != null) {
+        init.add("--restore-window=" + Durations.format(archive.restoreWindow()));
+      }
     }
     List<String> properties =
         options.jvmOptions().stream().filter(option -> option.startsWith("-D")).toList();

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.ArchiveSettings;
-import dev.furrow.core.backup.RestorePoint;
+import dev.furrow.core.backup.RestoreOptions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -58,72 +58,57 @@ public final class LocalCluster {
       int copies,
       int zones,
       List<String> jvmOptions,
-      @Nullable Path restore,
-      @Nullable String nothingLost,
+      @Nullable RestoreOptions restore,
       boolean tls,
       @Nullable ArchiveSettings archive) {
     public static Options defaults() {
-      return new Options(3, 0, 0, 0, 0, List.of(), null, null, false, null);
+      return new Options(3, 0, 0, 0, 0, List.of(), null, false, null);
     }
 
     public Options nodes(int count) {
-      return new Options(
-          count, port, shards, copies, zones, jvmOptions, restore, nothingLost, tls, archive);
+      return new Options(count, port, shards, copies, zones, jvmOptions, restore, tls, archive);
     }
 
     public Options port(int first) {
-      return new Options(
-          nodes, first, shards, copies, zones, jvmOptions, restore, nothingLost, tls, archive);
+      return new Options(nodes, first, shards, copies, zones, jvmOptions, restore, tls, archive);
     }
 
     public Options shards(int count) {
-      return new Options(
-          nodes, port, count, copies, zones, jvmOptions, restore, nothingLost, tls, archive);
+      return new Options(nodes, port, count, copies, zones, jvmOptions, restore, tls, archive);
     }
 
     public Options copies(int count) {
-      return new Options(
-          nodes, port, shards, count, zones, jvmOptions, restore, nothingLost, tls, archive);
+      return new Options(nodes, port, shards, count, zones, jvmOptions, restore, tls, archive);
     }
 
     public Options zones(int count) {
-      return new Options(
-          nodes, port, shards, copies, count, jvmOptions, restore, nothingLost, tls, archive);
+      return new Options(nodes, port, shards, copies, count, jvmOptions, restore, tls, archive);
     }
 
-    public Options restore(@Nullable Path backup) {
+    public Options restore(Path backup) {
       return restore(backup, null);
     }
 
     /** With a reason, the restore is confirmed from the start. */
-    public Options restore(@Nullable Path backup, @Nullable String reason) {
-      RestorePoint.requireValid(backup, reason);
-      return new Options(
-          nodes, port, shards, copies, zones, jvmOptions, backup, reason, tls, archive);
+    public Options restore(Path backup, @Nullable String reason) {
+      return restore(new RestoreOptions(backup.toString(), null, null, reason));
+    }
+
+    public Options restore(@Nullable RestoreOptions from) {
+      return new Options(nodes, port, shards, copies, zones, jvmOptions, from, tls, archive);
     }
 
     public Options jvmOptions(List<String> options) {
       return new Options(
-          nodes,
-          port,
-          shards,
-          copies,
-          zones,
-          List.copyOf(options),
-          restore,
-          nothingLost,
-          tls,
-          archive);
+          nodes, port, shards, copies, zones, List.copyOf(options), restore, tls, archive);
     }
 
     public Options archive(@Nullable ArchiveSettings settings) {
-      return new Options(
-          nodes, port, shards, copies, zones, jvmOptions, restore, nothingLost, tls, settings);
+      return new Options(nodes, port, shards, copies, zones, jvmOptions, restore, tls, settings);
     }
 
     public Options tls(boolean on) {
-      return new Options(
-          nodes, port, shards, copies, zones, jvmOptions, restore, nothingLost, on, archive);
+      return new Options(nodes, port, shards, copies, zones, jvmOptions, restore, on, archive);
     }
   }
 

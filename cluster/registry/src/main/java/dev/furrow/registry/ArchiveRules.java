@@ -26,7 +26,10 @@ final class ArchiveRules {
 
   static void record(Decision decision, ArchiveSettings settings) {
     decision.change(new Change.PutArchive(settings));
-    String detail = "restore window " + Durations.format(settings.restoreWindow());
+    String detail =
+        settings.restoreWindow() == null
+            ? "no restore points"
+            : "restore window " + Durations.format(settings.restoreWindow());
     decision.audit("set_archive", settings.url(), detail, null);
   }
 }

@@ -60,6 +60,18 @@ public final class Registry {
         time, new Result.Done(time), ruling.changes(), cuts.apply(ruling.steps(), time));
   }
 
+  /** Applies a ruling from a record that has left out the ticks. Shards' positions stay behind. */
+  public void applyAfterTicks(Ruling ruling) {
+    apply(
+        new Ruling(
+            ruling.level(), time, ruling.time(), ruling.changes(), List.of(), ruling.answers()));
+  }
+
+  /** The encoded {@link Result.Answers} that a restore to now needs. */
+  public byte[] answers() {
+    return remembered.madeBy(time, catalog).encoded();
+  }
+
   /**
    * @param applier applies the ruling. If it throws, it is given a refusal instead.
    */

@@ -36,7 +36,8 @@ public final class RestorePlan {
 
   private static Stream<Change> withoutOldNodes(Change change) {
     return switch (change) {
-      case Change.PutCluster _, Change.PutNode _, Change.PutPlacement _ -> Stream.of();
+      case Change.PutCluster _, Change.PutNode _, Change.PutPlacement _, Change.PutArchive _ ->
+          Stream.of();
       case Change.PutPartitions(Partitions old) ->
           Stream.of(new Change.PutPartitions(old.keeping(_ -> false)));
       case Change.PutSplits(Splits(int done, _, _, _)) ->

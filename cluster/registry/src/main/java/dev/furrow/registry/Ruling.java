@@ -25,6 +25,10 @@ public record Ruling(
     List<CutLedger.Step> steps,
     List<RememberedResults.Answer> answers) {
 
+  public boolean onlyCuts() {
+    return changes.isEmpty() && answers.isEmpty();
+  }
+
   public byte[] encode() {
     Bytes.Writer out = new Bytes.Writer().int64(after).varint(level.number()).varint(time - after);
     out.sized(changes.isEmpty() ? new byte[0] : Changes.encode(changes));

@@ -15,6 +15,7 @@ import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
+import dev.furrow.registry.RegistryNews;
 import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.CatalogFetcher;
 import dev.furrow.timeline.feed.Feed;
@@ -422,6 +423,11 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
             _ -> {
               throw FurrowException.unavailable("this node can't reach the registry; try another");
             });
+  }
+
+  @Override
+  public CompletableFuture<RegistryNews> newsAfter(long time, boolean withSnapshot) {
+    return replica().newsAfter(time, withSnapshot);
   }
 
   @Override

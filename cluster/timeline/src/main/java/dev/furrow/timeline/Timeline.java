@@ -8,6 +8,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
+import dev.furrow.registry.RegistryNews;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,9 @@ public interface Timeline {
 
   /** Whether this node leads the registry. For a moment, two nodes may both think so. */
   boolean isLeader();
+
+  /** From this node's own member of the registry. Throws UNAVAILABLE if it has none. */
+  CompletableFuture<RegistryNews> newsAfter(long time, boolean withSnapshot);
 
   /** The node that this one last had an update from. */
   @Nullable String leader();

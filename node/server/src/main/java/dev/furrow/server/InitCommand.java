@@ -1,13 +1,18 @@
 package dev.furrow.server;
 
+import dev.furrow.archive.ObjectStore;
+import dev.furrow.backup.ArchiveRestore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.ShardMap;
+import dev.furrow.core.Times;
 import dev.furrow.core.UnknownLevelException;
 import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.core.backup.Backup;
+import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.ClusterIdentity.Founder;
@@ -68,8 +73,14 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Use TLS on loopback too. Elsewhere it is always on.")
   boolean tls;
 
-  @Option(names = "--restore", description = "Start from the backup in this folder.")
-  @Nullable Path restore;
+  @Option(names = "--restore", description = "Start from this archive's URL or backup's folder.")
+  @Nullable String restore;
+
+  @Option(names = "--at", description = "The archive's instant to restore. Default: the newest.")
+  @Nullable String at;
+
+  @Option(names = "--from-cluster", description = "Which of the archive's clusters to restore.")
+  @Nullable String fromCluster;
 
   @Option(names = "--nothing-lost", description = "Confirm the restore, for this reason.")
   @Nullable String nothingLost;
@@ -87,16 +98,64 @@ final class InitCommand implements Callable<Integer> {
         || founders.stream().map(Founder::address).distinct().count() < founders.size()) {
       throw FurrowException.badInput("each node needs its own name and address");
     }
-    RestorePoint.requireValid(restore, nothingLost);
+    RestoreOptions from = RestoreOptions.parse(restore, at, fromCluster, nothingLost);
     ArchiveSettings archiving = ArchiveSettings.parse(archive, restoreWindow);
-    RestorePoint start = restore == null ? null : restorePoint(restore);
-    int defaultShards =
-        start == null ? SHARDS_PER_NODE * founders.size() : start.backup().shards().size();
+    if (from != null && folder.toFile().list() instanceof String[] names && names.length > 0) {
+      throw FurrowException.refused(folder + " is not empty; restore into a new folder");
+    }
     String token = Token.newSecret();
+    try {
+      if (from == null) {
+        int count = shards == null ? SHARDS_PER_NODE * founders.size() : shards;
+        createIdentity(founders, count, token, archiving, _ -> {});
+      } else if (from.archive() instanceof ArchiveUrl url) {
+        try (ObjectStore store = ObjectStore.at(url)) {
+          ArchiveRestore found = new ArchiveRestore(store, from);
+          // Old history stays where it is, unless another archive is named.
+          ArchiveSettings own = archiving == null ? new ArchiveSettings(url, null) : archiving;
+          createIdentity(
+              founders,
+              restoredShards(found.shardCount()),
+              token,
+              own,
+              cluster -> found.prepare(cluster, !own.url().equals(url), Times.wallClock(), folder));
+        }
+      } else {
+        RestorePoint point = verified(from);
+        createIdentity(
+            founders,
+            point.backup().shards().size(),
+            token,
+            archiving,
+            _ -> {
+              point.copyRegistryTo(folder);
+              point.write(folder);
+            });
+      }
+    } catch (UnknownLevelException e) {
+      throw FurrowException.badInput("the backup is of a later release; restore it with that one");
+    }
+    System.out.println(Json.MAPPER.writeValueAsString(Map.of("token", token)));
+    return 0;
+  }
+
+  /** Writes what a cluster starts from into its identity folder. */
+  private interface Start {
+    void write(String cluster) throws IOException;
+  }
+
+  /** The identity goes last, so that a restore that fails leaves none that would start empty. */
+  private void createIdentity(
+      List<Founder> founders,
+      int shardCount,
+      String token,
+      @Nullable ArchiveSettings archiving,
+      Start start)
+      throws IOException {
     ClusterIdentity identity =
         ClusterIdentity.generate(
             founders,
-            within("--shards", shards == null ? defaultShards : shards, ShardMap.MAX_SHARDS),
+            within("--shards", shardCount, ShardMap.MAX_SHARDS),
             within(
                 "--copies",
                 copies == null ? Math.min(3, founders.size()) : copies,
@@ -108,35 +167,29 @@ final class InitCommand implements Callable<Integer> {
     }
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    start.write(identity.id().toString());
     identity.write(folder);
     if (archiving != null) {
       archiving.write(folder);
     }
-    if (start != null) {
-      start.write(folder);
-    }
-    System.out.println(Json.MAPPER.writeValueAsString(Map.of("token", token)));
-    return 0;
   }
 
-  private RestorePoint restorePoint(Path backupFolder) throws IOException {
-    Backup backup = Backup.read(backupFolder);
-    if (shards != null && shards != backup.shards().size()) {
+  private int restoredShards(int count) {
+    if (shards != null && shards != count) {
       throw FurrowException.badInput(
-          "the backup has "
-              + backup.shards().size()
-              + " shards, and a restore keeps them; leave out --shards");
+          "the backup has " + count + " shards, and a restore keeps them; leave out --shards");
     }
+    return count;
+  }
+
+  private RestorePoint verified(RestoreOptions from) throws IOException {
+    Path backupFolder = Path.of(from.source());
+    Backup backup = Backup.read(backupFolder);
+    var _ = restoredShards(backup.shards().size());
     backup.verify(backupFolder);
-    try {
-      var _ =
-          Catalog.decode(Files.readAllBytes(backupFolder.resolve(Backup.CATALOG)))
-              .cluster()
-              .level();
-    } catch (UnknownLevelException e) {
-      throw FurrowException.badInput("the backup is of a later release; restore it with that one");
-    }
-    return new RestorePoint(backupFolder.toAbsolutePath().toString(), backup, nothingLost);
+    var _ =
+        Catalog.decode(Files.readAllBytes(backupFolder.resolve(Backup.CATALOG))).cluster().level();
+    return new RestorePoint(from.source(), backup, from.confirmation());
   }
 
   private static Founder founder(String text) {

@@ -1,6 +1,8 @@
 package dev.furrow.server;
 
-import dev.furrow.core.backup.RestorePoint;
+import dev.furrow.archive.ObjectStore;
+import dev.furrow.backup.ArchiveSeeds;
+import dev.furrow.backup.FolderSeeds;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NettyTransport;
@@ -13,7 +15,9 @@ import dev.furrow.server.admin.HealthRoutes;
 import dev.furrow.server.admin.Metrics;
 import dev.furrow.server.admin.UpgradeRoutes;
 import dev.furrow.server.archive.ArchiveRoutes;
+import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.archive.NodeArchive;
+import dev.furrow.server.archive.RestoreWatch;
 import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.audit.DecisionSearch;
 import dev.furrow.server.audit.DisclosureRoutes;
@@ -85,6 +89,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -107,6 +112,7 @@ final class Node implements AutoCloseable {
   private final NodeTimeline timeline;
   private final NodeArchive archive;
   private final ShardHost shards;
+  private final ContinuousBackup backup;
   private final Workers workers;
   private final PrometheusMeterRegistry metrics;
   private final Accounts accounts;
@@ -137,6 +143,9 @@ final class Node implements AutoCloseable {
                 Math.max(machine.maxMemory() - FIXED_HEAP_BYTES, FIXED_HEAP_BYTES / 4) / 3,
                 Math.max(1, machine.availableProcessors() / 2),
                 checkpoints));
+    Path identity = settings.identityFolder();
+    ArchiveSeeds origin =
+        ArchiveSeeds.of(identity, timeline::time, ObjectStore::at, Duration.ofMinutes(5));
     // Hang up as soon as the shards have stopped: the others replace a node that has, at once.
     own(transport);
     shards =
@@ -149,13 +158,18 @@ final class Node implements AutoCloseable {
                 storage,
                 timeline::reportSoon,
                 ShardHost.Options.defaults(
-                    settings.tick(), RestorePoint.read(settings.identityFolder()))));
+                    settings.tick(),
+                    origin != null ? own(origin) : FolderSeeds.of(identity, timeline::catalog))));
     timeline.subscribe(shards::onUpdate);
     timeline.reportFrom(shards::reports);
     own(new DiskWatch(self.name(), dataFolder, timeline, shards, storage));
 
     workers = own(new Workers());
     metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    backup = own(new ContinuousBackup(transport, timeline, shards, archive, metrics));
+    if (origin != null) {
+      own(new RestoreWatch(self.name(), transport, timeline, shards, origin));
+    }
     accounts = new Accounts(metrics);
     calls = new ShardCalls(self, transport, timeline, shards, workers, accounts);
     changes = new Changes(timeline, new ChangeRate(System::nanoTime));
@@ -337,7 +351,7 @@ final class Node implements AutoCloseable {
     serve(new AccessRoutes(self, timeline, changes, annex));
     serve(new UpgradeRoutes(timeline, changes));
     serve(new ArchiveRoutes(timeline, changes));
-    serve(new ClusterRoutes(self, transport, timeline, shards, changes, rehearsals));
+    serve(new ClusterRoutes(self, transport, timeline, shards, changes, rehearsals, backup));
     serve(new HealthRoutes(self, timeline, shards, warmUp::isDone));
   }
 

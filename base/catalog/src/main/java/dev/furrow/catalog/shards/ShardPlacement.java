@@ -38,6 +38,11 @@ public record ShardPlacement(
     return epochs.isEmpty() ? 0 : epochs.getLast().epoch();
   }
 
+  /** The last position of a shard that has split. A restored cluster has none, and says 0. */
+  public long closingPosition() {
+    return currentEpoch() instanceof Epoch last ? last.start() : 0;
+  }
+
   public ShardPlacement with(Epoch next) {
     List<Epoch> all = Stream.concat(epochs.stream(), Stream.of(next)).toList();
     return new ShardPlacement(shard, members, learners, retiring, all);

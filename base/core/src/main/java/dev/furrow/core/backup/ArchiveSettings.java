@@ -11,8 +11,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Where a cluster's archive is, and how far back it can be restored from there. */
-public record ArchiveSettings(ArchiveUrl url, Duration restoreWindow) {
+/**
+ * Where a cluster's archive is, and how far back it can be restored from there.
+ *
+ * @param restoreWindow null in a restored cluster that was not told to write restore points
+ */
+public record ArchiveSettings(ArchiveUrl url, @Nullable Duration restoreWindow) {
   public static final Duration USUAL_WINDOW = Duration.ofDays(14);
   private static final String FILE = "archive.json";
 

@@ -1,6 +1,5 @@
 package dev.furrow.core.backup;
 
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,29 +10,11 @@ import org.jspecify.annotations.Nullable;
  * The backup that a cluster starts from. It is kept with the cluster's identity, along with the
  * backup's catalog, so that whichever node founds the registry has both.
  *
- * @param folder where nodes find the shards' files
+ * @param folder where nodes find the shards' files, or else the archive's URL
  * @param nothingLost the operator's reason, if the restore is confirmed in advance
  */
 public record RestorePoint(String folder, Backup backup, @Nullable String nothingLost) {
   private static final String FILE = "restore.json";
-
-  /** The audit log's limit. A registry that refused the reason would never be founded. */
-  private static final int MAX_REASON = 2_000;
-
-  /** Throws unless the options {@code --restore} and {@code --nothing-lost} go together. */
-  public static void requireValid(@Nullable Path backup, @Nullable String nothingLost) {
-    if (nothingLost == null) {
-      return;
-    }
-    if (backup == null) {
-      throw FurrowException.badInput(
-          "--nothing-lost goes with --restore; for a cluster that has been restored, run `furrow confirm-restore --reason TEXT`");
-    }
-    if (nothingLost.isBlank() || nothingLost.length() > MAX_REASON) {
-      throw FurrowException.badInput(
-          "--nothing-lost takes a reason of 1 to " + MAX_REASON + " characters, for the audit log");
-    }
-  }
 
   /** Returns null for a cluster that starts empty. */
   public static @Nullable RestorePoint read(Path identityFolder) throws IOException {
@@ -41,10 +22,13 @@ public record RestorePoint(String folder, Backup backup, @Nullable String nothin
     return Files.exists(path) ? Json.read(Files.readAllBytes(path), RestorePoint.class) : null;
   }
 
-  public void write(Path identityFolder) throws IOException {
+  public void copyRegistryTo(Path identityFolder) throws IOException {
     for (Backup.File file : backup.registryFiles()) {
       file.copy(Path.of(folder), identityFolder);
     }
+  }
+
+  public void write(Path identityFolder) throws IOException {
     Backup.File.write(identityFolder.resolve(FILE), out -> out.write(Json.bytes(this)));
   }
 

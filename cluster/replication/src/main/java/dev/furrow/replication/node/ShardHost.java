@@ -6,14 +6,15 @@ import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
+import dev.furrow.replication.AcceptedLog;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Leases;
 import dev.furrow.replication.Receipt;
+import dev.furrow.replication.Seed;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
 import dev.furrow.replication.protocol.CopyStore;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,7 +68,7 @@ public final class ShardHost implements Shards, AutoCloseable {
    * @param queuedBytes how many bytes of streamed writes may wait on this node, and as many staged
    * @param auditInterval how often each copy is scrubbed and compared with the others
    * @param tick the shortest time between two cuts
-   * @param restorePoint the backup that the cluster started from, if any
+   * @param seeds the backup that the cluster started from, if any
    */
   public record Options(
       long retainedLogBytes,
@@ -74,10 +76,10 @@ public final class ShardHost implements Shards, AutoCloseable {
       Duration auditInterval,
       Duration tick,
       Disk disk,
-      @Nullable RestorePoint restorePoint) {
-    public static Options defaults(Duration tick, @Nullable RestorePoint restorePoint) {
+      Seed.@Nullable Source seeds) {
+    public static Options defaults(Duration tick, Seed.@Nullable Source seeds) {
       long queued = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
-      return new Options(1 << 30, queued, Duration.ofDays(7), tick, Disk.REAL, restorePoint);
+      return new Options(1 << 30, queued, Duration.ofDays(7), tick, Disk.REAL, seeds);
     }
   }
 
@@ -126,7 +128,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     lender = new Lender(peers, folders, storage, shardsFolder.resolve("lent"));
     shared =
         new StoreFolder.Shared(
-            storage, peers, lender, new StoreCopier(peers, lender), options.restorePoint());
+            storage, peers, lender, new StoreCopier(peers, lender), options.seeds());
     auditor = new Auditor(peers, folders, lender, options.auditInterval());
     router = new WriteRouter(peers, this::attempt, turns);
     detours = new Detours(peers);
@@ -179,6 +181,14 @@ public final class ShardHost implements Shards, AutoCloseable {
 
   public Leases leases() {
     return lender;
+  }
+
+  /** See {@link AcceptedLog.Source#after}. */
+  public CompletableFuture<Optional<AcceptedLog>> acceptedAfter(
+      int shard, long position, long time, long maxBytes) {
+    return inTurn(
+        turns::handOver,
+        answer -> answer.complete(replicas.acceptedAfter(shard, position, time, maxBytes)));
   }
 
   public List<ShardReport> reports() {

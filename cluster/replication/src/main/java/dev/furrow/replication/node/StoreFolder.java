@@ -3,14 +3,13 @@ package dev.furrow.replication.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
-import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
+import dev.furrow.replication.Seed;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
@@ -23,6 +22,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.engine.Storage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -51,7 +51,7 @@ final class StoreFolder implements CopyStore {
       Peers peers,
       Lender lender,
       StoreCopier copier,
-      @Nullable RestorePoint restorePoint) {}
+      Seed.@Nullable Source seeds) {}
 
   /** An open store. Its flags are set from any thread. */
   private final class Generation {
@@ -62,6 +62,10 @@ final class StoreFolder implements CopyStore {
     volatile CompletableFuture<?> flush = CompletableFuture.completedFuture(null);
 
     Generation(Path path) {
+      this(path, heritage());
+    }
+
+    Generation(Path path, Heritage heritage) {
       this.path = path;
       store =
           node.storage()
@@ -69,7 +73,7 @@ final class StoreFolder implements CopyStore {
                   path,
                   table -> node.peers().catalog().loadStates(table),
                   Rounds.of(shard),
-                  heritage(),
+                  heritage,
                   cause -> condemn(cause.getMessage()));
     }
 
@@ -106,12 +110,10 @@ final class StoreFolder implements CopyStore {
         : new Heritage(
             map.rangeOf(shard),
             shard == map.childrenOf(parent).getFirst() ? Birth.LOWER_HALF : Birth.UPPER_HALF,
-            () -> node.peers().hasSplit(parent) ? endOf(parent) : Long.MAX_VALUE);
-  }
-
-  /** A restored cluster knows nothing of it, and has no store that is so old. */
-  private long endOf(int parent) {
-    return node.peers().placement(parent).currentEpoch() instanceof Epoch last ? last.start() : 0;
+            () ->
+                node.peers().hasSplit(parent)
+                    ? node.peers().placement(parent).closingPosition()
+                    : Long.MAX_VALUE);
   }
 
   @Nullable ShardStore readable() {
@@ -148,7 +150,7 @@ final class StoreFolder implements CopyStore {
     Files.createDirectories(folder);
     Generation opened = openNewest();
     working = opened;
-    RestorePoint backup = node.restorePoint();
+    Seed.Source backup = node.seeds();
     if (backup != null && opened.store.flushed().equals(Progress.START)) {
       seedFrom(backup);
     }
@@ -159,21 +161,28 @@ final class StoreFolder implements CopyStore {
   }
 
   /** A restored cluster's history starts with its backup, so that is a valid, if old, copy. */
-  private void seedFrom(RestorePoint backup) {
-    int founded = node.peers().catalog().cluster().shards();
-    int place =
-        new ShardMap(founded, backup.backup().shards().size() - founded).ids().indexOf(shard);
-    if (place < 0 || backup.backup().shards().get(place).position() == 0) {
-      return;
-    }
+  private void seedFrom(Seed.Source backup) {
     try {
-      addGeneration(partial -> backup.copyShard(place, partial));
-    } catch (IOException | FurrowException e) {
+      if (backup.of(shard) instanceof Seed seed) {
+        addGeneration(partial -> grow(seed, partial));
+      }
+    } catch (IOException | UncheckedIOException | FurrowException e) {
       LOG.warn(
-          "Shard {}: can't copy the backup ({}). Unless a peer has the shard, put the backup at {} and restart this node",
+          "Shard {}: can't copy the backup ({}). Unless a peer has the shard, {} and restart this node",
           shard,
           e.getMessage(),
-          backup.folder());
+          backup.remedy());
+    }
+  }
+
+  private void grow(Seed seed, Path partial) throws IOException {
+    if (seed.copyTo(partial).equals(seed.end())) {
+      return;
+    }
+    Generation generation = new Generation(partial, seed.whileReplaying(heritage()));
+    try (ShardStore store = generation.store) {
+      seed.replayInto(
+          store, (position, time, payload) -> apply(generation, position, time, payload));
     }
   }
 
@@ -194,8 +203,12 @@ final class StoreFolder implements CopyStore {
   @Override
   public Receipt apply(long position, long acceptedAt, byte[] payload) {
     Generation generation = requireNonNull(working);
-    ShardWrite write = ShardWrite.decode(payload);
     timedSnapshots.beforeApply(generation.store, acceptedAt);
+    return apply(generation, position, acceptedAt, payload);
+  }
+
+  private Receipt apply(Generation generation, long position, long acceptedAt, byte[] payload) {
+    ShardWrite write = ShardWrite.decode(payload);
     try {
       // The cut's time is the same on every copy, so they all decide alike, however late they do.
       boolean inTime = acceptedAt <= write.deadline() && !lacksAWholeField(write, acceptedAt);

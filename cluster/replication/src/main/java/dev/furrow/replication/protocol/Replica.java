@@ -6,12 +6,14 @@ import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.replication.AcceptedLog;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.CopyStatus.Role;
 import dev.furrow.replication.CopyStatus.State;
 import dev.furrow.replication.Receipt;
 import dev.furrow.store.Progress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class Replica {
   private final Applier applier;
   private final CatchUp catchUp;
   private final FetchServer fetchServer;
+  private final LogTap tap;
 
   /** Null unless the registry has this node hold the shard. */
   private @Nullable ShardPlacement placement;
@@ -66,6 +69,7 @@ final class Replica {
     this.applier = new Applier(shard, log, writers, environment, this::step);
     this.catchUp = new CatchUp(shard, log, environment);
     this.fetchServer = new FetchServer(shard, log, environment);
+    this.tap = new LogTap(log);
   }
 
   ShardLog log() {
@@ -236,9 +240,18 @@ final class Replica {
     return Math.max(known, accepted == null ? 0 : accepted.position());
   }
 
-  /** A peer that is copying this store will need the log from where that copy ends. */
+  /**
+   * A peer that is copying this store will need the log from where that copy ends, and the archive
+   * what it lacks.
+   */
   LongStream lentRecords() {
-    return log.recordsAfter(environment.store(shard).lent());
+    long unshipped = accepted == null ? Long.MAX_VALUE : tap.keptAfter(accepted.time());
+    return log.recordsAfter(Math.min(unshipped, environment.store(shard).lent()));
+  }
+
+  Optional<AcceptedLog> acceptedAfter(long position, long time, long maxBytes) {
+    return Optional.ofNullable(accepted)
+        .map(now -> tap.after(position, time, maxBytes, now, applier.flushed()));
   }
 
   void requestFlush() {

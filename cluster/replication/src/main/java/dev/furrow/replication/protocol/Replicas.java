@@ -7,6 +7,7 @@ import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
+import dev.furrow.replication.AcceptedLog;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Receipt;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +130,12 @@ public final class Replicas implements Journal.Recovery {
     } else {
       replica.write(sentInEpoch, payload, writer);
     }
+  }
+
+  /** See {@link AcceptedLog.Source#after}. */
+  public Optional<AcceptedLog> acceptedAfter(int shard, long position, long time, long maxBytes) {
+    return Optional.ofNullable(replicas.get(shard))
+        .flatMap(replica -> replica.acceptedAfter(position, time, maxBytes));
   }
 
   /** Call after each sync of the journal, and a few dozen times a second. */

@@ -22,6 +22,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.registry.ShardProgress;
+import dev.furrow.replication.AcceptedLog;
 import dev.furrow.replication.CopyStatus.Role;
 import dev.furrow.replication.CopyStatus.State;
 import dev.furrow.replication.Receipt;
@@ -29,6 +30,7 @@ import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.wal.FaultyDisk.Fault;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Loads;
+import dev.furrow.store.Progress;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -335,6 +337,36 @@ class ShardHostTest {
         .atMost(PATIENCE)
         .untilAsserted(() -> assertThat(list(copy)).containsExactly(copy.resolve("2")));
     assertThat(Files.getAttribute(original, "unix:nlink")).as("links to the run").isEqualTo(2);
+  }
+
+  @Test
+  void theLogIsKeptForAnAbsentArchiveForFiveMinutesOnly() throws IOException {
+    cluster.retainedLogBytes = 0;
+    cluster.found(1, 1, "a");
+    writeUntilTrimmed("a");
+    long start = acceptedAfter(AcceptedLog.NO_POSITION, Times.NEVER, 1).end().position();
+    long first = write("a", 10).acceptedAt();
+    long second = write("a", 10).acceptedAt();
+    await()
+        .atMost(PATIENCE)
+        .during(Duration.ofSeconds(1))
+        .until(() -> cluster.host("a").local(0).flushed().position() == start + 2);
+
+    assertThat(acceptedAfter(start, second, 1).end()).isEqualTo(new Progress(start + 1, first));
+    assertThat(acceptedAfter(start, second - 1, 1 << 20).end())
+        .isEqualTo(new Progress(start + 1, second - 1));
+    assertThat(acceptedAfter(start, second, 1 << 20).entries())
+        .map(AcceptedLog.Entry::acceptedAt)
+        .containsExactly(first, second);
+
+    cluster.clockAhead.set(6 * Times.MINUTE);
+    await().atMost(PATIENCE).until(() -> list(cluster.dataOf("a").resolve("wal")).isEmpty());
+    assertThat(acceptedAfter(start, second, 1 << 20).reachesBack()).isFalse();
+  }
+
+  private AcceptedLog acceptedAfter(long position, long time, long maxBytes) {
+    return Futures.await(cluster.host("a").acceptedAfter(0, position, time, maxBytes))
+        .orElseThrow();
   }
 
   private Path foundWithOtherRowsOnC() throws IOException {

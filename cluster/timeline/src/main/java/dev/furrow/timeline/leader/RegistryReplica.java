@@ -5,6 +5,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
+import dev.furrow.registry.RegistryNews;
 import dev.furrow.timeline.gate.LogPosition;
 import dev.furrow.timeline.raft.RaftGroup;
 import dev.furrow.timeline.raft.RaftLink;
@@ -123,6 +124,15 @@ public final class RegistryReplica implements Closeable {
   @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
   public CompletableFuture<ImagePart> imagePart(int offset) {
     return loop.call(() -> state.imagePart(offset)).thenCompose(part -> part);
+  }
+
+  public CompletableFuture<RegistryNews> newsAfter(long time, boolean withSnapshot) {
+    return loop.call(
+        () -> {
+          synchronized (role) {
+            return state.newsAfter(time, withSnapshot);
+          }
+        });
   }
 
   /** A node's newest heartbeat replaces one that still waits, so a busy leader has no backlog. */

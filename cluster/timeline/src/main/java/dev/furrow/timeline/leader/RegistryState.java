@@ -10,6 +10,7 @@ import dev.furrow.registry.Draft;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
+import dev.furrow.registry.RegistryNews;
 import dev.furrow.registry.Ruling;
 import dev.furrow.timeline.threads.Encoder;
 import dev.furrow.timeline.wire.Bookmark;
@@ -36,6 +37,10 @@ final class RegistryState {
   private Assembly assembly = new Assembly();
   private Registry registry = new Registry();
   private RecentChanges recent = new RecentChanges(0);
+
+  /** Whole rulings, since there has been an archive. */
+  private RecentChanges rulings = new RecentChanges(0);
+
   private @Nullable CatalogImage image;
   private volatile @Nullable CatalogAt applied;
   private long stampedBy = System.nanoTime() / 1_000;
@@ -82,9 +87,15 @@ final class RegistryState {
 
   private @Nullable Outcome follow(byte @Nullable [] encoded) {
     // A void ruling may be of a level that never began, so nothing else of it is read.
-    return encoded != null && Ruling.predecessorOf(encoded) == registry.time()
-        ? registry.apply(haltingIfUnknown(() -> Ruling.decode(encoded)))
-        : null;
+    if (encoded == null || Ruling.predecessorOf(encoded) != registry.time()) {
+      return null;
+    }
+    Ruling ruling = haltingIfUnknown(() -> Ruling.decode(encoded));
+    Outcome outcome = registry.apply(ruling);
+    if (catalog().archive() != null && !ruling.onlyCuts()) {
+      rulings.add(new EntryChanges(ruling.time(), encoded));
+    }
+    return outcome;
   }
 
   private <T> T haltingIfUnknown(Supplier<T> reader) {
@@ -126,6 +137,7 @@ final class RegistryState {
     registry = Registry.restore(in.sized());
     stampedBy = System.nanoTime() / 1_000;
     recent = new RecentChanges(registry.time());
+    rulings = new RecentChanges(registry.time());
     applied = new CatalogAt(newest(), catalog());
     image = null;
   }
@@ -170,6 +182,15 @@ final class RegistryState {
       return image.since();
     }
     return reigns.provedBy(base) == base.time() ? recent.after(base.time()) : null;
+  }
+
+  RegistryNews newsAfter(long time, boolean withSnapshot) {
+    List<EntryChanges> later = rulings.after(time);
+    return new RegistryNews(
+        time(),
+        catalog(),
+        later == null ? null : later.stream().map(EntryChanges::encoded).toList(),
+        withSnapshot ? registry.freeze() : null);
   }
 
   long earliestBase() {

@@ -19,6 +19,7 @@ import dev.furrow.registry.UnseenField;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.admin.NodeReports.Report;
+import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
@@ -29,6 +30,7 @@ import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -61,6 +63,7 @@ public final class ClusterRoutes implements RouteGroup {
       @Nullable String timeProblem,
       @Nullable String registryProblem,
       @Nullable String restoreProblem,
+      ContinuousBackup.@Nullable Standing restorePoint,
       int shards,
       int copies,
       List<NodeStatus> nodes,
@@ -84,12 +87,13 @@ public final class ClusterRoutes implements RouteGroup {
       Timeline timeline,
       Shards allShards,
       Changes changes,
-      Rehearsals rehearsals) {
+      Rehearsals rehearsals,
+      ContinuousBackup backup) {
     this.self = self;
     this.timeline = timeline;
     this.changes = changes;
     this.rehearsals = rehearsals;
-    nodeReports = new NodeReports(self, transport, timeline, allShards);
+    nodeReports = new NodeReports(self, transport, timeline, allShards, backup);
   }
 
   @Override
@@ -171,6 +175,11 @@ public final class ClusterRoutes implements RouteGroup {
         Seats.problem(
             seated, name -> reports.get(name) instanceof Report report && report.fillsItsSeat()),
         catalog.restores().problemAt(time),
+        reports.values().stream()
+            .map(Report::restorePoint)
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElse(null),
         catalog.shardMap().count(),
         catalog.cluster().copies(),
         nodes,

@@ -11,6 +11,7 @@ import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every node how it is. A broken link from this one must not make another look down. */
 final class NodeReports {
@@ -25,14 +27,25 @@ final class NodeReports {
   private static final MessageType STATUS_OF = new MessageType(92, MessageType.Lane.CONTROL);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  record Report(boolean leader, boolean fillsItsSeat, List<CopyStatus> copies) {}
+  record Report(
+      boolean leader,
+      boolean fillsItsSeat,
+      List<CopyStatus> copies,
+      ContinuousBackup.@Nullable Standing restorePoint) {}
 
   private final LocalNode self;
   private final Transport transport;
   private final Timeline timeline;
   private final Shards shards;
+  private final ContinuousBackup backup;
 
-  NodeReports(LocalNode self, Transport transport, Timeline timeline, Shards shards) {
+  NodeReports(
+      LocalNode self,
+      Transport transport,
+      Timeline timeline,
+      Shards shards,
+      ContinuousBackup backup) {
+    this.backup = backup;
     this.self = self;
     this.transport = transport;
     this.timeline = timeline;
@@ -43,7 +56,8 @@ final class NodeReports {
   }
 
   private Report own() {
-    return new Report(timeline.isLeader(), timeline.fillsItsSeat(), shards.status());
+    return new Report(
+        timeline.isLeader(), timeline.fillsItsSeat(), shards.status(), backup.standing());
   }
 
   /** By name, of the nodes that answer. */

@@ -42,7 +42,9 @@ public final class ArchiveRoutes implements RouteGroup {
     Duration window =
         Objects.requireNonNullElse(
             wanted.restoreWindow(),
-            former == null ? ArchiveSettings.USUAL_WINDOW : former.restoreWindow());
+            former == null || former.restoreWindow() == null
+                ? ArchiveSettings.USUAL_WINDOW
+                : former.restoreWindow());
     Command set = new Command.SetArchive(new ArchiveSettings(url, window));
     return changes.submit(request, set, Result.Done.class);
   }

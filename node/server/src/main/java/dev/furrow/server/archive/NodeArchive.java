@@ -37,6 +37,11 @@ public final class NodeArchive implements AutoCloseable {
     return archive;
   }
 
+  /** A folder that is emptied when the node starts. */
+  Path scratch() {
+    return scratch;
+  }
+
   /** Creates a new archive's folder, and refuses a place that can't do all that an archive must. */
   public static void prepare(ArchiveUrl url) {
     String key = "probes/" + UUID.randomUUID();

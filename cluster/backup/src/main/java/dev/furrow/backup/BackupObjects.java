@@ -1,0 +1,223 @@
+package dev.furrow.backup;
+
+import dev.furrow.archive.ObjectStore;
+import dev.furrow.core.Bytes;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
+import dev.furrow.registry.Registry;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One cluster's objects, each at {@code backup/KIND/CLUSTER/NAME}. A name starts with a time.
+ * Records are a version byte and JSON, and all but logs are gzipped, which also checks them.
+ *
+ * <pre>
+ * chapters  START_END_ID         the point that the chapter follows
+ * registry  START_END_ID         its snapshot of the registry
+ * points    START_END_ID/TIME    a {@link Point}
+ * logs      START_END_ID/ID      one node's {@link Stretch}es
+ * bases     TIME_ID              a base's list of files, which a root of the same name keeps
+ * floors    TIME                 what only earlier instants need may be gone
+ * holds     TIME_EXPIRY_CLUSTER  that cluster is being restored, and the floor must not pass TIME
+ * </pre>
+ */
+final class BackupObjects {
+  private static final int VERSION = 1;
+  private static final byte[] NOTHING = {};
+
+  private record Opening(Point.@Nullable Id follows) {}
+
+  record Hold(long from, long expiry, String cluster) {
+    static Hold parse(String name) {
+      String[] parts = name.split("_", 3);
+      return new Hold(Long.parseLong(parts[0]), Long.parseLong(parts[1]), parts[2]);
+    }
+
+    String name() {
+      return from + "_" + expiry + "_" + cluster;
+    }
+  }
+
+  final ObjectStore store;
+  final String cluster;
+
+  BackupObjects(ObjectStore store, String cluster) {
+    this.store = store;
+    this.cluster = cluster;
+  }
+
+  static List<String> clustersIn(ObjectStore store) {
+    return store.keys("backup/chapters/").stream()
+        .map(key -> key.split("/", -1)[2])
+        .distinct()
+        .toList();
+  }
+
+  List<Chapter> chapters() {
+    return names("chapters", "").map(Chapter::parse).toList();
+  }
+
+  /** The small object goes first, so that an archive that refuses costs no snapshot. */
+  void open(Chapter chapter, Point.@Nullable Id follows, Supplier<byte[]> registry) {
+    write(key("chapters", chapter.name()), Json.bytes(new Opening(follows)));
+    write(key("registry", chapter.name()), registry.get());
+  }
+
+  Point.@Nullable Id pointBefore(Chapter chapter) {
+    return Json.read(get(key("chapters", chapter.name())), Opening.class).follows;
+  }
+
+  Registry registryAtStartOf(Chapter chapter) {
+    return Registry.restore(get(key("registry", chapter.name())));
+  }
+
+  /** Oldest first. */
+  List<Point.Id> pointsOf(Chapter chapter) {
+    return names("points", chapter.name() + "/")
+        .map(Long::valueOf)
+        .sorted()
+        .map(time -> new Point.Id(chapter, time))
+        .toList();
+  }
+
+  void put(Point point) {
+    write(keyOf(point.id()), Json.bytes(point));
+  }
+
+  Point point(Point.Id id) {
+    return Json.read(get(keyOf(id)), Point.class);
+  }
+
+  private String keyOf(Point.Id id) {
+    return key("points", id.chapter().name() + "/" + id.time());
+  }
+
+  String newLogKey(Chapter chapter) {
+    return key("logs", chapter.name() + "/" + UUID.randomUUID());
+  }
+
+  /** Its own object goes last, so that the next attempt finds what is left. */
+  void delete(Chapter chapter) {
+    for (String kind : List.of("points", "logs")) {
+      Lookahead.runAll(store.keys(key(kind, chapter.name() + "/")), store::delete);
+    }
+    store.delete(key("registry", chapter.name()));
+    store.delete(key("chapters", chapter.name()));
+  }
+
+  void putContents(Base base, Base.Contents contents) {
+    write(key("bases", base.name()), Json.bytes(contents));
+  }
+
+  Base.Contents contentsOf(Base base) {
+    return Json.read(get(key("bases", base.name())), Base.Contents.class);
+  }
+
+  void deleteBasesBefore(long time) {
+    deleteBefore("bases", time);
+  }
+
+  long floor() {
+    return names("floors", "").mapToLong(Long::parseLong).max().orElse(0);
+  }
+
+  /** The one before stays, so that a listing that this overtakes still finds a floor. */
+  void raiseFloor(long time) {
+    long former = floor();
+    if (time > former) {
+      store.putIfAbsent(key("floors", "" + time), NOTHING);
+      deleteBefore("floors", former);
+    }
+  }
+
+  private void deleteBefore(String kind, long time) {
+    Lookahead.runAll(
+        names(kind, "").filter(name -> timeOf(name) < time).toList(),
+        name -> store.delete(key(kind, name)));
+  }
+
+  static long timeOf(String name) {
+    return Long.parseLong(name.split("_", 2)[0]);
+  }
+
+  List<Hold> holds() {
+    return names("holds", "").map(Hold::parse).toList();
+  }
+
+  void place(Hold hold) {
+    store.putIfAbsent(key("holds", hold.name()), NOTHING);
+  }
+
+  void release(Hold hold) {
+    store.delete(key("holds", hold.name()));
+  }
+
+  private String key(String kind, String name) {
+    return "backup/" + kind + "/" + cluster + "/" + name;
+  }
+
+  private Stream<String> names(String kind, String folder) {
+    String prefix = key(kind, folder);
+    return store.keys(prefix).stream().map(key -> key.substring(prefix.length()));
+  }
+
+  /** A key has one writer, so one that is taken was taken by this very call. */
+  private void write(String key, byte[] content) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(VERSION);
+      out.write(content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    store.putIfAbsent(key, bytes.toByteArray());
+  }
+
+  private byte[] get(String key) {
+    byte[] stored = store.get(key);
+    if (stored == null) {
+      throw lost(key);
+    }
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(stored))) {
+      Bytes.Reader content = new Bytes.Reader(in.readAllBytes()).expectVersion(VERSION, key);
+      return content.raw(content.remaining());
+    } catch (IOException e) {
+      throw lost(key);
+    }
+  }
+
+  /** Null if an object is lost. Recording must go on without it, or nothing could be restored. */
+  static <T> @Nullable T unlessLost(Supplier<@Nullable T> reading) {
+    try {
+      return reading.get();
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.REFUSED) {
+        throw e;
+      }
+      LoggerFactory.getLogger(BackupObjects.class)
+          .error("Some instants can't be restored: {}", e.getMessage());
+      return null;
+    }
+  }
+
+  static FurrowException lost(String what) {
+    return FurrowException.refused(
+        "the archive has lost or damaged "
+            + what
+            + "; put it back from a copy, or restore another instant");
+  }
+}

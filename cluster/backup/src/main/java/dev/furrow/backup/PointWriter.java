@@ -1,0 +1,237 @@
+package dev.furrow.backup;
+
+import dev.furrow.archive.ObjectStore;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Json;
+import dev.furrow.core.ShardMap;
+import dev.furrow.core.Times;
+import dev.furrow.registry.RegistryNews;
+import dev.furrow.store.Rounds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes a cluster's points. The package has the protocol. One thread at a time may step it. */
+public final class PointWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(PointWriter.class);
+  private static final long SHORTEST_PERIOD = 5 * Times.SECOND;
+
+  /** What a writer needs of the cluster. */
+  public interface Cluster {
+    RegistryNews newsAfter(long time, boolean withSnapshot);
+
+    /** Calls a node's {@link Shipper}. */
+    CompletableFuture<byte[]> ship(String node, byte[] request);
+  }
+
+  private final Supplier<BackupObjects> objects;
+  private final Cluster cluster;
+  private final Duration patience;
+  private final Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
+
+  /** Whether {@code last} is surely in the archive, in a chapter of this writer. */
+  private boolean writing;
+
+  private @Nullable Point last;
+  private volatile long through;
+  private volatile @Nullable String problem;
+
+  /**
+   * @param patience how long a step waits for the nodes. Later answers go into later points.
+   */
+  public PointWriter(
+      Supplier<ObjectStore> store, String clusterId, Cluster cluster, Duration patience) {
+    this.objects = () -> new BackupObjects(store.get(), clusterId);
+    this.cluster = cluster;
+    this.patience = patience;
+  }
+
+  /** How long a base and a chapter last. A restore replays this much, and pruning lags by twice. */
+  public static long period(Duration window) {
+    return Math.max(SHORTEST_PERIOD, Math.min(Rounds.LENGTH / 6, Times.of(window) / 4));
+  }
+
+  /** The newest instant that is known to be restorable, or 0. */
+  public long through() {
+    return through;
+  }
+
+  /** What went wrong in the last step. */
+  public @Nullable String problem() {
+    return problem;
+  }
+
+  /** Writes a point, and says whether more is waiting to be shipped. */
+  public boolean step(Duration window) {
+    boolean resumes = !writing;
+    writing = false;
+    try {
+      if (resumes) {
+        last =
+            BackupObjects.unlessLost(() -> Lineage.of(objects.get())) instanceof Lineage found
+                ? found.head
+                : null;
+        through = last == null ? 0 : last.through();
+      } else {
+        ask(Objects.requireNonNull(last), period(window));
+      }
+      return write(resumes, period(window));
+    } catch (FurrowException e) {
+      report(e.getMessage());
+      return false;
+    }
+  }
+
+  private void report(@Nullable String found) {
+    if (found != null && problem == null) {
+      LOG.warn("The archive's restore points are held up: {}", found);
+    }
+    problem = found;
+  }
+
+  private void ask(Point from, long period) {
+    RegistryNews news = cluster.newsAfter(from.time(), false);
+    Chapter chapter = from.id().chapter();
+    long time = Math.min(news.time(), chapter.end() - 1);
+    Map<String, List<Track>> byNode = new TreeMap<>();
+    for (Track track : tracksAt(news).values()) {
+      if (news.catalog().placement(track.shard()).primary() instanceof String node
+          && !asked.containsKey(node)) {
+        byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(track);
+      }
+    }
+    byNode.forEach(
+        (node, tracks) ->
+            asked.put(
+                node,
+                Futures.attempt(
+                    () ->
+                        cluster.ship(node, Json.bytes(new Order(chapter, time, period, tracks))))));
+    CompletableFuture.allOf(
+            byNode.keySet().stream().map(asked::get).toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private boolean write(boolean resumes, long period) {
+    Point before = last;
+    long after = before == null ? 0 : before.time();
+    RegistryNews news = cluster.newsAfter(after, false);
+    if (news.time() <= after) {
+      writing = !resumes;
+      return false;
+    }
+    Chapter chapter = before == null || resumes ? null : before.id().chapter();
+    if (chapter == null || news.time() >= chapter.end() || !registryGoesOn(news)) {
+      news = cluster.newsAfter(after, true);
+      chapter = new Chapter(news.time(), news.time() + period, UUID.randomUUID().toString());
+      objects
+          .get()
+          .open(
+              chapter,
+              before == null ? null : before.id(),
+              Objects.requireNonNull(news.snapshot()));
+    }
+    Map<Integer, Track> tracks = tracksAt(news);
+    List<Stretch> stretches = new ArrayList<>();
+    List<Shipment> shipments = takeShipments();
+    for (Shipment shipment : shipments) {
+      for (Shipment.Part part : shipment.parts()) {
+        if (part.from().equals(tracks.get(part.from().shard()))) {
+          tracks.put(part.from().shard(), after(part, news.time()));
+          stretches.addAll(part.stretches());
+        }
+      }
+    }
+    boolean goesOn = registryGoesOn(news);
+    Point point =
+        Point.following(
+            before,
+            new Point.Id(chapter, news.time()),
+            goesOn ? Objects.requireNonNull(before).registrySince() : news.time(),
+            goesOn ? Objects.requireNonNull(news.rulings()) : List.of(),
+            List.copyOf(tracks.values()),
+            stretches);
+    objects.get().put(point);
+    last = point;
+    through = point.through();
+    writing = true;
+    report(
+        shipments.stream()
+            .map(Shipment::problem)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
+    return shipments.stream().anyMatch(Shipment::hasMore);
+  }
+
+  private boolean registryGoesOn(RegistryNews news) {
+    return news.rulings() != null && isOfSameHistory(news);
+  }
+
+  /** After a recovery, the last point may have cuts and rulings that the registry has lost. */
+  private boolean isOfSameHistory(RegistryNews news) {
+    return last instanceof Point point
+        && news.catalog().cluster().lost().stream().allMatch(lost -> lost.to() <= point.time());
+  }
+
+  /** The last point's tracks, for the shards that there are now. */
+  private Map<Integer, Track> tracksAt(RegistryNews news) {
+    Map<Integer, Track> known = new HashMap<>();
+    if (last != null && isOfSameHistory(news)) {
+      last.tracks().forEach(track -> known.put(track.shard(), track));
+    }
+    ShardMap map = news.catalog().shardMap();
+    Map<Integer, Track> tracks = new TreeMap<>();
+    for (int shard : map.ids()) {
+      Track own = known.get(shard);
+      for (int ancestor : own == null ? map.ancestorsOf(shard) : List.<Integer>of()) {
+        own = known.getOrDefault(ancestor, own);
+      }
+      tracks.put(shard, own == null ? Track.unstarted(shard, news.time()) : own.inheritedBy(shard));
+    }
+    return tracks;
+  }
+
+  private List<Shipment> takeShipments() {
+    List<Shipment> shipments = new ArrayList<>();
+    for (var call : List.copyOf(new TreeMap<>(asked).entrySet())) {
+      if (call.getValue().isDone()) {
+        asked.remove(call.getKey());
+        try {
+          shipments.add(Json.read(Futures.await(call.getValue()), Shipment.class));
+        } catch (FurrowException e) {
+          shipments.add(new Shipment(List.of(), false, call.getKey() + ": " + e.getMessage()));
+        }
+      }
+    }
+    return shipments;
+  }
+
+  private static Track after(Shipment.Part part, long now) {
+    Track track = part.from();
+    if (part.restarts()) {
+      // A node that is further behind may not have heard what the registry has lost.
+      return part.end().time() < Math.max(track.since(), track.time())
+          ? track
+          : Track.startingAt(track.shard(), part.end());
+    }
+    Track reached = track.reaching(part.end());
+    return part.base() instanceof Base base && track.canUse(base) && base.takenAt() <= now
+        ? reached.with(base)
+        : reached;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.furrow.backup;
+
+import dev.furrow.archive.Archive;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Deletes what no instant of the restore window needs. Any number may run, and stop at any step.
+ */
+public final class Pruner {
+  static final String ROOTS = "bases/";
+
+  private Pruner() {}
+
+  /** The archive's collector then deletes the files that only the pruned bases named. */
+  public static void prune(Archive archive, String cluster, long now, Duration window) {
+    BackupObjects objects = new BackupObjects(archive.objects(), cluster);
+    Lineage lineage = Lineage.of(objects);
+    if (lineage == null) {
+      return;
+    }
+    long oldest = lineage.firstWithin(window);
+    if (lineage.lastBy(oldest, lineage.head.id()) instanceof Point point) {
+      objects.raiseFloor(
+          point.tracks().stream()
+              .mapToLong(track -> track.base() instanceof Base base ? base.time() : track.since())
+              .reduce(point.id().chapter().start(), Math::min));
+    }
+    long floor = objects.floor();
+    List<BackupObjects.Hold> holds = objects.holds();
+    long cutoff =
+        holds.stream()
+            .filter(hold -> hold.expiry() > now)
+            .mapToLong(BackupObjects.Hold::from)
+            .reduce(floor, Math::min);
+    holds.stream().filter(hold -> hold.from() < cutoff).forEach(objects::release);
+    objects.chapters().stream().filter(chapter -> chapter.end() <= cutoff).forEach(objects::delete);
+    objects.deleteBasesBefore(cutoff);
+    Lookahead.runAll(
+        archive.roots(ROOTS).stream()
+            .filter(root -> BackupObjects.timeOf(root.substring(ROOTS.length())) < cutoff)
+            .toList(),
+        archive::release);
+  }
+}

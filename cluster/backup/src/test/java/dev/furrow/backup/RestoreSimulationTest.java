@@ -1,0 +1,386 @@
+package dev.furrow.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.furrow.archive.Collector;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.Backup;
+import dev.furrow.core.backup.RestoreOptions;
+import dev.furrow.core.backup.RestorePoint;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.registry.Command;
+import dev.furrow.replication.Seed;
+import dev.furrow.store.ShardStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RestoreSimulationTest {
+  private static final int SHARDS = 3;
+  private static final long START = Times.parse("2021-03-01T00:00:00Z");
+  private static final Duration WINDOW = RecordedCluster.ARCHIVE.restoreWindow();
+  private static final String URL = RecordedCluster.ARCHIVE.url().text();
+
+  @TempDir Path folder;
+  private Random random;
+  private RecordedCluster cluster;
+  private PointWriter leader;
+  private PointWriter deposed;
+
+  private void found(long seed) throws IOException {
+    random = new Random(seed);
+    cluster =
+        new RecordedCluster(
+            "original",
+            SHARDS,
+            START,
+            folder.resolve("original"),
+            random,
+            new FaultyObjects(random));
+    leader = cluster.newWriter();
+    deposed = cluster.newWriter();
+    settle();
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("furrow.seeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyInstantOutlivesFailedPutsOutagesAndNewLeaders(long seed) throws IOException {
+    found(seed);
+    long first = leader.through();
+
+    playWithFaults(400, /* losesLogs= */ false);
+    cluster.commit(new Command.SetArchive(ArchiveSettings.parse(URL, null)));
+    settle();
+
+    for (long time : instantsFrom(first, 25)) {
+      assertRestores(time);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theNewestInstantIsAlwaysThereAndNoOtherIsWrong(long seed) throws IOException {
+    found(seed);
+    for (int round = 0; round < 8; round++) {
+      playWithFaults(80, /* losesLogs= */ true);
+      collectGarbage();
+
+      Path identity = prepare(null);
+      assertSeeds(identity);
+      for (long time : instantsFrom(Origin.read(identity).time() - Times.of(WINDOW), 3)) {
+        try {
+          assertRestores(time);
+        } catch (FurrowException e) {
+          assertThat(e)
+              .hasMessageMatching(
+                  ".*(has no record of|is after the archive's|is before the restore window).*");
+        }
+      }
+    }
+  }
+
+  @Test
+  void anOutageThatOutlastsTheLogLeavesAHoleWhoseEdgesAreNamed() throws IOException {
+    found(1);
+    long before = leader.through();
+    cluster.objects.away = true;
+    play(30);
+    long during = cluster.time();
+    assertThat(leader.problem()).isEqualTo("the archive is away");
+    cluster.write(1, LoadState.STREAMED);
+    cluster.trimLog(1);
+    cluster.objects.away = false;
+    settle();
+
+    String refusal = catchThrowable(() -> prepare(during)).getMessage();
+
+    assertThat(refusal).contains("the nearest instants are " + Times.format(before) + " and ");
+    assertRestores(before);
+    assertRestores(Times.parse(refusal.substring(refusal.lastIndexOf(' ') + 1)));
+  }
+
+  @Test
+  void noPointBridgesARecoveryOfTheRegistry() throws IOException {
+    found(1);
+    cluster.commit(new Command.RecoverRegistry(leader.through() - 1, "two disks burned"));
+    long recoveredAt = cluster.time();
+    settle();
+
+    assertThatThrownBy(() -> prepare(recoveredAt - 1)).hasMessageContaining("has no record of");
+    assertRestores(leader.through());
+  }
+
+  @Test
+  void pruningBoundsTheArchiveAndKeepsTheWindowAndARestoreUnderWay() throws IOException {
+    found(2);
+    play(60);
+    Path underWay = prepare(leader.through());
+    play(600);
+    collectGarbage();
+    assertSeeds(underWay);
+    int held = cluster.objects.objects.size();
+
+    collectGarbage();
+
+    assertThat(cluster.objects.objects.size()).isLessThan(held / 2);
+    assertThat(seedsIn(underWay).of(0)).isNull();
+    assertRestores(cluster.time() - Times.of(WINDOW));
+    assertThatThrownBy(() -> prepare(Origin.read(underWay).time()))
+        .hasMessageContaining("before the restore window of 20s");
+  }
+
+  @Test
+  void aRestoreThatWasGivenUpStopsHoldingAfterTwoDays() throws IOException {
+    found(2);
+    prepare(leader.through());
+    play(300);
+
+    Pruner.prune(cluster.archive, cluster.id, cluster.time() + 2 * Times.DAY, WINDOW);
+
+    assertThat(cluster.objects.keys("backup/holds/")).isEmpty();
+  }
+
+  @Test
+  void aRevocationOutlastsARestoreToBeforeIt() throws IOException {
+    found(3);
+    cluster.commit(
+        new Command.CreateToken("leaver", "cards", List.of(Role.READER), "1".repeat(64)));
+    long employed = cluster.time();
+    settle();
+    // Not even shards that are held up delay it.
+    cluster.late = 1;
+    cluster.commit(new Command.RevokeToken("leaver", null));
+    leader.step(WINDOW);
+
+    assertThat(catalogIn(prepare(employed)).findToken("leaver").active()).isFalse();
+  }
+
+  @Test
+  void aLostOrDamagedObjectGivesARefusalOrTheRightRows() throws IOException {
+    found(4);
+    play(25);
+    long time = leader.through();
+    int refused = 0;
+    for (var object : Map.copyOf(cluster.objects.objects).entrySet()) {
+      if (Math.floorMod(object.getValue().length, 2) == 0) {
+        cluster.objects.delete(object.getKey());
+      } else {
+        byte[] damaged = object.getValue().clone();
+        damaged[damaged.length / 2] ^= 1;
+        cluster.objects.objects.put(object.getKey(), damaged);
+      }
+      try {
+        assertRestores(time);
+      } catch (FurrowException e) {
+        refused++;
+      }
+      cluster.objects.objects.put(object.getKey(), object.getValue());
+    }
+    assertThat(refused).isGreaterThan(5);
+  }
+
+  @Test
+  void aPointTakesOnePutForEachNodeAndOneMore() throws IOException {
+    found(5);
+    leader = cluster.newWriter();
+    Duration longWindow = Duration.ofDays(1);
+    cluster.write(0, LoadState.STREAMED);
+    leader.step(longWindow);
+    IntStream.range(0, SHARDS).forEach(shard -> cluster.write(shard, LoadState.STREAMED));
+    cluster.objects.puts = 0;
+
+    leader.step(longWindow);
+
+    assertThat(leader.through()).isEqualTo(cluster.time());
+    assertThat(cluster.objects.puts).isEqualTo(RecordedCluster.NODES.size() + 1);
+  }
+
+  @Test
+  void twoClustersInOneArchiveAreNotGuessedBetween() throws IOException {
+    found(6);
+    try (RecordedCluster first = cluster) {
+      cluster =
+          new RecordedCluster(
+              "other", SHARDS, START, folder.resolve("other"), random, first.objects);
+    }
+    leader = cluster.newWriter();
+    settle();
+
+    assertThatThrownBy(() -> prepare(null))
+        .hasMessageContainingAll("--from-cluster original", "--from-cluster other");
+    assertSeeds(prepareFor(new RestoreOptions(URL, null, "other", null)));
+  }
+
+  private void play(int steps) {
+    for (int i = 0; i < steps; i++) {
+      work();
+      if (i % 3 == 0) {
+        leader.step(WINDOW);
+        finishOne(cluster.uploads);
+      }
+    }
+  }
+
+  private void work() {
+    Load pending = cluster.catalog().pendingLoads().stream().findAny().orElse(null);
+    int shard = random.nextInt(SHARDS);
+    if (random.nextInt(3) > 0) {
+      boolean stages = pending != null && random.nextBoolean();
+      cluster.write(shard, stages ? pending.id() : LoadState.STREAMED);
+    } else if (pending == null) {
+      cluster.commit(
+          new Command.BeginLoad(
+              "events", LoadState.Kind.PATCH, TimeRange.ALL, null, List.of(), null));
+    } else if (pending.state().sealedAt() == Times.NEVER) {
+      cluster.commit(new Command.SealLoad(pending.id()));
+    } else {
+      cluster.commit(
+          new Command.PublishLoad(pending.id(), cluster.time(), LoadReport.EMPTY, 1, false));
+      if (random.nextInt(3) == 0) {
+        cluster.commit(new Command.RevertLoad(pending.id(), "the wrong file"));
+      }
+    }
+  }
+
+  private void playWithFaults(int steps, boolean losesLogs) {
+    cluster.objects.failing = 0.04;
+    cluster.late = 0.15;
+    for (int i = 0; i < steps; i++) {
+      int shard = random.nextInt(SHARDS);
+      switch (random.nextInt(40)) {
+        case 0 -> cluster.changePrimary(shard);
+        case 1 -> cluster.restart(RecordedCluster.NODES.get(shard % 2));
+        case 2 -> {
+          deposed = leader;
+          leader = cluster.newWriter();
+        }
+        case 3, 4 -> deposed.step(WINDOW);
+        case 5, 6, 7, 8 -> cluster.objects.away = random.nextInt(6) == 0;
+        case 9 -> finishOne(cluster.objects.latePuts);
+        case 10 -> Futures.await(cluster.store(shard).flush());
+        case 11 -> {
+          if (losesLogs && random.nextBoolean()) {
+            cluster.trimLog(shard);
+          } else if (losesLogs) {
+            cluster.forgetRulings();
+          }
+        }
+        case 12, 13, 14, 15, 16 -> finishOne(cluster.lateAnswers);
+        default -> play(1 + random.nextInt(2));
+      }
+    }
+    cluster.objects.failing = cluster.late = 0;
+    cluster.objects.away = false;
+  }
+
+  private void finishOne(List<Runnable> waiting) {
+    if (!waiting.isEmpty()) {
+      waiting.remove(random.nextInt(waiting.size())).run();
+    }
+  }
+
+  /** Without faults, the archive must come to have everything. */
+  private void settle() {
+    long wanted = cluster.time();
+    for (int i = 0; i < 100 && leader.through() < wanted; i++) {
+      cluster.commit(new Command.Tick(List.of()));
+      finishOne(cluster.uploads);
+      finishOne(cluster.lateAnswers);
+      leader.step(WINDOW);
+    }
+    assertThat(leader.through()).isGreaterThanOrEqualTo(wanted);
+  }
+
+  private void collectGarbage() {
+    Pruner.prune(cluster.archive, cluster.id, cluster.time(), WINDOW);
+    Collector.collect(cluster.objects, cluster.time(), 0);
+    Collector.collect(cluster.objects, cluster.time(), 0);
+  }
+
+  /** Entries' times, and the instants just before. */
+  private List<Long> instantsFrom(long first, int count) {
+    List<Long> times = List.copyOf(cluster.catalogs.tailMap(first, false).keySet());
+    return random.ints(count, 0, times.size()).boxed().toList().stream()
+        .map(index -> times.get(index) - random.nextInt(2))
+        .toList();
+  }
+
+  private void assertRestores(long time) throws IOException {
+    Path identity = prepare(time);
+    assertThat(Origin.read(identity).time()).isEqualTo(time);
+    assertSeeds(identity);
+  }
+
+  private Path prepare(Long at) throws IOException {
+    return prepareFor(new RestoreOptions(URL, at, null, null));
+  }
+
+  private Path prepareFor(RestoreOptions options) throws IOException {
+    Path identity = Files.createTempDirectory(folder, "restored");
+    new ArchiveRestore(cluster.objects, options)
+        .prepare("" + identity.getFileName(), false, cluster.time(), identity);
+    return identity;
+  }
+
+  private ArchiveSeeds seedsIn(Path identity) throws IOException {
+    return ArchiveSeeds.of(identity, cluster::time, _ -> cluster.objects, Duration.ZERO);
+  }
+
+  private static Catalog catalogIn(Path identity) throws IOException {
+    return Catalog.decode(RestorePoint.read(identity).catalogIn(identity));
+  }
+
+  /** Builds every shard, compares it with the original, and ends the restore. */
+  private void assertSeeds(Path identity) throws IOException {
+    Backup backup = RestorePoint.read(identity).backup();
+    long time = backup.time();
+    Catalog catalog = catalogIn(identity);
+    assertThat(catalog.encode()).isEqualTo(cluster.catalogs.floorEntry(time).getValue().encode());
+    for (int shard = 0; shard < SHARDS; shard++) {
+      assertThat(backup.shards().get(shard).position()).isEqualTo(cluster.positionAt(shard, time));
+      if (cluster.positionAt(shard, time) > 0) {
+        Seed seed = seedsIn(identity).of(shard);
+        Path copy = Files.createTempDirectory(identity, "shard");
+        seed.copyTo(copy);
+        try (ShardStore store = cluster.storage.open(copy, catalog::loadStates, _ -> {})) {
+          seed.replayInto(
+              store,
+              (position, at, payload) -> store.apply(position, at, ShardWrite.decode(payload)));
+          assertThat(store.digest(time)).isEqualTo(cluster.store(shard).digest(time));
+        }
+      }
+    }
+    seedsIn(identity).releasePoints();
+  }
+}

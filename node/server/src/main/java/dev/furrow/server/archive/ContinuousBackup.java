@@ -1,0 +1,183 @@
+package dev.furrow.server.archive;
+
+import dev.furrow.archive.Archive;
+import dev.furrow.backup.Bases;
+import dev.furrow.backup.PointWriter;
+import dev.furrow.backup.Pruner;
+import dev.furrow.backup.Shipper;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.net.MessageType;
+import dev.furrow.net.Transport;
+import dev.furrow.registry.RegistryNews;
+import dev.furrow.replication.node.ShardHost;
+import dev.furrow.server.node.Addresses;
+import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.store.compaction.Niceness;
+import dev.furrow.timeline.Timeline;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a node's {@link Shipper}, and on the leader the {@link PointWriter} and {@link Pruner}. */
+public final class ContinuousBackup implements AutoCloseable {
+  private static final MessageType SHIP = new MessageType(110, MessageType.Lane.DATA);
+  private static final Duration BEAT = Duration.ofSeconds(1);
+  private static final Duration TO_SHIP = Duration.ofMinutes(1);
+
+  /**
+   * The newest instant that can be restored.
+   *
+   * @param asOf absent while the leader knows of none
+   * @param ageMs in that case, how long it has tried
+   */
+  public record Standing(@Nullable String asOf, @Nullable Long ageMs, @Nullable String problem) {}
+
+  /** A node's time as the leader. */
+  private record Turn(PointWriter writer, long began) {}
+
+  private final Transport transport;
+  private final Timeline timeline;
+  private final ShardHost shards;
+  private final NodeArchive archive;
+  private final ExecutorService uploads =
+      Executors.newFixedThreadPool(2, Niceness.yieldingThreads("backup"));
+  private final Periodic recording;
+  private final Periodic pruning;
+  private volatile @Nullable Turn turn;
+  private volatile boolean closed;
+  private @Nullable Shipper shipper;
+  private long prunedAt;
+
+  public ContinuousBackup(
+      Transport transport,
+      Timeline timeline,
+      ShardHost shards,
+      NodeArchive archive,
+      MeterRegistry metrics) {
+    this.transport = transport;
+    this.timeline = timeline;
+    this.shards = shards;
+    this.archive = archive;
+    transport.on(
+        SHIP,
+        (_, order) ->
+            CompletableFuture.supplyAsync(() -> shipper().ship(order), Thread::startVirtualThread));
+    Gauge.builder(
+            "furrow.restore.point.age.seconds",
+            () -> turn instanceof Turn own ? (double) age(own) / Times.SECOND : 0)
+        .register(metrics);
+    recording = new Periodic("restore-points", BEAT, this::record);
+    pruning = new Periodic("pruner", BEAT, this::pruneIfDue);
+  }
+
+  /** Null on any node but the leader, and without an archive. */
+  public @Nullable Standing standing() {
+    if (!timeline.isLeader()
+        || !(timeline.catalog().archive() instanceof ArchiveSettings settings)) {
+      return null;
+    }
+    if (settings.restoreWindow() == null) {
+      return new Standing(
+          null,
+          null,
+          "this restored cluster is not backed up; unless it is a drill, run `furrow archive set "
+              + settings.url()
+              + "`");
+    }
+    if (!(turn instanceof Turn own)) {
+      return new Standing(null, 0L, null);
+    }
+    long through = own.writer.through();
+    return new Standing(
+        through == 0 ? null : Times.format(through),
+        age(own) / Times.MILLISECOND,
+        own.writer.problem());
+  }
+
+  private long age(Turn own) {
+    long through = own.writer.through();
+    return Math.max(0, timeline.now() - (through == 0 ? own.began : through));
+  }
+
+  private @Nullable Duration window() {
+    return !closed
+            && timeline.isLeader()
+            && timeline.catalog().archive() instanceof ArchiveSettings settings
+        ? settings.restoreWindow()
+        : null;
+  }
+
+  private void record() {
+    while (window() instanceof Duration window) {
+      Turn own = turn;
+      if (own == null) {
+        // A leader that carries on from one disk first says what was lost.
+        long began = Futures.await(timeline.barrier());
+        turn =
+            own =
+                new Turn(
+                    new PointWriter(() -> connection().objects(), cluster(), new Calls(), BEAT),
+                    began);
+      }
+      if (!own.writer.step(window)) {
+        return;
+      }
+    }
+    turn = null;
+  }
+
+  private void pruneIfDue() {
+    long now = timeline.time();
+    if (window() instanceof Duration window && now >= prunedAt + PointWriter.period(window)) {
+      prunedAt = now;
+      Pruner.prune(connection(), cluster(), now, window);
+    }
+  }
+
+  private synchronized Shipper shipper() {
+    if (shipper == null) {
+      Bases bases = new Bases(connection(), cluster(), shards::local, timeline::time, uploads);
+      shipper =
+          new Shipper(connection(), cluster(), shards::acceptedAfter, bases, archive.scratch());
+    }
+    return shipper;
+  }
+
+  private Archive connection() {
+    if (archive.find() instanceof Archive found) {
+      return found;
+    }
+    throw FurrowException.unavailable("it has not heard of the archive yet");
+  }
+
+  private String cluster() {
+    return timeline.catalog().cluster().id();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    recording.close();
+    pruning.close();
+    uploads.shutdownNow();
+  }
+
+  private final class Calls implements PointWriter.Cluster {
+    @Override
+    public RegistryNews newsAfter(long time, boolean withSnapshot) {
+      return Futures.await(timeline.newsAfter(time, withSnapshot));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ship(String node, byte[] request) {
+      return transport.call(Addresses.of(timeline.catalog().node(node)), SHIP, request, TO_SHIP);
+    }
+  }
+}
