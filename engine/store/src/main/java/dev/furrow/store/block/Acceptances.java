@@ -20,6 +20,7 @@ final class Acceptances {
   /** Leaves the outliers' codes room in a packed cell. */
   private static final int MAX_USUAL_BITS = 48;
 
+  private final Survey survey = new Survey();
   private final long[] instants = new long[SAMPLES];
   private final long[] delays = new long[SAMPLES];
 
@@ -35,9 +36,14 @@ final class Acceptances {
   long[] outliers = {};
   int outlierCount;
 
-  /** Codes some rows of {@link Rows#cells}, unless a plain column would be about as short. */
-  boolean code(long[] cells, int start, int stride, int count) {
-    int plainBits = count < MIN_ROWS ? 0 : plainBits(cells, start, stride, count);
+  /**
+   * Codes some rows, unless a plain column would be about as short.
+   *
+   * @param times where their event times are among the cells
+   * @param accepted likewise their acceptance times
+   */
+  boolean code(long[] cells, int times, int accepted, int count) {
+    int plainBits = count < MIN_ROWS ? 0 : survey.ofRange(cells, accepted, accepted + count).bitWidth();
     if (count * plainBits <= HEADER_BITS) {
       return false;
     }
@@ -45,8 +51,8 @@ final class Acceptances {
       codes = new long[2 * count];
       outliers = new long[2 * count];
     }
-    findCentre(cells, start, stride, count);
-    measure(cells, start, stride, count);
+    findCentre(cells, times, accepted, count);
+    measure(cells, times, accepted, count);
     int usualBits = cheapestWidth(count, count * plainBits - HEADER_BITS);
     if (usualBits >= 0) {
       setOutliersApart(count, usualBits);
@@ -54,23 +60,13 @@ final class Acceptances {
     return usualBits >= 0;
   }
 
-  private static int plainBits(long[] cells, int start, int stride, int count) {
-    long min = cells[start + Columns.ACCEPTED];
-    long max = min;
-    for (int row = 1, at = start + stride; row < count; row++, at += stride) {
-      min = Math.min(min, cells[at + Columns.ACCEPTED]);
-      max = Math.max(max, cells[at + Columns.ACCEPTED]);
-    }
-    return BlockPacker.bitLength(max - min);
-  }
-
-  private void findCentre(long[] cells, int start, int stride, int count) {
+  private void findCentre(long[] cells, int times, int accepted, int count) {
     int shared = 0;
     for (int i = 0; i < SAMPLES; i++) {
-      int at = start + (2 * i + 1) * count / (2 * SAMPLES) * stride;
-      instants[i] = cells[at + Columns.ACCEPTED];
-      delays[i] = instants[i] - cells[at + Columns.TIME];
-      shared += instants[i] == cells[at - stride + Columns.ACCEPTED] ? 1 : 0;
+      int row = (2 * i + 1) * count / (2 * SAMPLES);
+      instants[i] = cells[accepted + row];
+      delays[i] = instants[i] - cells[times + row];
+      shared += instants[i] == cells[accepted + row - 1] ? 1 : 0;
     }
     Arrays.sort(instants);
     Arrays.sort(delays);
@@ -83,15 +79,13 @@ final class Acceptances {
   }
 
   /** Notes each row's distance. */
-  private void measure(long[] cells, int start, int stride, int count) {
+  private void measure(long[] cells, int times, int accepted, int count) {
     Arrays.fill(changes, 0);
     long timeMask = trailsTime ? -1 : 0;
 
     long previous = 0;
-    for (int row = 0, at = start; row < count; row++, at += stride) {
-      long accepted = cells[at + Columns.ACCEPTED];
-
-      long distance = accepted - (cells[at + Columns.TIME] & timeMask) - centre;
+    for (int row = 0; row < count; row++) {
+      long distance = cells[accepted + row] - (cells[times + row] & timeMask) - centre;
       changes[BlockPacker.bitLength(Buffer.zigzag(distance))] += distance != previous ? 1 : 0;
       codes[row] = distance;
       previous = distance;

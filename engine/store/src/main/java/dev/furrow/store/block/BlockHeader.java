@@ -53,19 +53,8 @@ public class BlockHeader {
     rows = to - from;
     minTime = source.cell(Columns.TIME, from);
     maxTime = source.cell(Columns.TIME, to - 1);
-    long[] cells = source.cells();
-    int stride = source.stride();
-    int presence = source.width();
-    long latest = Long.MIN_VALUE;
-    long kinds = 0;
-    long present = 0;
-    for (int at = from * stride, end = to * stride; at < end; at += stride) {
-      latest = Math.max(latest, cells[at + Columns.ACCEPTED]);
-      kinds |= cells[at + Columns.KIND];
-      present |= cells[at + presence];
-    }
-    maxAccepted = latest;
-    flags = flagsOf(kinds, present);
+    maxAccepted = source.greatest(Columns.ACCEPTED, from, to);
+    flags = flagsOf(source.union(Columns.KIND, from, to), source.union(source.width(), from, to));
     for (int row = from + 1; row < to; row++) {
       flags |= source.sameIdentity(row - 1, row) ? REPEATS : 0;
     }

@@ -7,6 +7,7 @@ public final class BlockPacker {
   /** A descriptor, a base, a bit width, and a last byte that is only partly filled. */
   private static final int MOST_COLUMN_OVERHEAD = 4 + Long.BYTES;
 
+  private final Survey survey = new Survey();
   private final Buffer texts = new Buffer();
   private final Acceptances acceptances = new Acceptances();
 
@@ -20,23 +21,23 @@ public final class BlockPacker {
 
   // The block being packed.
   private long[] cells = {};
-  private int start;
-  private int end;
-  private int stride;
+  private int first;
+  private int step;
+  private int count;
   private int width;
   private int fieldTextBytes;
 
   /** Appends the body of the rows that start at {@code from} and that {@code header} describes. */
   public void pack(Rows rows, int from, BlockHeader header, Buffer out) {
     width = rows.width();
-    stride = rows.stride();
     cells = rows.cells();
-    start = from * stride;
+    first = from;
+    step = rows.start(1);
+    count = header.rows;
     texts.truncate(0);
     if (rows.hasTexts()) {
-      gatherTexts(rows, from, header.rows);
+      gatherTexts(rows, from);
     }
-    end = start + header.rows * stride;
     out.varint(2L * width + (texts.size() > 0 ? PackedColumns.HAS_TEXTS : 0));
     if (header.rows == 1) {
       packOnlyRow(out);
@@ -47,26 +48,35 @@ public final class BlockPacker {
     }
   }
 
-  private void gatherTexts(Rows rows, int from, int count) {
+  /** Where a column of the block is among the cells. */
+  private int start(int column) {
+    return first + column * step;
+  }
+
+  private void gatherTexts(Rows rows, int from) {
+    int stride = Rows.strideOf(width);
     if (rewritten.length < count * stride) {
       rewritten = new long[2 * count * stride];
     }
-    System.arraycopy(cells, start, rewritten, 0, count * stride);
+    for (int column = 0; column < stride; column++) {
+      rows.copy(column, from, from + count, rewritten, column * count);
+    }
     cells = rewritten;
-    start = 0;
+    first = 0;
+    step = count;
     for (int column = Columns.FIRST_FIELD; column < width; column++) {
       if (rows.dictionaries().isString(column)) {
-        gatherTexts(rows, column, from, count);
+        gatherTexts(rows, column, from);
       }
     }
     fieldTextBytes = texts.size();
-    gatherTexts(rows, Columns.ID, from, count);
+    gatherTexts(rows, Columns.ID, from);
   }
 
-  private void gatherTexts(Rows rows, int column, int from, int count) {
+  private void gatherTexts(Rows rows, int column, int from) {
     for (int i = 0; i < count; i++) {
       if (rows.isText(column, from + i)) {
-        cells[i * stride + column] = rows.copyText(rows.cell(column, from + i), texts);
+        cells[start(column) + i] = rows.copyText(rows.cell(column, from + i), texts);
       }
     }
   }
@@ -79,9 +89,9 @@ public final class BlockPacker {
     int at = nibbles + nibbleBytes;
     int pair = 0;
     for (int column = Columns.KIND; column < width; column++) {
-      long folded = Buffer.zigzag(row[start + column]);
+      long folded = Buffer.zigzag(row[start(column)]);
       int length = byteLength(folded);
-      int absent = (int) (~row[start + width + (column >>> 6)] >>> column) & 1;
+      int absent = (int) (~row[start(width + (column >>> 6))] >>> column) & 1;
       int nibble = length | (absent * PackedColumns.NO_CELL);
       pair = (pair & -(column & 1)) | (nibble << (4 * (column & 1)));
       bytes[nibbles + ((column - Columns.KIND) >>> 1)] = (byte) pair;
@@ -95,19 +105,15 @@ public final class BlockPacker {
   }
 
   private void findPresence() {
-    if (everywhere.length < stride - width) {
-      everywhere = new long[stride - width];
-      somewhere = new long[stride - width];
+    int words = Rows.strideOf(width) - width;
+    if (everywhere.length < words) {
+      everywhere = new long[words];
+      somewhere = new long[words];
     }
-    for (int word = 0; word < stride - width; word++) {
-      long all = -1;
-      long any = 0;
-      for (int cell = start + width + word; cell < end; cell += stride) {
-        all &= cells[cell];
-        any |= cells[cell];
-      }
-      everywhere[word] = all;
-      somewhere[word] = any;
+    for (int word = 0; word < words; word++) {
+      int start = start(width + word);
+      everywhere[word] = survey.ofBits(cells, start, start + count).everywhere;
+      somewhere[word] = survey.somewhere;
     }
   }
 
@@ -126,7 +132,7 @@ public final class BlockPacker {
   }
 
   private void packBack(BlockHeader header, Buffer out) {
-    boolean isCoded = acceptances.code(cells, start, stride, header.rows);
+    boolean isCoded = acceptances.code(cells, start(Columns.TIME), start(Columns.ACCEPTED), count);
     if (isCoded) {
       out.fixed(PackedColumns.CODED | (acceptances.trailsTime ? PackedColumns.TRAILS_TIME : 0), 1);
       out.varint(
@@ -157,37 +163,26 @@ public final class BlockPacker {
     if ((somewhere[column >>> 6] & (1L << column)) == 0) {
       return putBase(0, PackedColumns.ALL_ABSENT, bytes, offset);
     }
-    long[] values = cells;
-    int step = stride;
-    int last = end;
-    long min = values[start + column];
-    long max = min;
-    for (int cell = start + column + step; cell < last; cell += step) {
-      min = Math.min(min, values[cell]);
-      max = Math.max(max, values[cell]);
-    }
+    int start = start(column);
+    int bits = survey.ofRange(cells, start, start + count).bitWidth();
     boolean isComplete = (everywhere[column >>> 6] & (1L << column)) != 0;
     int flags =
-        (isComplete ? 0 : PackedColumns.SOME_ABSENT) | (min == max ? 0 : PackedColumns.VARIES);
+        (isComplete ? 0 : PackedColumns.SOME_ABSENT) | (bits == 0 ? 0 : PackedColumns.VARIES);
     // Cells that take all 64 bits gain nothing from a base, which would take eight bytes itself.
-    boolean isWide = bitLength(max - min) > PackedColumns.MAX_PACKED_BITS;
-    long base = isWide ? origin : min;
+    boolean isWide = bits > PackedColumns.MAX_PACKED_BITS;
+    long base = isWide ? origin : survey.least;
     int at = putBase(base - origin, flags, bytes, offset);
     if (!isComplete) {
       at = packBitmap(column, bytes, at);
     }
-    return packDistances(values, start + column, last, step, base, bitLength(max - min), bytes, at);
+    return packDistances(cells, start, start + count, base, bits, bytes, at);
   }
 
   private static int packValues(long[] values, int count, byte[] bytes, int offset) {
-    long min = values[0];
-    long max = min;
-    for (int i = 1; i < count; i++) {
-      min = Math.min(min, values[i]);
-      max = Math.max(max, values[i]);
-    }
-    int at = putBase(count == 0 ? 0 : min, min == max ? 0 : PackedColumns.VARIES, bytes, offset);
-    return packDistances(values, 0, count, 1, min, bitLength(max - min), bytes, at);
+    int bits = count == 0 ? 0 : survey.ofRange(values, 0, count).bitWidth();
+    long min = count == 0 ? 0 : survey.least;
+    int at = putBase(min, bits == 0 ? 0 : PackedColumns.VARIES, bytes, offset);
+    return packDistances(values, 0, count, min, bits, bytes, at);
   }
 
   /** Writes a column's descriptor and base. */
@@ -201,10 +196,10 @@ public final class BlockPacker {
 
   private int packBitmap(int column, byte[] bytes, int offset) {
     int at = offset;
-    for (int cell = start + width + (column >>> 6); cell < end; ) {
+    for (int cell = start(width + (column >>> 6)), end = cell + count; cell < end; ) {
       long word = 0;
       int bit = 0;
-      for (; bit < Long.SIZE && cell < end; bit++, cell += stride) {
+      for (; bit < Long.SIZE && cell < end; bit++, cell++) {
         word |= ((cells[cell] >>> column) & 1) << bit;
       }
       Buffer.setLong(bytes, at, word);
@@ -213,24 +208,32 @@ public final class BlockPacker {
     return at;
   }
 
-  /** Writes a bit width, and then the distance from a base of every {@code step}th value. */
+  /** Writes a bit width, and then the distance of each value from a base. */
   private static int packDistances(
-      long[] values, int first, int last, int step, long base, int bits, byte[] bytes, int offset) {
+      long[] values, int from, int to, long base, int bits, byte[] bytes, int offset) {
     if (bits == 0) {
       return offset;
     }
     int at = offset + 1;
     if (bits > PackedColumns.MAX_PACKED_BITS) {
       bytes[offset] = Long.SIZE;
-      for (int cell = first; cell < last; cell += step, at += Long.BYTES) {
+      for (int cell = from; cell < to; cell++, at += Long.BYTES) {
         Buffer.setLong(bytes, at, values[cell] - base);
       }
       return at;
     }
     bytes[offset] = (byte) bits;
+    int cell = from;
+    // Eight cells end on a byte, so no group waits for the one before.
+    for (; bits <= Short.SIZE && cell + Byte.SIZE <= to; cell += Byte.SIZE, at += bits) {
+      long low = four(values, cell, base, bits);
+      long high = four(values, cell + 4, base, bits);
+      Buffer.setLong(bytes, at, low | high << (2 * bits) << (2 * bits));
+      Buffer.setLong(bytes, at + Long.BYTES, high >>> (Long.SIZE - 4 * bits));
+    }
     long pending = 0;
     int pendingBits = 0;
-    for (int cell = first; cell < last; cell += step) {
+    for (; cell < to; cell++) {
       pending |= (values[cell] - base) << pendingBits;
       pendingBits += bits;
       Buffer.setLong(bytes, at, pending);
@@ -239,6 +242,12 @@ public final class BlockPacker {
       pendingBits &= 7;
     }
     return at + ((pendingBits + 7) >>> 3);
+  }
+
+  private static long four(long[] values, int cell, long base, int bits) {
+    long firstPair = (values[cell] - base) | (values[cell + 1] - base) << bits;
+    long secondPair = (values[cell + 2] - base) | (values[cell + 3] - base) << bits;
+    return firstPair | secondPair << (2 * bits);
   }
 
   static int bitLength(long value) {

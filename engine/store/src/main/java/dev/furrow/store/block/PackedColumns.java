@@ -206,8 +206,7 @@ public final class PackedColumns extends Columns {
     return column == ACCEPTED && acceptedMarker != 0;
   }
 
-  private long decodeAccepted(int row) {
-    long code = packedCell(ACCEPTED, row);
+  private long decodeAccepted(long code, int row) {
     long distance = code > greatestCode ? packedCell(width, (int) (code - greatestCode - 1)) : code;
     return centre + distance + (trailsTime() ? packedCell(TIME, row) : 0);
   }
@@ -260,7 +259,8 @@ public final class PackedColumns extends Columns {
   @Override
   public long cell(int column, int row) {
     open(column);
-    return isCoded(column) ? decodeAccepted(row) : packedCell(column, row);
+    long cell = packedCell(column, row);
+    return isCoded(column) ? decodeAccepted(cell, row) : cell;
   }
 
   private long packedCell(int column, int row) {
@@ -273,12 +273,13 @@ public final class PackedColumns extends Columns {
   @Override
   public void copy(int column, int from, int to, long[] target, int offset) {
     open(column);
-    if (isCoded(column)) {
-      for (int row = from; row < to; row++) {
-        target[offset + row - from] = decodeAccepted(row);
-      }
-      return;
+    copyPacked(column, from, to, target, offset);
+    for (int row = from; isCoded(column) && row < to; row++) {
+      target[offset + row - from] = decodeAccepted(target[offset + row - from], row);
     }
+  }
+
+  private void copyPacked(int column, int from, int to, long[] target, int offset) {
     int bits = bitWidth(column);
     long base = base(column);
     if (bits == 0) {
@@ -303,47 +304,15 @@ public final class PackedColumns extends Columns {
     }
   }
 
-  /** Copies the only row's cells, and its words of presence bits. */
-  void spreadOnlyRow(long[] target, int offset, int presence) {
+  /** Copies the only row's cells, and its words of presence bits, to every {@code step}th place. */
+  void spreadOnlyRow(long[] target, int offset, int presence, int step) {
     long[] parsed = columns;
     long present = 0;
     for (int column = 0; column < width; column++) {
-      target[offset + column] = parsed[2 * column];
+      target[offset + column * step] = parsed[2 * column];
       present = (column & 63) == 0 ? 0 : present;
       present |= (((~parsed[2 * column + 1] >>> Byte.SIZE) & ALL_ABSENT) / ALL_ABSENT) << column;
-      target[presence + (column >>> 6)] = present;
-    }
-  }
-
-  /** Copies a column's rows {@code [from, to)} to every {@code stride}th place. */
-  void spread(int column, int from, int to, long[] target, int offset, int stride) {
-    open(column);
-    if (isCoded(column)) {
-      for (int row = from; row < to; row++) {
-        target[offset + (row - from) * stride] = decodeAccepted(row);
-      }
-      return;
-    }
-    byte[] body = bytes;
-    int bits = bitWidth(column);
-    long base = base(column);
-    long mask = Buffer.lowBits(bits);
-    int start = cellsAt(column);
-    int end = offset + (to - from) * stride;
-    int at = offset;
-    int bit = from * bits;
-    for (;
-        4 * bits <= MAX_PACKED_BITS && at + 3 * stride < end;
-        at += 4 * stride, bit += 4 * bits) {
-      long four = Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7);
-      target[at] = base + (four & mask);
-      target[at + stride] = base + ((four >>> bits) & mask);
-      target[at + 2 * stride] = base + ((four >>> (2 * bits)) & mask);
-      target[at + 3 * stride] = base + ((four >>> (3 * bits)) & mask);
-    }
-    for (; at < end; at += stride) {
-      target[at] = base + ((Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7)) & mask);
-      bit += bits;
+      target[presence + (column >>> 6) * step] = present;
     }
   }
 

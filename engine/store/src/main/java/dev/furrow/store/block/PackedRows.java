@@ -199,9 +199,9 @@ public final class PackedRows extends Columns {
     return spanEnds.getInt(span);
   }
 
-  /** Unpacks one row, as {@link Rows} lays out one of the same width. */
-  void unpackRow(int row, long[] cells, int start) {
-    layoutOf(row).unpack(array(), entries[row] >>> NUMBER_BITS, cells, start);
+  /** Unpacks one row, to every {@code step}th place. */
+  void unpackRow(int row, long[] cells, int start, int step) {
+    layoutOf(row).unpack(array(), entries[row] >>> NUMBER_BITS, cells, start, step);
   }
 
   private RowLayout layoutOf(int row) {

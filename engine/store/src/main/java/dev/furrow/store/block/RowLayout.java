@@ -175,10 +175,10 @@ public final class RowLayout {
     return bases[column] + ((word >>> (place & 7)) & masks[column]);
   }
 
-  /** Unpacks one row, as {@link Rows} lays it out. */
-  void unpack(byte[] bytes, int row, long[] cells, int start) {
+  /** Unpacks one row, to every {@code step}th place. */
+  void unpack(byte[] bytes, int row, long[] cells, int start, int step) {
     for (int column = 0; column < places.length; column++) {
-      cells[start + column] = cell(bytes, row, column);
+      cells[start + column * step] = cell(bytes, row, column);
     }
   }
 

@@ -6,11 +6,12 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 
 /**
- * A reusable buffer of unpacked rows, for sorting and merging. A row is its cells followed by a bit
- * for each that is present.
+ * A reusable buffer of unpacked rows, for sorting and merging. It lies a column at a time, as blocks
+ * do. The words of presence bits follow the columns, as if they were more of them.
  */
 public final class Rows extends Columns {
   private final Buffer texts = new Buffer();
+  private final Survey survey = new Survey();
   private final IntComparator byVersion = this::compareVersions;
   private Dictionaries dictionaries = Dictionaries.NONE;
   private long[] cells = new long[128];
@@ -20,6 +21,10 @@ public final class Rows extends Columns {
   private int[] spareOrder = {};
   private int width;
   private int stride;
+
+  /** The rows that each column has room for. It is odd, or a row's cells would share a cache set. */
+  private int capacity;
+
   private int size;
 
   public static int strideOf(int width) {
@@ -32,8 +37,11 @@ public final class Rows extends Columns {
   }
 
   public void reset(int newWidth, Dictionaries tableDictionaries) {
-    width = newWidth;
-    stride = strideOf(newWidth);
+    if (newWidth != width) {
+      width = newWidth;
+      stride = strideOf(newWidth);
+      capacity = (cells.length / stride - 1) | 1;
+    }
     dictionaries = tableDictionaries;
     size = 0;
     texts.truncate(0);
@@ -43,14 +51,24 @@ public final class Rows extends Columns {
   public int claim(int count, int source) {
     int first = size;
     size += count;
-    if (Math.multiplyExact(size, stride) > cells.length) {
-      cells = Arrays.copyOf(cells, Math.max(size * stride, 2 * cells.length));
+    if (size > capacity) {
+      grow(first);
     }
     if (size > sources.length) {
       sources = Arrays.copyOf(sources, 2 * size);
     }
     Arrays.fill(sources, first, size, source);
     return first;
+  }
+
+  private void grow(int filled) {
+    int roomier = Math.max(size, 2 * capacity) | 1;
+    long[] grown = new long[Math.multiplyExact(roomier, stride)];
+    for (int column = 0; filled > 0 && column < stride; column++) {
+      System.arraycopy(cells, start(column), grown, column * roomier, filled);
+    }
+    cells = grown;
+    capacity = roomier;
   }
 
   /** Appends a block, which may have fewer columns. */
@@ -70,22 +88,23 @@ public final class Rows extends Columns {
   public void append(Rows other, int from, int to) {
     int first = claim(to - from, 0);
     System.arraycopy(other.sources, from, sources, first, to - from);
-    copyRows(other, from, first);
+    copyColumns(other, from, first);
     adoptTexts(other, first);
   }
 
-  /** Appends one row's time and some of its columns. Its other cells are absent. */
-  public void appendWithoutId(Columns block, int row, int[] columns) {
-    int at = claim(1, 0) * stride;
-    Arrays.fill(cells, at, at + stride, 0);
-    cells[at + TIME] = block.cell(TIME, row);
-    cells[at + width] = 1L << TIME;
+  /** Appends the times and some columns of some rows. Their other cells are absent. */
+  public void appendWithoutIds(Columns block, int from, int to, int[] columns) {
+    int first = claim(to - from, 0);
+    clear(TIME + 1, stride, first);
+    block.copy(TIME, from, to, cells, first);
+    Arrays.fill(cells, start(width) + first, start(width) + size, 1L << TIME);
     for (int column : columns) {
-      if (column < block.width() && block.isPresent(column, row)) {
-        long cell = block.cell(column, row);
-        cells[at + column] =
-            cell < 0 && dictionaries.isString(column) ? block.copyText(cell, texts) : cell;
-        cells[at + width + (column >>> 6)] |= 1L << column;
+      if (column < block.width()) {
+        block.copy(column, from, to, cells, start(column) + first);
+        markPresent(block, column, from, first);
+        if (block.hasTexts() && dictionaries.isString(column)) {
+          adoptTexts(block, column, first);
+        }
       }
     }
   }
@@ -98,46 +117,37 @@ public final class Rows extends Columns {
   void append(Columns block, int from, int to, int source) {
     int first = claim(to - from, source);
     switch (block) {
-      case Rows rows -> copyRows(rows, from, first);
-      case PackedRows packed -> unpack(packed, from, first);
       case PackedColumns packed -> unpack(packed, from, first);
+      case PackedRows packed when to - from == 1 && packed.width() == width ->
+          packed.unpackRow(from, cells, first, capacity);
+      default -> copyColumns(block, from, first);
     }
     adoptTexts(block, first);
   }
 
-  private void copyRows(Rows other, int from, int first) {
-    if (other.width == width) {
-      System.arraycopy(other.cells, from * stride, cells, first * stride, (size - first) * stride);
-      return;
+  /** From rows whose words of presence bits are columns too. */
+  private void copyColumns(Columns other, int from, int first) {
+    int otherWidth = other.width();
+    int otherStride = strideOf(otherWidth);
+    for (int column = 0; column < otherStride; column++) {
+      int own = column < otherWidth ? column : column - otherWidth + width;
+      other.copy(column, from, from + size - first, cells, start(own) + first);
     }
-    Arrays.fill(cells, first * stride, size * stride, 0);
-    for (int row = first, at = from * other.stride; row < size; row++, at += other.stride) {
-      System.arraycopy(other.cells, at, cells, row * stride, other.width);
-      System.arraycopy(
-          other.cells, at + other.width, cells, row * stride + width, other.stride - other.width);
-    }
+    clear(otherWidth, width, first);
+    clear(width + otherStride - otherWidth, stride, first);
   }
 
-  private void unpack(PackedRows block, int from, int first) {
-    int presenceWords = strideOf(block.width()) - block.width();
-    for (int row = first, at = first * stride; row < size; row++, at += stride) {
-      block.unpackRow(from + row - first, cells, at);
-      if (block.width() < width) {
-        System.arraycopy(cells, at + block.width(), cells, at + width, presenceWords);
-        Arrays.fill(cells, at + block.width(), at + width, 0);
-        Arrays.fill(cells, at + width + presenceWords, at + stride, 0);
-      }
+  /** Zeroes some columns of the newest rows. */
+  private void clear(int firstColumn, int endColumn, int first) {
+    for (int column = firstColumn; column < endColumn; column++) {
+      Arrays.fill(cells, start(column) + first, start(column) + size, 0);
     }
   }
 
   private void unpack(PackedColumns block, int from, int first) {
-    int start = first * stride;
-    int end = size * stride;
-    if (block.width() < width) {
-      Arrays.fill(cells, start, end, 0);
-    }
+    clear(block.width(), stride, first);
     if (block.size() == 1) {
-      block.spreadOnlyRow(cells, start, start + width);
+      block.spreadOnlyRow(cells, first, start(width) + first, capacity);
       return;
     }
     for (int word = 0; Long.SIZE * word < block.width(); word++) {
@@ -146,23 +156,30 @@ public final class Rows extends Columns {
       for (int column = Long.SIZE * word, last = Math.min(block.width(), column + Long.SIZE);
           column < last;
           column++) {
-        block.spread(column, from, from + size - first, cells, start + column, stride);
+        block.copy(column, from, from + size - first, cells, start(column) + first);
         everywhere |= block.hasAbsent(column) ? 0 : 1L << column;
         somewhere |= block.hasBitmap(column) ? 1L << column : 0;
       }
-      for (int at = start + width + word; at < end; at += stride) {
-        cells[at] = everywhere;
-      }
+      Arrays.fill(cells, start(width + word) + first, start(width + word) + size, everywhere);
       for (; somewhere != 0; somewhere &= somewhere - 1) {
         markPresent(block, Long.SIZE * word + Long.numberOfTrailingZeros(somewhere), from, first);
       }
     }
   }
 
-  private void markPresent(PackedColumns block, int column, int from, int first) {
-    for (int row = first; row < size; row++) {
-      long present = block.isPresent(column, from + row - first) ? 1 : 0;
-      cells[row * stride + width + (column >>> 6)] |= present << column;
+  private void markPresent(Columns block, int column, int from, int first) {
+    long[] all = cells;
+    int shift = start(width + (column >>> 6)) + first - from;
+    int to = from + size - first;
+    long bit = 1L << column;
+    for (int row = from; row < to; row++) {
+      all[shift + row] |= bit;
+    }
+    for (int word = from >>> 6; Long.SIZE * word < to && block.hasAbsent(column); word++) {
+      long absent = rowBits(to, word) & ~rowBits(from, word) & ~block.presentBits(column, word);
+      for (; absent != 0; absent &= absent - 1) {
+        all[shift + Long.SIZE * word + Long.numberOfTrailingZeros(absent)] &= ~bit;
+      }
     }
   }
 
@@ -170,11 +187,15 @@ public final class Rows extends Columns {
   private void adoptTexts(Columns block, int first) {
     for (int column = ID; block.hasTexts() && column < block.width(); column++) {
       if (column == ID || dictionaries.isString(column)) {
-        for (int row = first; row < size; row++) {
-          if (isText(column, row)) {
-            setCell(column, row, block.copyText(cell(column, row), texts));
-          }
-        }
+        adoptTexts(block, column, first);
+      }
+    }
+  }
+
+  private void adoptTexts(Columns block, int column, int first) {
+    for (int row = first; row < size; row++) {
+      if (isText(column, row)) {
+        setCell(column, row, block.copyText(cell(column, row), texts));
       }
     }
   }
@@ -203,9 +224,11 @@ public final class Rows extends Columns {
   }
 
   private void rearrange() {
-    long[] arranged = spareCells.length < size * stride ? new long[cells.length] : spareCells;
+    long[] arranged = spareCells.length == cells.length ? spareCells : new long[cells.length];
+    for (int column = 0; column < stride; column++) {
+      gather(cells, order, size, start(column), arranged);
+    }
     for (int row = 0; row < size; row++) {
-      System.arraycopy(cells, order[row] * stride, arranged, row * stride, stride);
       spareOrder[row] = sources[order[row]];
     }
     System.arraycopy(spareOrder, 0, sources, 0, size);
@@ -213,12 +236,19 @@ public final class Rows extends Columns {
     cells = arranged;
   }
 
+  private static void gather(long[] cells, int[] order, int count, int start, long[] target) {
+    for (int row = 0; row < count; row++) {
+      target[start + row] = cells[start + order[row]];
+    }
+  }
+
   /**
    * Within one instant, a lower {@link BlockView#logOrder} is later; within a block, the sort is
    * stable.
    */
   private int compareVersions(int row, int other) {
-    int byIdentity = compareIdentities(row, this, other);
+    int byTime = Long.compare(cells[row], cells[other]);
+    int byIdentity = byTime != 0 ? byTime : compareIds(row, this, other);
     if (byIdentity != 0) {
       return byIdentity;
     }
@@ -255,7 +285,16 @@ public final class Rows extends Columns {
   }
 
   public void setCell(int column, int row, long value) {
-    cells[row * stride + column] = value;
+    cells[start(column) + row] = value;
+  }
+
+  /** Of a column in the rows {@code [from, to)}. */
+  long greatest(int column, int from, int to) {
+    return survey.ofRange(cells, start(column) + from, start(column) + to).greatest;
+  }
+
+  long union(int column, int from, int to) {
+    return survey.ofBits(cells, start(column) + from, start(column) + to).somewhere;
   }
 
   /** What its rows take. */
@@ -272,8 +311,9 @@ public final class Rows extends Columns {
     return cells;
   }
 
-  public int stride() {
-    return stride;
+  /** Where a column is among the {@link #cells}. Adding rows may move it. */
+  public int start(int column) {
+    return column * capacity;
   }
 
   public Buffer texts() {
@@ -296,12 +336,12 @@ public final class Rows extends Columns {
 
   @Override
   public long cell(int column, int row) {
-    return cells[row * stride + column];
+    return cells[start(column) + row];
   }
 
   @Override
   public boolean isPresent(int column, int row) {
-    return (cells[row * stride + width + (column >>> 6)] & (1L << column)) != 0;
+    return (cell(width + (column >>> 6), row) & (1L << column)) != 0;
   }
 
   @Override
@@ -325,9 +365,7 @@ public final class Rows extends Columns {
 
   @Override
   public void copy(int column, int from, int to, long[] target, int offset) {
-    for (int row = from; row < to; row++) {
-      target[offset + row - from] = cells[row * stride + column];
-    }
+    System.arraycopy(cells, start(column) + from, target, offset, to - from);
   }
 
   @Override

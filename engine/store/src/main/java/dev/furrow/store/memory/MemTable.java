@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.store.block.Survey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Block;
@@ -120,8 +121,9 @@ public final class MemTable implements Part {
   }
 
   void store(RowRun run) {
-    minTime = Math.min(minTime, run.least(Columns.TIME));
-    maxTime = Math.max(maxTime, run.greatest(Columns.TIME));
+    Survey times = run.range(Columns.TIME);
+    minTime = Math.min(minTime, times.least);
+    maxTime = Math.max(maxTime, times.greatest);
     minAccepted = Math.min(minAccepted, run.cell(Columns.ACCEPTED, 0));
     maxAccepted = run.cell(Columns.ACCEPTED, run.size() - 1);
     if (tail != null && !settles && run.hasIds()) {

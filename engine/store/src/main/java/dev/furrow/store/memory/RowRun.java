@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.store.block.Survey;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Rows;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ public final class RowRun {
   final int[] entities = new int[MAX_ROWS];
   final long[] heads = new long[MAX_ROWS];
 
+  private final Survey survey = new Survey();
   private long[] cells = {};
   private int width;
   private int size;
@@ -94,20 +96,9 @@ public final class RowRun {
     return cells[start(column) + row];
   }
 
-  long least(int column) {
-    long least = Long.MAX_VALUE;
-    for (int cell = start(column); cell < start(column + 1); cell++) {
-      least = Math.min(least, cells[cell]);
-    }
-    return least;
-  }
-
-  long greatest(int column) {
-    long greatest = Long.MIN_VALUE;
-    for (int cell = start(column); cell < start(column + 1); cell++) {
-      greatest = Math.max(greatest, cells[cell]);
-    }
-    return greatest;
+  /** It is valid until the next call. */
+  Survey range(int column) {
+    return survey.ofRange(cells, start(column), start(column + 1));
   }
 
   boolean hasIds() {
