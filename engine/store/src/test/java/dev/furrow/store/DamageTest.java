@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -123,6 +124,46 @@ class DamageTest {
     assertThat(reopened.flushed()).isEqualTo(flushed);
     assertThat(readAll(reopened)).isEqualTo(before);
     assertThat(files("")).isEqualTo(files);
+  }
+
+  @Test
+  void aTornEditOfTheManifestIsDroppedButAConfirmedOneIsMissed() throws IOException {
+    Path manifest = harness.folder.resolve("manifest");
+    byte[] before = Files.readAllBytes(manifest);
+    Progress earlier = harness.store.flushed();
+    harness.store.advance(harness.now + 1);
+    Progress later = harness.store.save().join();
+    harness.store.close();
+    byte[] after = Files.readAllBytes(manifest);
+    assertThat(after).hasSizeGreaterThan(before.length);
+    for (int end = before.length; end <= after.length; end++) {
+      byte[] cut = Arrays.copyOf(after, end);
+      if (end < after.length) {
+        Files.write(manifest, cut);
+        assertThatThrownBy(() -> open(harness.folder)).isInstanceOf(CorruptStoreException.class);
+      }
+      System.arraycopy(before, 0, cut, 0, Integer.BYTES);
+      Files.write(manifest, cut);
+      try (ShardStore store = open(harness.folder)) {
+        assertThat(store.flushed()).isEqualTo(end < after.length ? earlier : later);
+      }
+    }
+  }
+
+  @Test
+  void aReopenedStoreLeavesItsOldManifestAloneAndBuriesNoEditBehindZeros() throws IOException {
+    harness.store.close();
+    Path manifest = harness.folder.resolve("manifest");
+    Files.write(manifest, new byte[100], StandardOpenOption.APPEND);
+    Path link = Files.createLink(root.resolve("link"), manifest);
+    byte[] before = Files.readAllBytes(link);
+    harness.restart();
+    write(5);
+    harness.save();
+    harness.store.close();
+
+    assertThat(link).hasBinaryContent(before);
+    assertThat(open(harness.folder).flushed()).isEqualTo(new Progress(3, harness.now));
   }
 
   @Test

@@ -53,7 +53,7 @@ final class Prepared {
     }
   }
 
-  /** A store never changes a file that it has written, so its files need not be copied. */
+  /** A store never changes a file that it opened with, so its files need not be copied. */
   private void restore(Path file, Path name) throws IOException {
     Path copy = dir.resolve(name);
     boolean isFile = Files.isRegularFile(file);

@@ -28,23 +28,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of a store. The manifest is replaced in one rename, after the segments that it names
+ * The files of a store. The manifest changes in one step, after the segments that it names
  * are synced, so a crash at any point leaves the old store or the new one, and some files to sweep
  * up.
  */
 public final class Folder {
   private static final Logger LOG = LoggerFactory.getLogger(Folder.class);
   private static final String MANIFEST = "manifest";
-  private static final String DRAFT = "manifest.draft";
   private static final String SEGMENT = ".seg";
   private static final String SNAPSHOT = "snapshot-";
 
   private final Path path;
   private final Health health;
+  private final ManifestFile manifestFile;
 
   public Folder(Path path, Health health) {
     this.path = path.toAbsolutePath();
     this.health = health;
+    manifestFile = new ManifestFile(this.path.resolve(MANIFEST));
   }
 
   Path path() {
@@ -68,12 +69,13 @@ public final class Folder {
       writeManifest(Manifest.EMPTY);
       syncFolder(path.resolve(".."));
     }
+    manifestFile.sync();
     return readManifest();
   }
 
   Manifest readManifest() throws IOException {
     Path file = path.resolve(MANIFEST);
-    Manifest manifest = Manifest.decode(DiskReads.whole(file, health), this);
+    Manifest manifest = ManifestFile.decode(DiskReads.whole(file, health), this);
     if (manifest == null) {
       throw health.damaged(file, "a bad checksum");
     }
@@ -81,16 +83,8 @@ public final class Folder {
   }
 
   void writeManifest(Manifest manifest) throws IOException {
-    Path draft = path.resolve(DRAFT);
-    Files.deleteIfExists(draft);
-    try (FileOutput out = new FileOutput(draft)) {
-      byte[] bytes = manifest.encode();
-      out.buffer().append(bytes, 0, bytes.length);
-      out.sync();
-    }
     syncFolder(path); // the names of new segments must be durable before anything refers to them
-    Files.move(draft, path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
-    syncFolder(path);
+    manifestFile.write(manifest);
   }
 
   ByteSource open(Path file, long bytes) {
@@ -249,7 +243,7 @@ public final class Folder {
     }
   }
 
-  private static void syncFolder(Path folder) throws IOException {
+  static void syncFolder(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
     }

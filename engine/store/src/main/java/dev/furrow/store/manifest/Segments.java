@@ -1,6 +1,7 @@
 package dev.furrow.store.manifest;
 
 import dev.furrow.core.HashRange;
+import java.util.Collections;
 import dev.furrow.core.Miniature;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.TableSchema;
@@ -320,6 +321,8 @@ public final class Segments {
       folder.writeManifest(next);
       if (!next.dictionaries().equals(manifest.dictionaries())) {
         dictionaries.confirm();
+      }
+      if (Collections.indexOfSubList(next.dictionaries(), manifest.dictionaries()) != 0) {
         folder.sweepDictionaries(next);
       }
       swaps.forEach(swap -> swap.table().replace(swap.removed(), swap.added()));
