@@ -164,17 +164,12 @@ final class Sidecar implements AutoCloseable {
 
   /** Gets some bytes on their way, from disk or else into the processor's cache. */
   long touch(long offset, long length) {
-    long touched = 0;
     try {
-      if (request(offset, length)) {
-        for (long at = offset; at < offset + length; at += CACHE_LINE) {
-          touched += file().word(at & -Long.BYTES);
-        }
-      }
+      return length > 0 ? file().touchPages(offset, (int) length) : 0;
     } catch (FurrowException | InternalError e) {
       failed(e);
+      return 0;
     }
-    return touched;
   }
 
   /** False for a range that is not in memory, or that a damaged offset puts outside the file. */

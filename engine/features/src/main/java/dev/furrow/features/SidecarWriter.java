@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.store.bytes.Buffer;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.furrow.core.Bytes;
@@ -29,6 +30,7 @@ final class SidecarWriter {
   private final CheckpointPlan plan;
   private final OutputStream out;
   private final long[] entries;
+  private final Buffer pending = new Buffer();
   private long position;
   private int count;
 
@@ -103,26 +105,19 @@ final class SidecarWriter {
     long entry = Sidecar.entry(position, checkpoint.span());
     entries[first.ordinal()] = entry;
     count++;
-    byte[][] pages = new byte[plan.layout().pageCount()][0];
-    int offset = (pages.length + 1) * Integer.BYTES;
-    Bytes.Writer offsets = new Bytes.Writer().int32(offset);
-    for (int page = 0; page < pages.length; page++) {
+    int pages = plan.layout().pageCount();
+    pending.truncate(0);
+    pending.claim((pages + 1) * Integer.BYTES);
+    for (int page = 0; page < pages; page++) {
+      pending.overwrite(page * Integer.BYTES, pending.size(), Integer.BYTES);
       byte[] bytes = checkpoint.pages()[page];
       if (bytes.length > 0 && bytes.length <= Sidecar.MAX_PAGE_BYTES) {
-        pages[page] = bytes;
-        offset += bytes.length + Integer.BYTES;
-      }
-      offsets.int32(offset);
-    }
-    write(offsets.toArray());
-    for (int page = 0; page < pages.length; page++) {
-      byte[] bytes = pages[page];
-      if (bytes.length > 0) {
-        writeChecked(
-            bytes,
-            Sidecar.checksum(segment.uid(), first.ordinal(), entry, page, bytes, 0, bytes.length));
+        pending.append(bytes, 0, bytes.length);
+        pending.fixed(Sidecar.checksum(segment.uid(), first.ordinal(), entry, page, bytes, 0, bytes.length), Integer.BYTES);
       }
     }
+    pending.overwrite(pages * Integer.BYTES, pending.size(), Integer.BYTES);
+    write(pending.bytes(), pending.size());
   }
 
   private void writeChecked(byte[] bytes, int checksum) {
@@ -131,11 +126,15 @@ final class SidecarWriter {
   }
 
   private void write(byte[] bytes) {
+    write(bytes, bytes.length);
+  }
+
+  private void write(byte[] bytes, int length) {
     try {
-      out.write(bytes);
+      out.write(bytes, 0, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    position += bytes.length;
+    position += length;
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They form a Fenwick tree, counted from the newest block: the checkpoint that starts with the
  * n-th newest spans as many blocks as the lowest set bit of n is worth. So there is at most one for
- * each block, and the newest n blocks take one for each set bit of n.
+ * each block, and the newest n blocks take one for each set bit of n. The oldest block's spans them all, since a long window has most of its runs whole.
  *
  * <pre>
  * oldest  8  7  6  5  4  3  2  1  newest
@@ -64,7 +64,9 @@ public final class CheckpointTree {
     int longest = MAX_SPAN;
     for (int first = run.size() - 1; first >= 0; first--) {
       int given = givenSpans.applyAsInt(run.get(first));
-      int length = Math.min(given > 0 ? given : longest, Integer.lowestOneBit(run.size() - first));
+      int most = given > 0 ? given : longest;
+      int rest = run.size() - first;
+      int length = first == 0 && rest <= most ? rest : Math.min(most, Integer.lowestOneBit(rest));
       Span span = Span.of(run, first, length);
       if (plan.pays(span)) {
         byte[][] pages = writer.write(plan, span, block -> outermost.get(block.ordinal()));

@@ -21,6 +21,7 @@ final class Page {
   private static final int GROUP = 8;
 
   private final Buffer tail = new Buffer();
+  private final Buffer whole = new Buffer();
   private final long[] words = new long[MAX_WORDS];
 
   /**
@@ -63,9 +64,9 @@ final class Page {
   }
 
   byte[] write(Fold fold, Steps steps) {
-    Buffer out = new Buffer();
-    write(fold, steps, out);
-    return Arrays.copyOf(out.bytes(), out.size());
+    whole.truncate(0);
+    write(fold, steps, whole);
+    return Arrays.copyOf(whole.bytes(), whole.size());
   }
 
   static long word(byte[] bytes, int page, int index) {

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 import dev.furrow.store.bytes.Buffer;
 import java.util.function.LongConsumer;
@@ -35,28 +36,35 @@ final class Pick extends Accumulator {
     return isFirst ? slice.block().minTime() <= time : slice.block().maxTime() >= time;
   }
 
+  /** The likeliest pieces go first, so that their rows rule out the others. */
   @Override
   void update(BatchFolder batch, Steps steps, int run, Selection rows) {
-    for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {
-      Selection passing = batch.passing(steps, step, rows);
-      if (!passing.isEmpty()) {
-        pickAmong(passing, batch.rows(), batch.fold(), steps.cell(step));
-      }
+    int pieces = batch.rows().pieces();
+    for (int i = 0; i < pieces; i++) {
+      pickIn(isFirst ? i : pieces - 1 - i, batch, steps, run, rows);
     }
   }
 
   /** A piece is sorted, so it has one candidate, and its block's bounds may rule out even that. */
-  private void pickAmong(Selection passing, Batch batch, Fold fold, int cell) {
-    for (int i = 0; i < batch.pieces(); i++) {
-      int piece = isFirst ? i : batch.pieces() - 1 - i;
-      int start = batch.startOf(piece);
-      int end = batch.startOf(piece + 1);
-      Slice slice = fold.sliceAt(batch.placeOf(piece, start));
-      if (mayChange(fold.cells()[cell], slice)) {
-        int row = isFirst ? passing.first(start, end) : passing.last(start, end);
-        if (row >= 0) {
+  private void pickIn(int piece, BatchFolder folder, Steps steps, int run, Selection rows) {
+    Batch batch = folder.rows();
+    int start = rows.first(batch.startOf(piece), batch.startOf(piece + 1));
+    if (start < 0) {
+      return;
+    }
+    int end = rows.last(start, batch.startOf(piece + 1)) + 1;
+    Fold fold = folder.fold();
+    long[] cells = fold.cells();
+    Wires wires = folder.wires();
+    Block block = fold.sliceAt(batch.placeOf(piece, start)).block();
+    long best = isFirst ? block.minTime() : block.maxTime();
+    for (int step = steps.first(run), last = steps.end(run); step < last; step += Steps.STRIDE) {
+      int cell = steps.cell(step);
+      if (isFirst ? best <= cells[cell] : best >= cells[cell]) {
+        int row = isFirst ? wires.firstPassing(steps, step, rows, start, end) : wires.lastPassing(steps, step, rows, start, end);
+        if (row >= start && row < end) {
           long place = batch.placeOf(piece, row);
-          offer(fold, cell, slice.block().time(Fold.rowAt(place)), place);
+          offer(fold, cell, block.time(Fold.rowAt(place)), place);
         }
       }
     }
