@@ -1,5 +1,9 @@
 package dev.furrow.store;
 
+import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.io.FileInputStream;
+import java.lang.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -11,8 +15,10 @@ import java.util.function.Supplier;
 
 /** Accounts for a node's flushes, merges and checkpoints. A job counts once it has ended. */
 public final class Upkeep {
-  private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final String THREAD_IO = "/proc/thread-self/io";
   private static final String WRITTEN = "wchar: ";
+  private static final int FIRST_LINES_BYTES = 64;
 
   private final AtomicInteger unfinished = new AtomicInteger();
   private final LongAdder cpuNanos = new LongAdder();
@@ -105,15 +111,14 @@ public final class Upkeep {
   }
 
   private static long threadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   private static long threadWrittenBytes() {
-    try {
-      return Files.readAllLines(THREAD_IO).stream()
-          .filter(line -> line.startsWith(WRITTEN))
-          .mapToLong(line -> Long.parseLong(line.substring(WRITTEN.length())))
-          .sum();
+    try (InputStream in = new FileInputStream(THREAD_IO)) {
+      String start = new String(in.readNBytes(FIRST_LINES_BYTES), StandardCharsets.US_ASCII);
+      int at = start.indexOf(WRITTEN) + WRITTEN.length();
+      return Long.parseLong(start, at, start.indexOf('\n', at), 10);
     } catch (IOException e) {
       return 0;
     }

@@ -178,7 +178,7 @@ public final class BlockPacker {
     return packDistances(cells, start, start + count, base, bits, bytes, at);
   }
 
-  private static int packValues(long[] values, int count, byte[] bytes, int offset) {
+  private int packValues(long[] values, int count, byte[] bytes, int offset) {
     int bits = count == 0 ? 0 : survey.ofRange(values, 0, count).bitWidth();
     long min = count == 0 ? 0 : survey.least;
     int at = putBase(min, bits == 0 ? 0 : PackedColumns.VARIES, bytes, offset);

@@ -40,6 +40,13 @@ public final class FileOutput implements AutoCloseable {
     return out;
   }
 
+  /** One for a file that is not going to be read, which is cheaper to write past the page cache. */
+  public static FileOutput uncached(Path path) throws IOException {
+    FileOutput out = new FileOutput(path);
+    out.isDirect = true;
+    return out;
+  }
+
   public Buffer buffer() {
     return buffer;
   }

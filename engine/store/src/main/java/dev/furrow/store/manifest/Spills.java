@@ -46,7 +46,7 @@ public final class Spills {
 
   private SpillFile write(long uid, Map<UnsavedRows, Table> tails) throws IOException {
     Path path = folder.path().resolve(SpillFile.fileName(uid));
-    try (FileOutput out = new FileOutput(path)) {
+    try (FileOutput out = FileOutput.uncached(path)) {
       for (var tail : tails.entrySet()) {
         UnsavedRows rows = tail.getKey();
         try (Table.Pinned streamed = tail.getValue().pin(health, Part::isStreamed)) {

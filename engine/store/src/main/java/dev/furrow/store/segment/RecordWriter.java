@@ -51,9 +51,13 @@ public final class RecordWriter implements AutoCloseable {
     out.drainIfFull();
   }
 
-  /** Writes the index and then the footer, which must say where that is, and syncs the file. */
-  public void finish(Function<HashIndex, byte[]> footer) throws IOException {
-    byte[] bytes = footer.apply(index.writeTo(out));
+  /** Call it after the last record. */
+  public HashIndex writeIndex() throws IOException {
+    return index.writeTo(out);
+  }
+
+  /** Writes the bytes of a footer, which must say where the index is, and syncs the file. */
+  public void finish(byte[] bytes) throws IOException {
     out.buffer().append(bytes, 0, bytes.length);
     out.buffer().fixed(bytes.length, Integer.BYTES);
     out.buffer().fixed(Buffer.checksum(bytes, 0, bytes.length), Integer.BYTES);

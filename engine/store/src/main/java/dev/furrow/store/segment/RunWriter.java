@@ -1,5 +1,6 @@
 package dev.furrow.store.segment;
 
+import dev.furrow.store.Rounds;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Dictionaries;
@@ -65,9 +66,12 @@ public final class RunWriter implements AutoCloseable {
             .orElseThrow();
   }
 
-  /** Gives the run a filter, if it is small enough. Call it before the first entity. */
+  /**
+   * Gives the run a filter, if it is small enough and its round may have more flushes. Call it before the first entity.
+   */
   void filterIdentities() {
-    filter = IdentityFilter.forRows(rows);
+    boolean fillsItsRound = accepted.max() - accepted.min() > Rounds.LENGTH / 4 * 3;
+    filter = fillsItsRound ? null : IdentityFilter.forRows(rows);
   }
 
   /** Starts an entity, whose blocks come next. */
@@ -110,14 +114,10 @@ public final class RunWriter implements AutoCloseable {
   private void finishFile(@Nullable IdentityFilter ofRun) throws IOException {
     try (SegmentWriter writer = file()) {
       file = null;
-      writer.finish(tableId, width, ofRun);
+      SegmentFooter footer = writer.finish(tableId, width, ofRun);
       settledRows += writer.settledRows();
       FileOutput out = writer.out();
-      try (ByteSource written = new LocalFile(paths.getLast(), out.position(), health)) {
-        finished.add(
-            SegmentFile.describe(written, tableId, run, accepted, out.checksum(), writer.entities())
-                .withSha256(out.sha256()));
-      }
+      finished.add(SegmentFile.describe(footer, paths.getLast(), out.position(), tableId, run, accepted, out.checksum(), writer.entities()).withSha256(out.sha256()));
     }
   }
 

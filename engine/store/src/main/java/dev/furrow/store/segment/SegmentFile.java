@@ -112,14 +112,18 @@ public final class SegmentFile implements StoredPart {
   public static SegmentInfo describe(
       ByteSource file, int tableId, long run, Bounds accepted, long checksum, long entities) {
     SegmentFooter footer = readFooter(file, new Dictionaries());
+    return describe(footer, file.path(), file.size(), tableId, run, accepted, checksum, entities);
+  }
+
+  static SegmentInfo describe(SegmentFooter footer, Path path, long bytes, int tableId, long run, Bounds accepted, long checksum, long entities) {
     HashIndex index = footer.index();
     return new SegmentInfo(
         tableId,
         footer.uid(),
         run,
-        String.valueOf(file.path().getFileName()),
+        String.valueOf(path.getFileName()),
         footer.format(),
-        file.size(),
+        bytes,
         checksum,
         new Bounds(index.minHash(), index.maxHash()),
         new Bounds(footer.minTime(), footer.maxTime()),

@@ -115,30 +115,16 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   /** Ends the file and syncs it. */
-  void finish(int tableId, int width, @Nullable IdentityFilter filter) throws IOException {
+  SegmentFooter finish(int tableId, int width, @Nullable IdentityFilter filter) throws IOException {
     // Nothing in a file is random, so copies that write the same rows write the same bytes.
     long uid = HexFormat.fromHexDigitsToLong(out.sha256(), 0, 2 * Long.BYTES) + tableId;
     IdentityFilter.Place place = filter == null ? IdentityFilter.Place.NONE : filter.writeTo(out);
     long[] loads = loadIds.toLongArray();
     boolean areRare = busyRecords.size() <= Math.min(MAX_LISTED, entities / ENTITIES_PER_LISTED);
     long[] listed = areRare ? busyRecords.toLongArray() : new long[0];
-    records.finish(
-        index ->
-            new SegmentFooter(
-                    SegmentFile.FORMAT,
-                    uid,
-                    width,
-                    rows,
-                    directory.largeBlocks(),
-                    minTime,
-                    maxTime,
-                    baseTime,
-                    baseAccepted,
-                    loads,
-                    index,
-                    place,
-                    listed)
-                .encode());
+    SegmentFooter footer = new SegmentFooter(SegmentFile.FORMAT, uid, width, rows, directory.largeBlocks(), minTime, maxTime, baseTime, baseAccepted, loads, records.writeIndex(), place, listed);
+    records.finish(footer.encode());
+    return footer;
   }
 
   @Override

@@ -60,7 +60,7 @@ final class SummaryRunWriter implements AutoCloseable {
 
   private void finishFile(boolean isLast) throws IOException {
     int number = paths.size() - 1;
-    file.finish(index -> SummaryFile.footer(label, number, isLast, firstHash, layout, index));
+    file.finish(SummaryFile.footer(label, number, isLast, firstHash, layout, file.writeIndex()));
     finished.put(paths.getLast(), file.describe());
     file.close();
   }
