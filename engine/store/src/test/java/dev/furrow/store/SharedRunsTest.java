@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.store.table.Companion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -240,6 +241,21 @@ class SharedRunsTest {
       log.write(EVENTS, 0, TYPES, List.of(Written.row(1, log.now, 1L, "shop", 7L)));
       other.write(EVENTS, 0, TYPES, List.of(Written.row(1, other.now, 1L, "bank", 7L)));
       assertFirstKeepsItsOwn(other);
+    }
+  }
+
+  /** A copy that has dropped an abandoned load notes none of its rows as moved. */
+  @Test
+  void notesOfMovesNeedNoAgreement() {
+    try (Harness other = new Harness(root.resolve("other log"))) {
+      copies.set(1, new Copy("x", other));
+      copies.set(2, new Copy("y", other));
+      log.write(Companion.MOVED.idFor(EVENTS), 0, List.of(FieldType.LONG), List.of(Written.row(1, log.now, 1L, 1L)));
+      log.tick(3 * Times.DAY);
+      copies.getFirst().settle();
+
+      assertThat(copies.getFirst().segmentFiles()).anyMatch(name -> name.startsWith("moved"));
+      assertThat(copies.getFirst().reconcile(source -> source).unagreed()).isEmpty();
     }
   }
 

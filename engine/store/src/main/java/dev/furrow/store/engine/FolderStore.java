@@ -415,9 +415,8 @@ public final class FolderStore implements ShardStore {
   public long digest(long at) {
     Sight sight = Sight.at(at, loads);
     requireReadable(at);
-    // A copy that has dropped an abandoned load notes none of its rows as moved.
     return tables.all().stream()
-        .filter(table -> Companion.of(table.id()) != Companion.MOVED)
+        .filter(table -> !table.mayDiffer())
         .mapToLong(table -> new Scans(table, health).digest(sight))
         .sum();
   }

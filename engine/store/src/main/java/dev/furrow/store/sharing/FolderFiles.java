@@ -64,8 +64,10 @@ public final class FolderFiles implements StoreFiles {
     health.check();
     List<ListedRun> listed = new ArrayList<>();
     for (Table table : tables.all()) {
+      List<Run> lasting = table.mayDiffer() ? List.of() : compactor.lasting(table);
+      // After the runs, or one that was saved meanwhile might have more codes.
       List<FileSet.Codes> codes = table.dictionaries().savedCodes();
-      for (Run run : compactor.lasting(table)) {
+      for (Run run : lasting) {
         List<FileSet.File> files =
             run.files().stream()
                 .map(file -> new FileSet.File(file.info().sha256(), file.bytes()))

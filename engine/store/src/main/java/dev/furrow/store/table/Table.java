@@ -74,6 +74,11 @@ public final class Table {
     return id;
   }
 
+  /** A copy that has dropped an abandoned load notes none of its rows as moved. */
+  public boolean mayDiffer() {
+    return Companion.of(id) == Companion.MOVED;
+  }
+
   /** No other table has it, in any store of this process. */
   public long uid() {
     return uid;

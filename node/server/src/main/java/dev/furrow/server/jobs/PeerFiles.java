@@ -45,6 +45,9 @@ public final class PeerFiles implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofSeconds(5);
 
+  /** A member that was away, or still merging, may soon list the same runs. */
+  private static final long AGAIN_AFTER = Rounds.LENGTH / 12;
+
   /** One copy's side of the agreement. */
   private static final class Side {
     final Agreement agreement = new Agreement();
@@ -143,7 +146,9 @@ public final class PeerFiles implements AutoCloseable {
           // Half way through a round, when the merges of the last one have ended.
           side.comparedUntil =
               Rounds.of(copy.shard()).flushOf(now - Rounds.LENGTH / 2) + Rounds.LENGTH / 2;
-          var _ = reconcile(copy.shard(), store);
+          if (!reconcile(copy.shard(), store).unagreed().isEmpty()) {
+            side.comparedUntil = Math.min(side.comparedUntil, now + AGAIN_AFTER);
+          }
         }
       }
     }
