@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import dev.furrow.store.bytes.Buffer;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.furrow.core.Bytes;
@@ -8,6 +7,7 @@ import dev.furrow.features.fold.CheckpointPlan;
 import dev.furrow.features.fold.CheckpointTree;
 import dev.furrow.store.Block;
 import dev.furrow.store.Segment;
+import dev.furrow.store.bytes.Buffer;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -113,7 +113,9 @@ final class SidecarWriter {
       byte[] bytes = checkpoint.pages()[page];
       if (bytes.length > 0 && bytes.length <= Sidecar.MAX_PAGE_BYTES) {
         pending.append(bytes, 0, bytes.length);
-        pending.fixed(Sidecar.checksum(segment.uid(), first.ordinal(), entry, page, bytes, 0, bytes.length), Integer.BYTES);
+        pending.fixed(
+            Sidecar.checksum(segment.uid(), first.ordinal(), entry, page, bytes, 0, bytes.length),
+            Integer.BYTES);
       }
     }
     pending.overwrite(pages * Integer.BYTES, pending.size(), Integer.BYTES);

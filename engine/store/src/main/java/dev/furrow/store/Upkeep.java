@@ -1,13 +1,11 @@
 package dev.furrow.store;
 
-import java.nio.charset.StandardCharsets;
-import java.io.InputStream;
 import java.io.FileInputStream;
-import java.lang.management.ThreadMXBean;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.lang.management.ThreadMXBean;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,6 +1,5 @@
 package dev.furrow.store;
 
-import dev.furrow.store.table.Companion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.store.sharing.Agreement;
+import dev.furrow.store.table.Companion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -250,7 +250,11 @@ class SharedRunsTest {
     try (Harness other = new Harness(root.resolve("other log"))) {
       copies.set(1, new Copy("x", other));
       copies.set(2, new Copy("y", other));
-      log.write(Companion.MOVED.idFor(EVENTS), 0, List.of(FieldType.LONG), List.of(Written.row(1, log.now, 1L, 1L)));
+      log.write(
+          Companion.MOVED.idFor(EVENTS),
+          0,
+          List.of(FieldType.LONG),
+          List.of(Written.row(1, log.now, 1L, 1L)));
       log.tick(3 * Times.DAY);
       copies.getFirst().settle();
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They form a Fenwick tree, counted from the newest block: the checkpoint that starts with the
  * n-th newest spans as many blocks as the lowest set bit of n is worth. So there is at most one for
- * each block, and the newest n blocks take one for each set bit of n. The oldest block's spans them all, since a long window has most of its runs whole.
+ * each block, and the newest n blocks take one for each set bit of n. The oldest block's spans them
+ * all, since a long window has most of its runs whole.
  *
  * <pre>
  * oldest  8  7  6  5  4  3  2  1  newest

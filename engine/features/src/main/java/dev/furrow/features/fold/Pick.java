@@ -61,7 +61,10 @@ final class Pick extends Accumulator {
     for (int step = steps.first(run), last = steps.end(run); step < last; step += Steps.STRIDE) {
       int cell = steps.cell(step);
       if (isFirst ? best <= cells[cell] : best >= cells[cell]) {
-        int row = isFirst ? wires.firstPassing(steps, step, rows, start, end) : wires.lastPassing(steps, step, rows, start, end);
+        int row =
+            isFirst
+                ? wires.firstPassing(steps, step, rows, start, end)
+                : wires.lastPassing(steps, step, rows, start, end);
         if (row >= start && row < end) {
           long place = batch.placeOf(piece, row);
           offer(fold, cell, block.time(Fold.rowAt(place)), place);

@@ -43,7 +43,8 @@ final class Acceptances {
    * @param accepted likewise their acceptance times
    */
   boolean code(long[] cells, int times, int accepted, int count) {
-    int plainBits = count < MIN_ROWS ? 0 : survey.ofRange(cells, accepted, accepted + count).bitWidth();
+    int plainBits =
+        count < MIN_ROWS ? 0 : survey.ofRange(cells, accepted, accepted + count).bitWidth();
     if (count * plainBits <= HEADER_BITS) {
       return false;
     }

@@ -6,10 +6,13 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 
 /**
- * A reusable buffer of unpacked rows, for sorting and merging. It lies a column at a time, as blocks
- * do. The words of presence bits follow the columns, as if they were more of them.
+ * A reusable buffer of unpacked rows, for sorting and merging. It lies a column at a time, as
+ * blocks do. The words of presence bits follow the columns, as if they were more of them.
  */
 public final class Rows extends Columns {
+  /** Fewer rows are unpacked faster one by one than column by column. */
+  private static final int MANY_ROWS = 32;
+
   private final Buffer texts = new Buffer();
   private final Survey survey = new Survey();
   private final IntComparator byVersion = this::compareVersions;
@@ -22,7 +25,9 @@ public final class Rows extends Columns {
   private int width;
   private int stride;
 
-  /** The rows that each column has room for. It is odd, or a row's cells would share a cache set. */
+  /**
+   * The rows that each column has room for. It is odd, or a row's cells would share a cache set.
+   */
   private int capacity;
 
   private int size;
@@ -118,8 +123,11 @@ public final class Rows extends Columns {
     int first = claim(to - from, source);
     switch (block) {
       case PackedColumns packed -> unpack(packed, from, first);
-      case PackedRows packed when to - from == 1 && packed.width() == width ->
-          packed.unpackRow(from, cells, first, capacity);
+      case PackedRows packed when to - from < MANY_ROWS && packed.width() == width -> {
+        for (int row = from; row < to; row++) {
+          packed.unpackRow(row, cells, first + row - from, capacity);
+        }
+      }
       default -> copyColumns(block, from, first);
     }
     adoptTexts(block, first);
@@ -290,11 +298,15 @@ public final class Rows extends Columns {
 
   /** Of a column in the rows {@code [from, to)}. */
   long greatest(int column, int from, int to) {
-    return survey.ofRange(cells, start(column) + from, start(column) + to).greatest;
+    return to - from == 1
+        ? cell(column, from)
+        : survey.ofRange(cells, start(column) + from, start(column) + to).greatest;
   }
 
   long union(int column, int from, int to) {
-    return survey.ofBits(cells, start(column) + from, start(column) + to).somewhere;
+    return to - from == 1
+        ? cell(column, from)
+        : survey.ofBits(cells, start(column) + from, start(column) + to).somewhere;
   }
 
   /** What its rows take. */

@@ -1,8 +1,8 @@
 package dev.furrow.store.block;
 
 /**
- * What one pass over a stretch of a column has found. Each pass finds two things, since the compiler
- * does not vectorise a loop that finds only one.
+ * What one pass over a stretch of a column has found. Each pass finds two things, since the
+ * compiler does not vectorise a loop that finds only one.
  */
 public final class Survey {
   public long least;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a new file from start to end, through a buffer that callers fill directly. */
 public final class FileOutput implements AutoCloseable {
+  /** Whole multiples let the page cache take large folios, which cost a quarter less in all. */
   private static final int DRAIN_BYTES = 256 * 1024;
 
   /** Syncing as it goes keeps a big file from stalling the log's syncs behind one huge one. */
@@ -24,7 +25,10 @@ public final class FileOutput implements AutoCloseable {
   private final Buffer buffer = new Buffer();
   private final CRC32C checksum = new CRC32C();
   private @Nullable MessageDigest sha256;
+
+  /** Whether it writes past the page cache, where it would only push out what is wanted. */
   private boolean isDirect = DirectFiles.areWanted();
+
   private long written;
   private long synced;
 
@@ -78,48 +82,45 @@ public final class FileOutput implements AutoCloseable {
   }
 
   public void drainIfFull() throws IOException {
-    if (isDirect) {
-      while (isDirect && buffer.size() >= DirectFiles.MAX_BYTES) {
-        drainPages();
-      }
-    } else if (buffer.size() >= DRAIN_BYTES) {
-      drain();
+    while (isDirect && buffer.size() >= DirectFiles.MAX_BYTES) {
+      int length = DirectFiles.write(path, written, buffer.bytes(), DirectFiles.MAX_BYTES);
+      isDirect = length > 0;
+      pass(length);
+    }
+    if (!isDirect && buffer.size() >= DRAIN_BYTES) {
+      drain(buffer.size() & -DRAIN_BYTES);
       if (written - synced >= SYNC_BYTES) {
-        sync();
+        force();
       }
     }
   }
 
   public void sync() throws IOException {
-    drain();
+    drain(buffer.size());
+    force();
+  }
+
+  private void force() throws IOException {
     channel.force(false);
     synced = written;
   }
 
-  /** Writes whole pages past the page cache, where they would only push out what is wanted. */
-  private void drainPages() {
-    int length = DirectFiles.write(path, written, buffer.bytes(), DirectFiles.MAX_BYTES);
-    isDirect = length > 0;
-    sum(length);
-    System.arraycopy(buffer.bytes(), length, buffer.bytes(), 0, buffer.size() - length);
-    buffer.truncate(buffer.size() - length);
-    written += length;
+  private void drain(int length) throws IOException {
+    for (ByteBuffer rest = ByteBuffer.wrap(buffer.bytes(), 0, length); rest.hasRemaining(); ) {
+      channel.write(rest, written + rest.position());
+    }
+    pass(length);
   }
 
-  private void sum(int length) {
+  /** Sums up and drops the start of the buffer, which has been written. */
+  private void pass(int length) {
     checksum.update(buffer.bytes(), 0, length);
     if (sha256 != null) {
       sha256.update(buffer.bytes(), 0, length);
     }
-  }
-
-  private void drain() throws IOException {
-    sum(buffer.size());
-    ByteBuffer pending = ByteBuffer.wrap(buffer.bytes(), 0, buffer.size());
-    while (pending.hasRemaining()) {
-      written += channel.write(pending, written);
-    }
-    buffer.truncate(0);
+    System.arraycopy(buffer.bytes(), length, buffer.bytes(), 0, buffer.size() - length);
+    buffer.truncate(buffer.size() - length);
+    written += length;
   }
 
   @Override

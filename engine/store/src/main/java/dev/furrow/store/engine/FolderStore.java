@@ -36,7 +36,6 @@ import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.sharing.FolderFiles;
 import dev.furrow.store.summary.Drafts;
 import dev.furrow.store.summary.SummaryShelf;
-import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import dev.furrow.store.write.Flusher;

@@ -4,7 +4,6 @@ import dev.furrow.store.Progress;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.DiskReads;
-import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.segment.SegmentInfo;
@@ -15,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of a store. The manifest changes in one step, after the segments that it names
- * are synced, so a crash at any point leaves the old store or the new one, and some files to sweep
- * up.
+ * The files of a store. The manifest changes in one step, after the segments that it names are
+ * synced, so a crash at any point leaves the old store or the new one, and some files to sweep up.
  */
 public final class Folder {
   private static final Logger LOG = LoggerFactory.getLogger(Folder.class);

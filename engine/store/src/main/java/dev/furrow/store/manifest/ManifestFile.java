@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a store's {@link Manifest} as a series of edits, so that a change costs the same however
  * many segments there are. One thread at a time writes it.
  *
- * <p>The file is a checksum, the byte {@link #EDITS}, and edits. An edit is its length and checksum,
- * in four bytes each; a bit for each segment so far, set if that goes; and a manifest that lists
- * only the new segments. A snapshot, and a store that an older release wrote, has a plain manifest.
+ * <p>The file is a checksum, the byte {@link #EDITS}, and edits. An edit is its length and
+ * checksum, in four bytes each; a bit for each segment so far, set if that goes; and a manifest
+ * that lists only the new segments. A snapshot, and a store that an older release wrote, has a
+ * plain manifest.
  *
  * <ul>
  *   <li>An edit is <i>torn</i>, <i>whole</i> or <i>confirmed</i>. It is appended and synced, and

@@ -1,7 +1,6 @@
 package dev.furrow.store.manifest;
 
 import dev.furrow.core.HashRange;
-import java.util.Collections;
 import dev.furrow.core.Miniature;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.TableSchema;
@@ -30,6 +29,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

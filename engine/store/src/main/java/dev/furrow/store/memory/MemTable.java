@@ -1,6 +1,5 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.store.block.Survey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Block;
@@ -12,6 +11,7 @@ import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
+import dev.furrow.store.block.Survey;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package dev.furrow.store.memory;
 
-import dev.furrow.store.block.Survey;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Rows;
+import dev.furrow.store.block.Survey;
 import java.util.Arrays;
 
 /**

@@ -5,7 +5,6 @@ import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.FileOutput;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Function;
 
 /** Writes a {@link RecordFile}. Entities must come in order. */
 public final class RecordWriter implements AutoCloseable {

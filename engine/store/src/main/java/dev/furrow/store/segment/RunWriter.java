@@ -7,10 +7,8 @@ import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Buffer;
-import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.bytes.Health;
-import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.segment.SegmentInfo.Bounds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,7 +65,8 @@ public final class RunWriter implements AutoCloseable {
   }
 
   /**
-   * Gives the run a filter, if it is small enough and its round may have more flushes. Call it before the first entity.
+   * Gives the run a filter, if it is small enough and its round may have more flushes. Call it
+   * before the first entity.
    */
   void filterIdentities() {
     boolean fillsItsRound = accepted.max() - accepted.min() > Rounds.LENGTH / 4 * 3;
@@ -117,7 +116,17 @@ public final class RunWriter implements AutoCloseable {
       SegmentFooter footer = writer.finish(tableId, width, ofRun);
       settledRows += writer.settledRows();
       FileOutput out = writer.out();
-      finished.add(SegmentFile.describe(footer, paths.getLast(), out.position(), tableId, run, accepted, out.checksum(), writer.entities()).withSha256(out.sha256()));
+      finished.add(
+          SegmentFile.describe(
+                  footer,
+                  paths.getLast(),
+                  out.position(),
+                  tableId,
+                  run,
+                  accepted,
+                  out.checksum(),
+                  writer.entities())
+              .withSha256(out.sha256()));
     }
   }
 

@@ -115,7 +115,15 @@ public final class SegmentFile implements StoredPart {
     return describe(footer, file.path(), file.size(), tableId, run, accepted, checksum, entities);
   }
 
-  static SegmentInfo describe(SegmentFooter footer, Path path, long bytes, int tableId, long run, Bounds accepted, long checksum, long entities) {
+  static SegmentInfo describe(
+      SegmentFooter footer,
+      Path path,
+      long bytes,
+      int tableId,
+      long run,
+      Bounds accepted,
+      long checksum,
+      long entities) {
     HashIndex index = footer.index();
     return new SegmentInfo(
         tableId,

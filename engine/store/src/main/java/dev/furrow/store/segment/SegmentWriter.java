@@ -122,7 +122,21 @@ final class SegmentWriter implements AutoCloseable {
     long[] loads = loadIds.toLongArray();
     boolean areRare = busyRecords.size() <= Math.min(MAX_LISTED, entities / ENTITIES_PER_LISTED);
     long[] listed = areRare ? busyRecords.toLongArray() : new long[0];
-    SegmentFooter footer = new SegmentFooter(SegmentFile.FORMAT, uid, width, rows, directory.largeBlocks(), minTime, maxTime, baseTime, baseAccepted, loads, records.writeIndex(), place, listed);
+    SegmentFooter footer =
+        new SegmentFooter(
+            SegmentFile.FORMAT,
+            uid,
+            width,
+            rows,
+            directory.largeBlocks(),
+            minTime,
+            maxTime,
+            baseTime,
+            baseAccepted,
+            loads,
+            records.writeIndex(),
+            place,
+            listed);
     records.finish(footer.encode());
     return footer;
   }
