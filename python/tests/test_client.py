@@ -216,6 +216,12 @@ def test_finishing_no_upgrade_leaves_the_level(client: furrow.Client) -> None:
     assert client.finish_upgrade() == level >= 4
 
 
+@pytest.mark.usefixtures("rows")
+def test_a_split_returns_once_it_is_done(client: furrow.Client) -> None:
+    more = client.get("/v1/shards")["shards"] + 1
+    assert client.split_shards(more) == more
+
+
 def test_the_reason_for_a_patch_is_audited(client: furrow.Client) -> None:
     correction = pd.DataFrame(
         {"borrower": [9_002], "at": NOW - DAY} | dict.fromkeys(["ratio", "grade", "debt", "owns"])

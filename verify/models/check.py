@@ -23,6 +23,7 @@ from moves import Moves
 from reform import Reform
 from riders import Riders
 from rulings import Rulings
+from splits import Splits
 from stamps import Stamps
 from waits import Waits
 
@@ -34,6 +35,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Waits,
         Moves,
         Reform,
+        Splits,
         Stamps,
         Clocks,
         Attempts,

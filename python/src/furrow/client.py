@@ -504,6 +504,13 @@ class Client:
             if not (cursor := page.get("next")):
                 return
 
+    def split_shards(self, to: int) -> int:
+        """Raises the number of shards while the cluster serves, and returns it once that is done."""
+        self.post("/v1/shards/split", {"to": to})
+        while (standing := self.get("/v1/shards"))["splitting"]:
+            time.sleep(0.2)
+        return int(standing["shards"])
+
     def finish_upgrade(self) -> int:
         """Raises the cluster's level once every node runs the new release, and returns it."""
         return int(self.post("/v1/upgrade/finish", {})["level"])

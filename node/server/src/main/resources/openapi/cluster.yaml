@@ -157,6 +157,45 @@ paths:
         '200':
           description: The change is committed, and the time leaps within a second.
           content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
+  /v1/shards:
+    get:
+      operationId: getShards
+      tags: [Cluster]
+      summary: Show how many shards there are, and how many are wanted
+      responses:
+        '200':
+          description: It has every change that was acknowledged before the call.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shards, wanted, splitting]
+                properties:
+                  shards: {type: integer}
+                  wanted: {type: integer}
+                  splitting: {type: boolean}
+  /v1/shards/split:
+    post:
+      operationId: splitShards
+      tags: [Cluster]
+      summary: Start to raise the number of shards
+      description: It is done once `GET /v1/shards` no longer says `splitting`. A split can't be undone.
+      security: [{token: [administrator]}]
+      parameters:
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to]
+              properties:
+                to: {type: integer, maximum: 16384, description: At least the present number. It replaces an earlier call's.}
+      responses:
+        '200':
+          description: The shards split from this time on.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
   /v1/upgrade/finish:
     post:
       operationId: finishUpgrade

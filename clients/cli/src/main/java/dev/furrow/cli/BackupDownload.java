@@ -100,7 +100,7 @@ final class BackupDownload {
   /** Copies differ in their files, so a shard starts over whenever its lender fails. */
   private Backup.Shard copyShard(int shard) {
     List<Lease> untried = new ArrayList<>(plan.leasesOf(shard));
-    Path folder = Backup.folderOf(dir, shard);
+    Path folder = Backup.folderOf(dir, plan.placeOf(shard));
     while (true) {
       Lease lease =
           untried.stream()

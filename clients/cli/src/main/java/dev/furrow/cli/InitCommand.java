@@ -32,7 +32,7 @@ final class InitCommand extends Subcommand implements Runnable {
       description = "The first nodes. Each also listens on the port after its own.")
   List<String> nodes;
 
-  @Option(names = "--shards", paramLabel = "N", description = "How many shards; fixed for good.")
+  @Option(names = "--shards", paramLabel = "N", description = "How many shards to start with.")
   int shards;
 
   @Option(names = "--copies", paramLabel = "N", description = "Copies of each shard. Default: 3.")

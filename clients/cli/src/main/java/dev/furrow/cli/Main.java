@@ -51,6 +51,7 @@ public final class Main {
           LoadsCommand.class,
           RejectsCommand.class,
           GapsCommand.class,
+          ShardsCommand.class,
           UpgradeCommand.class,
           NightlyCommand.class,
           ArchiveCommand.class,

@@ -57,9 +57,7 @@ final class InitCommand implements Callable<Integer> {
       description = "The first nodes.")
   List<String> nodes;
 
-  @Option(
-      names = "--shards",
-      description = "Fixed for the cluster's life. Default: 4 for each node.")
+  @Option(names = "--shards", description = "How many to start with. Default: 4 for each node.")
   @Nullable Integer shards;
 
   @Option(

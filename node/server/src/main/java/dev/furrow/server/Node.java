@@ -13,6 +13,7 @@ import dev.furrow.server.admin.ClusterRoutes;
 import dev.furrow.server.admin.DefinitionRoutes;
 import dev.furrow.server.admin.HealthRoutes;
 import dev.furrow.server.admin.Metrics;
+import dev.furrow.server.admin.SplitRoutes;
 import dev.furrow.server.admin.UpgradeRoutes;
 import dev.furrow.server.archive.ArchiveRoutes;
 import dev.furrow.server.archive.ContinuousBackup;
@@ -350,6 +351,7 @@ final class Node implements AutoCloseable {
     serve(new OpenApi());
     serve(new AccessRoutes(self, timeline, changes, annex));
     serve(new UpgradeRoutes(timeline, changes));
+    serve(new SplitRoutes(timeline, changes));
     serve(new ArchiveRoutes(timeline, changes));
     serve(new ClusterRoutes(self, transport, timeline, shards, changes, rehearsals, backup));
     serve(new HealthRoutes(self, timeline, shards, warmUp::isDone));

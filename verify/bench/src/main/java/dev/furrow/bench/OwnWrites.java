@@ -66,6 +66,7 @@ final class OwnWrites {
     report
         .put("own_writes", latencies.count())
         .put("own_write_failures", failures.sum())
-        .put("own_write_p99_ms", latencies.millisAt(99));
+        .put("own_write_p99_ms", latencies.millisAt(99))
+        .put("own_write_max_ms", latencies.millisAt(100));
   }
 }

@@ -78,7 +78,10 @@ final class Testbed implements AutoCloseable {
   private synchronized void start() {
     pinning =
         options.nodeCores > 0
-            ? new Pinning(options.nodes, options.nodeCores, options.firstCore)
+            ? new Pinning(
+                options.nodes * (options.trouble.grows ? 2 : 1),
+                options.nodeCores,
+                options.firstCore)
             : null;
     dir = options.dir == null ? temporaryFolder() : options.dir;
     cleanUps.push(this::stopAll);
@@ -271,6 +274,16 @@ final class Testbed implements AutoCloseable {
   /** Starts a killed node again, on the cores that it had. */
   void restart(String name) {
     launch(name);
+    pin(name);
+  }
+
+  /** Returns once it has joined. Its page cache has no limit. */
+  void addNode(String name) {
+    ownCluster().add(name);
+    pin(name);
+  }
+
+  private void pin(String name) {
     if (pinning != null) {
       LocalNode node = ownCluster().node(name);
       pinning.pinNode(ownNodes().indexOf(node), node.pid());

@@ -6,7 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A burst of requests, a restart of all nodes, a bad neighbour or a busy key, in a part of the run.
+ * A burst of requests, a restart of all nodes, a bad neighbour, a busy key or growth, in a part of
+ * the run.
  */
 final class Trouble {
   final Phases phases;
@@ -17,6 +18,7 @@ final class Trouble {
   private final @Nullable Merchant merchant;
   private final TimeRange range;
   private final OwnWrites writes;
+  private final @Nullable Growth growth;
 
   Trouble(
       Options options,
@@ -31,6 +33,7 @@ final class Trouble {
     range = options.trouble.range(measured.from());
     phases = new Phases(measured, range);
     writes = new OwnWrites(testbed.client());
+    growth = options.trouble.grows ? new Growth(testbed) : null;
   }
 
   /** How many times the usual rate the requests have at that time. */
@@ -51,6 +54,9 @@ final class Trouble {
       }
       if (merchant instanceof Merchant large) {
         tasks.add(() -> large.run(range.to()));
+      }
+      if (growth instanceof Growth doubling) {
+        tasks.add(() -> doubling.run(progress));
       }
       tasks.run();
     }
@@ -73,6 +79,9 @@ final class Trouble {
     phases.describe(progress);
     phases.report(report);
     writes.report(report);
+    if (growth != null) {
+      growth.report(report);
+    }
     if (merchant != null) {
       merchant.report(report);
     }

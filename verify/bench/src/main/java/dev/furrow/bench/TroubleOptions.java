@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 /** The options of {@code furrow bench} that bring {@link Trouble}. */
 final class TroubleOptions {
   // All are off by default, since trouble spoils the steady figures. They gain no speed: turn
-  // one on to see how serving holds. See journal/overload.md, restart.md, fair-shares.md and
-  // busy-keys.md.
+  // one on to see how serving holds. See journal/overload.md, restart.md, fair-shares.md,
+  // busy-keys.md and splits.md.
   @Option(names = "--burst", paramLabel = "RATE", description = "Trouble: requests at this rate.")
   @Nullable Double burstRate;
 
@@ -44,6 +44,9 @@ final class TroubleOptions {
       description = "Trouble: models count the cards of a merchant with 10 M sales, or so many.")
   int merchantSales;
 
+  @Option(names = "--grow", description = "Trouble: double the shards, and then the nodes.")
+  boolean grows;
+
   @Option(
       names = "--trouble-at",
       converter = Options.Length.class,
@@ -65,7 +68,8 @@ final class TroubleOptions {
   }
 
   private long count() {
-    return Stream.of(burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0)
+    return Stream.of(
+            burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0, grows)
         .filter(is -> is)
         .count();
   }
@@ -88,15 +92,15 @@ final class TroubleOptions {
   void validate(Options run) {
     if (count() > 1 || (any() && range(0).to() >= Times.of(run.duration))) {
       throw FurrowException.badInput(
-          "give one of --burst, --restart-all, --neighbour, --busy-keys and --merchant,"
+          "give one of --burst, --restart-all, --neighbour, --busy-keys, --merchant and --grow,"
               + " and a --duration that outlasts it");
     }
     if (busyKeys && (run.shape != Shape.HARROW || run.lagAt != null)) {
       throw FurrowException.badInput("--busy-keys is for the harrow shape, without --lag-at");
     }
-    if (peakRate(run.rate) < run.rate || (restartAll && run.url != null)) {
+    if (peakRate(run.rate) < run.rate || ((restartAll || grows) && run.url != null)) {
       throw FurrowException.badInput(
-          "--burst takes at least --rate, and --restart-all the benchmark's own cluster");
+          "--burst takes at least --rate, and --restart-all and --grow the benchmark's own cluster");
     }
   }
 }

@@ -122,7 +122,7 @@ public final class FaultsCommand {
               names = "--kinds",
               split = ",",
               paramLabel = "KIND",
-              description = "Of ${COMPLETION-CANDIDATES}. Default: all up to BACKUP.")
+              description = "Of ${COMPLETION-CANDIDATES}. Default: all up to SPLIT.")
           @Nullable List<FaultKind> kinds)
       throws IOException {
     if (nodes < 3) {

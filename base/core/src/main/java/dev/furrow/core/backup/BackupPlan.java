@@ -23,8 +23,13 @@ public record BackupPlan(
     List<Lease> spares) {
   /** Any one of these will do. The best is first. */
   public List<Lease> leasesOf(int shard) {
-    return Stream.concat(
-            Stream.of(leases.get(shard)), spares.stream().filter(spare -> spare.shard() == shard))
+    return Stream.concat(leases.stream(), spares.stream())
+        .filter(lease -> lease.shard() == shard)
         .toList();
+  }
+
+  /** A backup numbers its shards from 0, whatever their ids. */
+  public int placeOf(int shard) {
+    return shard - leases.get(0).shard();
   }
 }

@@ -283,7 +283,7 @@ final class Session implements AutoCloseable {
               opened.add(context.destination().open(shard));
               break;
             } catch (RuntimeException e) {
-              if (!closed) {
+              if (!closed && timeline.shardMap().has(shard)) {
                 context
                     .status()
                     .problem(

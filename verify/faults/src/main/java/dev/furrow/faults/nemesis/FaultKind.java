@@ -40,6 +40,8 @@ public enum FaultKind {
   JOIN_AND_LEAVE,
   /** A node is killed or frozen under a backup. The run ends by restoring its last backup. */
   BACKUP,
+  /** Four shards split, while a node is killed, frozen or emptied, or all are killed. */
+  SPLIT,
   /** Needs the right to mount a small file system. */
   FULL_DISK,
   /** Two nodes lose each other, and nobody else. All of the run's traffic goes through proxies. */
@@ -56,6 +58,6 @@ public enum FaultKind {
   // whole run. They gain the faults of journal/bug-072, -073 and -079, and a disk that fills; how
   // much more they catch was not measured. Name them in --kinds before a release.
   public static Set<FaultKind> usual() {
-    return EnumSet.range(KILL, BACKUP);
+    return EnumSet.range(KILL, SPLIT);
   }
 }

@@ -52,6 +52,14 @@ public final class Nemesis {
           FaultKind.EMPTY_DISK,
           FaultKind.LONG_OUTAGE);
 
+  private static final List<FaultKind> BESIDE_A_SPLIT =
+      List.of(
+          FaultKind.KILL,
+          FaultKind.PAUSE,
+          FaultKind.KILL_TWICE,
+          FaultKind.KILL_ALL,
+          FaultKind.EMPTY_DISK);
+
   private final LocalCluster cluster;
   private final KafkaBroker broker;
   private final LastingFaults lasting;
@@ -287,6 +295,9 @@ public final class Nemesis {
             backups.take(fault, this::incident) || backups.take(() -> {}, this::incident);
         return (kill ? ", killed" : ", frozen") + (finished ? "" : "; the backup failed twice");
       }
+      case SPLIT -> {
+        return split(victim);
+      }
       case CUT_LINK -> {
         String other = anyNodeBut(victim);
         lasting.cutLink(victim, other);
@@ -332,6 +343,28 @@ public final class Nemesis {
       await("the seats of " + lost + " to move", unseated);
     }
     return ", for good";
+  }
+
+  private String split(String victim) throws IOException {
+    FaultKind meanwhile = BESIDE_A_SPLIT.get(random.nextInt(BESIDE_A_SPLIT.size()));
+    int count = health.client().topology().shards() + 4;
+    await(
+        "a split to start",
+        () ->
+            Health.isKnown(
+                () ->
+                    health
+                        .client()
+                        .post("/v1/shards/split", Map.of("to", count))
+                        .has("accepted_at")));
+    sleepMillis(0, 2500);
+    String detail = inflict(meanwhile, victim);
+    await(
+        "the split to end",
+        () ->
+            Health.isKnown(
+                () -> !health.client().get("/v1/shards").required("splitting").asBoolean()));
+    return ", by " + meanwhile + detail + " on the way to " + count + " shards";
   }
 
   private String joinAndLeave(String victim) {
