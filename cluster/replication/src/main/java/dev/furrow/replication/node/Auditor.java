@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +53,16 @@ final class Auditor implements AutoCloseable {
 
   /** Scans one store at a time, and never waits for a peer, whose scanner may wait for this one. */
   private final ExecutorService scanner =
-      Executors.newSingleThreadExecutor(Niceness.yieldingThreads("scrub"));
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Niceness.yieldingThreads("scrub"),
+          (_, _) -> {
+            throw FurrowException.unavailable("this node is stopping");
+          });
 
   Auditor(Peers peers, Map<Integer, StoreFolder> folders, Lender lender, Duration interval) {
     this.peers = peers;
@@ -101,6 +112,9 @@ final class Auditor implements AutoCloseable {
       long mine = Futures.await(digest(shard, at));
       ShardPlacement placement = peers.placement(shard);
       List<Long> others = digestsOfOthers(placement, at);
+      if (scanner.isShutdown()) {
+        return;
+      }
       String when = Times.format(at);
       for (long other : others) {
         if (other != mine && Collections.frequency(others, other) >= placement.majority()) {
@@ -124,7 +138,9 @@ final class Auditor implements AutoCloseable {
         LOG.error("Shard {}: another copy's rows at {} differ from this one's", shard, when);
       }
     } catch (FurrowException e) {
-      LOG.warn("Shard {}: the audit ended early. {}", shard, e.getMessage());
+      if (!scanner.isShutdown()) {
+        LOG.warn("Shard {}: the audit ended early. {}", shard, e.getMessage());
+      }
     }
   }
 

@@ -4,9 +4,11 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.Times;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.LocalNode;
+import dev.furrow.net.MessageType;
 import dev.furrow.net.NettyTransport;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.registry.Command;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -104,6 +107,13 @@ final class HostCluster implements AutoCloseable {
 
   ShardHost host(String name) {
     return running.get(name).host();
+  }
+
+  CompletableFuture<byte[]> call(String from, String to, MessageType type, Bytes.Writer body) {
+    return running
+        .get(from)
+        .transport()
+        .call(addresses.get(to), type, body.toArray(), Duration.ofSeconds(30));
   }
 
   FaultyDisk disk(String name) {
