@@ -16,10 +16,13 @@ final class Growth {
   private static final Duration LIMIT = Duration.ofHours(1);
 
   private final Testbed testbed;
+  private final OwnWrites writes;
+  private double splitWriteMillis;
   private double splitSeconds;
   private double spreadSeconds;
 
-  Growth(Testbed testbed) {
+  Growth(Testbed testbed, OwnWrites writes) {
+    this.writes = writes;
     this.testbed = testbed;
   }
 
@@ -31,6 +34,7 @@ final class Growth {
     await("the shards to split", () -> !client.get("/v1/shards").path("splitting").asBoolean());
     long split = Clock.now();
     splitSeconds = Clock.seconds(split - began);
+    splitWriteMillis = writes.longestMillis();
     progress.say("the shards have doubled");
     int nodes = before.nodes().size();
     Tasks.forEach(nodes, nodes, number -> testbed.addNode("added" + number));
@@ -55,6 +59,9 @@ final class Growth {
   }
 
   void report(Report report) {
-    report.put("split_s", splitSeconds).put("spread_s", spreadSeconds);
+    report
+        .put("split_s", splitSeconds)
+        .put("split_write_max_ms", splitWriteMillis)
+        .put("spread_s", spreadSeconds);
   }
 }

@@ -62,11 +62,15 @@ final class OwnWrites {
             });
   }
 
+  double longestMillis() {
+    return latencies.millisAt(100);
+  }
+
   void report(Report report) {
     report
         .put("own_writes", latencies.count())
         .put("own_write_failures", failures.sum())
         .put("own_write_p99_ms", latencies.millisAt(99))
-        .put("own_write_max_ms", latencies.millisAt(100));
+        .put("own_write_max_ms", longestMillis());
   }
 }

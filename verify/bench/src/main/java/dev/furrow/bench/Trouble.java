@@ -33,7 +33,7 @@ final class Trouble {
     range = options.trouble.range(measured.from());
     phases = new Phases(measured, range);
     writes = new OwnWrites(testbed.client());
-    growth = options.trouble.grows ? new Growth(testbed) : null;
+    growth = options.trouble.grows ? new Growth(testbed, writes) : null;
   }
 
   /** How many times the usual rate the requests have at that time. */

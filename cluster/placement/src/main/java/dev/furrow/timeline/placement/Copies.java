@@ -274,8 +274,10 @@ final class Copies {
       return !isDetour(placement, newcomer);
     }
     int spread = zoneGain(placement.members(), out, newcomer);
+    // Counts are uneven while shards split, and even again after a doubling.
     boolean evens =
-        isLoose(out, placement)
+        !catalog.splits().underWay()
+            && isLoose(out, placement)
             && (destination(placement).contains(newcomer)
                 ? mayDriftTo(newcomer)
                 : load.of(newcomer) + 1 < load.of(out));

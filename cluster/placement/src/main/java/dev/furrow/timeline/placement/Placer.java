@@ -364,7 +364,7 @@ public final class Placer {
               placement,
               epoch.primary(),
               watch.caughtUpAt,
-              node -> keepsUp(node) && probation.isOver(node));
+              node -> !catalog.splits().underWay() && keepsUp(node) && probation.isOver(node));
       if (lighter == null || !handingOver.add(lighter)) {
         return null;
       }

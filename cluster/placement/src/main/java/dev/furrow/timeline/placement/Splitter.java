@@ -9,11 +9,9 @@ import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.PlacementStep;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Proposes the next steps of the splits that are wanted. The registry checks that each is safe. */
 public final class Splitter {
@@ -55,7 +53,8 @@ public final class Splitter {
     if (splits.done() < splits.begun() && isReady(catalog.placement(splits.done()))) {
       commands.add(new Command.CommitSplit(splits.done()));
     }
-    if (splits.mayBegin(catalog.shardMap()) && hasIdleNodes(catalog.placement(splits.begun()))) {
+    // One at a time, since a node applies a begun shard's writes three times.
+    if (splits.begun() == splits.done() && splits.mayBegin(catalog.shardMap())) {
       commands.add(new Command.BeginSplit(splits.begun()));
     }
     return commands;
@@ -65,14 +64,6 @@ public final class Splitter {
     return catalog.audit().reversed().stream()
         .takeWhile(entry -> entry.time() > time - BACKUP_START)
         .anyMatch(entry -> entry.action().equals(AuditLog.BACKUP));
-  }
-
-  /** A node applies a begun shard's writes three times, so it takes one such shard at a time. */
-  private boolean hasIdleNodes(ShardPlacement next) {
-    return !next.members().isEmpty()
-        && IntStream.range(catalog.splits().done(), next.shard())
-            .allMatch(
-                begun -> Collections.disjoint(catalog.placement(begun).hosts(), next.hosts()));
   }
 
   /** Whether the children keep up wherever the parent does, and that is enough to take writes. */

@@ -7,6 +7,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
+import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The real placer and registry in simulated time, with nodes that do as they are told. */
 final class PlacedCluster {
@@ -128,6 +130,7 @@ final class PlacedCluster {
       roster.advance(STEP);
       processes.forEach((node, process) -> roster.heard(node, process, 0, true, reports(node)));
       placer.propose(catalog(), registry::position).forEach(this::apply);
+      new Splitter(catalog(), roster).propose(registry.time() + Times.MINUTE).forEach(this::apply);
     }
   }
 
@@ -138,7 +141,14 @@ final class PlacedCluster {
   }
 
   private List<ShardReport> reports(String node) {
-    return placements().stream()
+    Stream<ShardPlacement> buds =
+        placements().stream()
+            .filter(parent -> parent.shard() < catalog().splits().begun())
+            .flatMap(
+                parent ->
+                    catalog().shardMap().childrenOf(parent.shard()).stream()
+                        .map(parent::inheritedBy));
+    return Stream.concat(placements().stream(), buds)
         .filter(placement -> placement.hosts(node))
         .map(
             p -> {

@@ -43,6 +43,21 @@ class PlacerTest {
   }
 
   @Test
+  void aDoublingMovesNothingUntilNewNodesTakeHalf() {
+    var cluster = new PlacedCluster(6, 3, 48);
+    cluster.run(ofSeconds(20));
+    cluster.apply(new Command.SplitShards(96));
+    cluster.run(ofSeconds(30));
+    assertThat(cluster.catalog().splits().underWay()).isFalse();
+    assertThat(cluster.placements()).hasSize(96).allMatch(child -> child.epochNumber() == 2);
+
+    IntStream.range(6, 12).forEach(node -> cluster.join("n" + node, "z" + node % 3));
+    cluster.run(ofSeconds(120));
+    assertThat(spread(cluster, cluster::hosted)).isZero();
+    assertOneCopyPerZone(cluster);
+  }
+
+  @Test
   void theFirstPlacementWaitsWhileNodesKeepComingUp() {
     var cluster = new PlacedCluster(12, 3, 48, 3, ofSeconds(2));
     assertThat(spread(cluster, cluster::led)).isZero();

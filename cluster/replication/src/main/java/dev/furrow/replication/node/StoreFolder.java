@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ final class StoreFolder implements CopyStore {
 
   /** Named like a generation, so that it goes with the other leftovers. */
   private static final String INCOMING = "0.incoming";
+
+  /** For the requests that have just been given a store that is to be deleted. */
+  private static final long LAST_READS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** What the folders of one node share. */
   record Shared(
@@ -187,8 +191,14 @@ final class StoreFolder implements CopyStore {
   }
 
   private Generation openNewest() throws IOException {
+    boolean isBud = shard >= node.peers().catalog().shardMap().idLimit();
     for (Path path : list().reversed()) {
       if (path.getFileName().toString().matches("\\d+")) {
+        if (isBud) {
+          // It may have gone its own way, after a split that the registry has since lost.
+          setAside(path);
+          continue;
+        }
         try {
           return new Generation(path);
         } catch (CorruptStoreException e) {
@@ -344,9 +354,13 @@ final class StoreFolder implements CopyStore {
 
   @Override
   public void delete() throws IOException {
+    if (serving != null) {
+      serving = null;
+      LockSupport.parkNanos(LAST_READS_NANOS);
+    }
     close();
     if (Files.exists(folder)) {
-      LOG.info("Shard {}: deleting this copy, as the shard has moved to other nodes", shard);
+      LOG.info("Shard {}: deleting this copy, as the shard has moved or split", shard);
       FileTrees.delete(folder);
     }
   }

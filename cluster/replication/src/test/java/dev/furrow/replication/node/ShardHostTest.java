@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -579,6 +580,57 @@ class ShardHostTest {
     assertThat(send("a", 1)).as("the survivor that flushed").succeedsWithin(Duration.ofSeconds(10));
   }
 
+  @Test
+  void aWriteToAShardThatHasSplitReachesBothChildrenWithItsMarks() throws IOException {
+    cluster.found(1, 3, "a", "b", "c", "d");
+    write("d", 100);
+    splitTheShard();
+    List<Mark> marks = List.of(new Mark(0, 1, Mark.NO_OFFSET, 7, 0));
+    Futures.await(cluster.host("d").write(0, ShardWrite.streamed(TABLE, nextRows(100), marks)));
+    assertChildrenHoldEverything("b");
+    assertThat(List.of(1, 2))
+        .allMatch(child -> cluster.host("b").local(child).position(TABLE, 0).nextOffset() == 7);
+    assertThat(failureOf(cluster.host("b").awaitReadable(0, cluster.time(), PATIENCE)))
+        .hasMessageContaining("has split");
+
+    ShardWrite onward =
+        ShardWrite.streamed(TABLE, RowBatch.EMPTY, List.of(new Mark(0, 1, 7, 8, 0)));
+    Futures.await(cluster.host("d").write(1, onward));
+    assertThat(failureOf(cluster.host("d").write(0, onward)).code())
+        .as("when only one child stores it")
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aSplitThatTheRegistryLostStartsAgainFromTheParent() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    write("a", 100);
+    byte[] older = cluster.snapshot();
+    splitTheShard();
+    Futures.await(
+        cluster.host("a").write(0, ShardWrite.streamed(TABLE, rows(100, 100), List.of())));
+    Futures.await(cluster.host("a").local(1).save());
+
+    recoverOnlyA(older);
+    cluster.commit(new Command.SplitShards(2));
+    cluster.commit(new Command.BeginSplit(0));
+    assertChildrenHoldEverything("a");
+    splitTheShard();
+    write("a", 10);
+    assertChildrenHoldEverything("b");
+  }
+
+  private void splitTheShard() {
+    Stream.of(new Command.SplitShards(2), new Command.BeginSplit(0), new Command.CommitSplit(0))
+        .forEach(cluster::commit);
+  }
+
+  private void assertChildrenHoldEverything(String node) {
+    long now = cluster.time();
+    assertThat(Stream.of(1, 2).flatMap(child -> amountsAt(node, child, now).stream()).sorted())
+        .isEqualTo(LongStream.range(0, rowsWritten).boxed().toList());
+  }
+
   private void recoverBehindAFlush() throws IOException {
     cluster.found(1, 3, "a", "b", "c");
     byte[] older = cluster.snapshot();
@@ -654,7 +706,16 @@ class ShardHostTest {
   }
 
   private List<Long> amountsAt(String node, long time) {
-    ShardStore store = Futures.await(cluster.host(node).awaitReadable(0, time, PATIENCE));
+    return amountsAt(node, 0, time);
+  }
+
+  private List<Long> amountsAt(String node, int shard, long time) {
+    ShardStore store =
+        Futures.await(
+            cluster
+                .host(node)
+                .awaitReadable(shard, time, PATIENCE)
+                .orTimeout(40, TimeUnit.SECONDS));
     List<Long> amounts = new ArrayList<>();
     Sight sight = Sight.at(time, cluster.catalog()::loadStates);
     store.scan(TABLE, TimeRange.ALL, sight, row -> amounts.add((Long) row.value(0)));
