@@ -90,3 +90,12 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The monitor {{ $labels.monitor }} is over 15 minutes late"}
+      - alert: FurrowArchiveFailing
+        expr: furrow_archive_failing > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} can't use the archive, so its disk fills; see furrow status"}
+      - alert: FurrowArchiveLostFiles
+        expr: max(furrow_archive_lost_files) > 0
+        labels: {severity: page}
+        annotations: {summary: "The archive has lost or damaged old history; see furrow status"}

@@ -11,6 +11,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any
 
+from archive import Archive
 from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
@@ -42,6 +43,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Riders,
         Loads,
         Files,
+        Archive,
         Gate,
         Addition,
         Newcomer,

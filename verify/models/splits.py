@@ -43,7 +43,10 @@ class Splits(Model[State]):
             if s.parent[n] < (MAX_WRITES - 1 if s.end is None else max(s.parent)):
                 yield f"{n} logs for the parent", s._replace(parent=put(s.parent, n, s.parent[n] + 1))
             if not s.disk_lost:
-                yield f"{n} loses its disk", self.replace(s, n, 0)._replace(parent=put(s.parent, n, 0), disk_lost=True)
+                yield (
+                    f"{n} loses its disk",
+                    self.replace(s, n, 0)._replace(parent=put(s.parent, n, 0), disk_lost=True),
+                )
             yield from self.child_steps(s, n)
         if s.end is None:
             yield "the parent reports", s._replace(report=sorted(s.parent)[1])
@@ -56,7 +59,10 @@ class Splits(Model[State]):
             yield f"{n} forks the parent's store", self.replace(s, n, inherited)
         if held < max(inherited, *s.child) or (whole and s.child_cut <= held < MAX_WRITES):
             misjudged = held == 1 and shared > 1 and s.trimmed[n]
-            yield f"{n} applies to the child", s._replace(child=put(s.child, n, held + 1), misjudged=misjudged)
+            yield (
+                f"{n} applies to the child",
+                s._replace(child=put(s.child, n, held + 1), misjudged=misjudged),
+            )
         if held and (whole or self.broken == "trim"):
             yield f"{n} trims", s._replace(trimmed=put(s.trimmed, n, True))
         if whole:

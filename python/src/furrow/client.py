@@ -177,6 +177,10 @@ class Client:
         """Keeps old history at `s3://BUCKET/PREFIX` or `file:///FOLDER`, or changes the restore window."""
         self.post(path("archive"), {"url": url, "restore_window": restore_window})
 
+    def scrub_archive(self) -> list[str]:
+        """Reads every archived file, and returns the SHA-256 of each that is lost or damaged."""
+        return list(self._cluster.post(path("archive", "scrub"), {}, wait=3600)["lost"])
+
     def discard_rejects(
         self, target: str, *, entity: int | str | None = None, reason: str | None = None
     ) -> int:

@@ -67,6 +67,21 @@ paths:
                         problem: {type: string}
                   pending_loads: {type: integer}
                   nightly: {$ref: '#/components/schemas/NightlyRun'}
+                  archive:
+                    type: object
+                    required: [url, archived_bytes, lacking_bytes, kept_whole, problems]
+                    properties:
+                      url: {type: string}
+                      archived_bytes: {type: integer, description: What one copy of each shard has only there.}
+                      lacking_bytes: {type: integer, description: What the nodes have yet to fetch back.}
+                      kept_whole:
+                        type: array
+                        description: The tables of which nothing leaves the nodes.
+                        items:
+                          type: object
+                          required: [target, reason]
+                          properties: {target: {type: string}, reason: {type: string}}
+                      problems: {type: array, items: {type: string}}
                   rollbacks: {type: array, items: {$ref: '#/components/schemas/RollbackReadiness'}}
   /v1/topology:
     get:
@@ -117,6 +132,23 @@ paths:
         '200':
           description: It counts from this time on.
           content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
+  /v1/archive/scrub:
+    post:
+      operationId: scrubArchive
+      tags: [Cluster]
+      summary: Read every archived file now, and mend those that a node still has
+      security: [{token: [administrator]}]
+      responses:
+        '200':
+          description: What it found.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [files, lost]
+                properties:
+                  files: {type: integer}
+                  lost: {type: array, items: {type: string}, description: The SHA-256 of each that is still lost or damaged.}
   /v1/restore/confirm:
     post:
       operationId: confirmRestore

@@ -1,9 +1,15 @@
 package dev.furrow.cli;
 
+import dev.furrow.client.Body;
+import dev.furrow.client.Request;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "archive",
@@ -25,5 +31,23 @@ final class ArchiveCommand extends Subcommand {
         .result(
             client().post("/v1/archive", object("url", url, "restore_window", window)),
             "The cluster's archive is " + url + ".");
+  }
+
+  @Command(
+      name = "scrub",
+      description = "Read every archived file now, and mend those that a node still has.")
+  void scrub() {
+    JsonNode found =
+        Futures.await(
+            client()
+                .call(
+                    Request.post("/v1/archive/scrub", Body.json(object()))
+                        .withTimeout(Duration.ofHours(1)),
+                    JsonNode.class));
+    output().result(found);
+    if (!found.path("lost").isEmpty()) {
+      throw FurrowException.refused(
+          "the archive has lost or damaged files; put files/SHA256/ of each back from a copy of the archive");
+    }
   }
 }

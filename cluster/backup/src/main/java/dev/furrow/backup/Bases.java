@@ -164,6 +164,11 @@ public final class Bases {
       files.add(
           new Backup.File(name, Files.size(file), sha256 == null ? FileDigests.of(file) : sha256));
     }
-    return new Base.Contents(files, List.of());
+    List<Backup.File> archived = new ArrayList<>();
+    snapshot
+        .archived()
+        .forEach(
+            (name, file) -> archived.add(new Backup.File(name, file.size(), file.file().sha256())));
+    return new Base.Contents(files, archived);
   }
 }

@@ -119,6 +119,7 @@ final class TableChanges {
       if (decision.since(Level.V0_4)) {
         requireZoneOfFormat(before, table);
         requireOwnPlaces(table.schema());
+        requireHistoryAtHand(before, table);
         FieldRules.noteNewFields(decision, before, table);
       }
       if (before != null) {
@@ -132,6 +133,20 @@ final class TableChanges {
       decision.change(new Change.PutTable(table));
     }
     return table;
+  }
+
+  /** Applying a change reads all of its entity's events, and must not wait for the archive. */
+  private void requireHistoryAtHand(@Nullable Table before, Table table) {
+    if (decision.catalog.archive() != null
+        && table.kind() == Table.Kind.SOURCE
+        && before != null
+        && !before.hasFixedEntity()
+        && table.hasFixedEntity()
+        && before.createdAt() < decision.time - 2 * Times.DAY) {
+      plan.conflicts(
+          table.name(),
+          "it can't gain fixed_entity, because a change feed needs all events on the nodes, and its old ones may be in the archive (declare the change feed under a new name)");
+    }
   }
 
   /** A format that was applied without a zone goes on meaning UTC. */

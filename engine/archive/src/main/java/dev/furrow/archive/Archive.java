@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -123,22 +124,39 @@ public final class Archive implements AutoCloseable {
     }
   }
 
-  /** Whether a standing object has exactly the file's bytes, all of which are read. */
-  public boolean proves(String sha256) {
-    return standing(sha256).stream().anyMatch(this::isIntact);
+  /**
+   * Like {@link #upload}, but an object that is there already is read back too, and replaced if it
+   * is damaged.
+   */
+  public void secure(String sha256, Path file) {
+    if (standing(sha256).stream().noneMatch(this::isIntact)) {
+      List<String> former = objectsOf(sha256);
+      put(sha256, file);
+      former.stream().filter(this::isDamaged).forEach(objects::delete);
+    }
   }
 
-  /** Uploads a file anew, and then deletes its damaged objects. */
-  public void mend(String sha256, Path file) {
-    List<String> former = objectsOf(sha256);
-    put(sha256, file);
-    former.stream().filter(key -> !isIntact(key)).forEach(objects::delete);
+  /** Whether the file has an object of its size, condemned or not. */
+  public boolean lists(String sha256, long bytes) {
+    List<Long> sizes = new ArrayList<>();
+    objects.list(FILES + sha256 + "/", object -> sizes.add(object.bytes()));
+    return sizes.contains(bytes);
+  }
+
+  /** Whether the file has an intact object. If so, any damaged ones are deleted. */
+  public boolean scrub(String sha256) {
+    List<String> others = new ArrayList<>(objectsOf(sha256));
+    boolean isSound = others.removeIf(this::isIntact);
+    if (isSound) {
+      others.stream().filter(this::isDamaged).forEach(objects::delete);
+    }
+    return isSound;
   }
 
   private void put(String sha256, Path file) {
-    try (InputStream bytes = Files.newInputStream(file)) {
+    try {
       // Others take an object's name for its content as soon as it is there.
-      if (!copy(bytes, OutputStream.nullOutputStream()).equals(sha256)) {
+      if (!FileDigests.of(file).equals(sha256)) {
         throw new IOException(file + " is damaged: its SHA-256 is not " + sha256);
       }
     } catch (IOException e) {
@@ -205,8 +223,19 @@ public final class Archive implements AutoCloseable {
   }
 
   private boolean isIntact(String key) {
+    return sha256Of(key).equals(digestOf(key));
+  }
+
+  /** One read that went wrong must not cost an object. */
+  private boolean isDamaged(String key) {
+    return digestOf(key) instanceof String found
+        && !found.equals(sha256Of(key))
+        && found.equals(digestOf(key));
+  }
+
+  private @Nullable String digestOf(String key) {
     ObjectStore.Reading<String> hashing = bytes -> copy(bytes, OutputStream.nullOutputStream());
-    return sha256Of(key).equals(objects.read(key, 0, ObjectStore.TO_THE_END, hashing));
+    return objects.read(key, 0, ObjectStore.TO_THE_END, hashing);
   }
 
   /** Closes {@code to}, and returns the SHA-256 of what was copied. */

@@ -8,12 +8,18 @@ import static java.util.stream.Collectors.toSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Deletes the objects that no root of any cluster names, by {@link Archive}'s protocol. Any number
  * may run at once, and each may stop at any step.
  */
 public final class Collector {
+  // Whatever else someone has put there is left alone.
+  private static final String NAME = "\\p{XDigit}{64}/[^/.]+\\.[^/]+";
+  private static final Pattern OBJECT = Pattern.compile(FILES + NAME);
+  private static final Pattern MARK = Pattern.compile(CONDEMNED + NAME + "/\\d{1,18}");
+
   private Collector() {}
 
   /**
@@ -23,16 +29,8 @@ public final class Collector {
    * @return how many objects were deleted
    */
   public static int collect(ObjectStore objects, long now, long grace) {
-    List<String> marks = objects.keys(CONDEMNED);
-    Set<Long> named = new HashSet<>();
-    for (String root : objects.keys(ROOTS)) {
-      Set<String> files = objects.read(root, 0, ObjectStore.TO_THE_END, Roots::decode);
-      if (files == null) {
-        // Its successor may not be in the list, and condemning all its files would cost a copy.
-        return collect(objects, now, grace);
-      }
-      files.forEach(sha256 -> named.add(shortened(sha256)));
-    }
+    List<String> marks = objects.keys(CONDEMNED).stream().filter(MARK.asMatchPredicate()).toList();
+    Set<Long> named = named(objects);
     int deleted = 0;
     for (String mark : marks) {
       long condemnedAt = Long.parseLong(mark.substring(mark.lastIndexOf('/') + 1));
@@ -47,11 +45,37 @@ public final class Collector {
         FILES,
         object -> {
           String key = object.key();
-          if (!named.contains(shortened(Archive.sha256Of(key))) && !condemned.contains(key)) {
+          if (OBJECT.matcher(key).matches()
+              && !named.contains(shortened(Archive.sha256Of(key)))
+              && !condemned.contains(key)) {
             objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
           }
         });
     return deleted;
+  }
+
+  /**
+   * If a root has gone, the list may lack its successor, and condemning that one's files would cost
+   * a copy of each.
+   */
+  private static Set<Long> named(ObjectStore objects) {
+    Set<Long> named = new HashSet<>();
+    Set<String> read = new HashSet<>();
+    for (boolean listsAgain = true; listsAgain; ) {
+      listsAgain = false;
+      for (String root : objects.keys(ROOTS)) {
+        if (!read.add(root)) {
+          continue;
+        }
+        if (objects.read(root, 0, ObjectStore.TO_THE_END, Roots::decode)
+            instanceof Set<String> files) {
+          files.forEach(sha256 -> named.add(shortened(sha256)));
+        } else {
+          listsAgain = true;
+        }
+      }
+    }
+    return named;
   }
 
   /** Millions must fit in memory, and a clash only keeps an object. */

@@ -22,11 +22,17 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** Objects under a prefix of a bucket, in S3 or a store that speaks its protocol. */
 final class S3Objects implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
+  private static final int BEYOND_THE_END = 416;
   private static final Duration TO_CONNECT = Duration.ofSeconds(2);
   private static final Duration SILENCE = Duration.ofSeconds(20);
 
   /** A socket's writes have no time limit of their own. */
   private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
+
+  static {
+    // The JDK keeps five idle connections, and each further call at once would shake hands anew.
+    System.getProperties().putIfAbsent("http.maxConnections", "256");
+  }
 
   private final ArchiveUrl url;
   private final String bucket;
@@ -100,6 +106,9 @@ final class S3Objects implements ObjectStore {
     } catch (NoSuchKeyException e) {
       return null;
     } catch (SdkException | UncheckedIOException e) {
+      if (e instanceof S3Exception refusal && refusal.statusCode() == BEYOND_THE_END) {
+        return null;
+      }
       throw failure(e);
     }
   }

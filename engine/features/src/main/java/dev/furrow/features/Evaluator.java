@@ -5,6 +5,7 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
 import dev.furrow.features.fold.Effort;
+import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
@@ -267,6 +268,9 @@ public final class Evaluator {
 
   /** Chooses the summaries to read from, and fetches all that the read will need at once. */
   private void prefetch(Read read, Sight sight) {
+    if (!reader.isResidentOnly()) {
+      expectArchived(read, sight);
+    }
     Scans scans = aggregates.choose(read, sight);
     reader.prefetch(
         read.store(),
@@ -277,6 +281,28 @@ public final class Evaluator {
         scans.start(),
         read.time() + 1,
         sight);
+  }
+
+  /** Starts to fetch what a later {@link #train} will need of the archive. It never waits. */
+  public static void expect(
+      Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long snapshot) {
+    expectArchived(
+        new Read(plan, catalog, store, entity, time),
+        Hindsight.simulation(catalog, time, snapshot, TableHistory.NO_FIELD));
+  }
+
+  private static void expectArchived(Read read, Sight sight) {
+    ArchivedRuns archived = read.store().archived();
+    if (archived.isEmpty()) {
+      return;
+    }
+    for (Plan.Scan scan : read.plan().scans) {
+      long end = Scans.end(read.catalog(), scan, read.time(), sight);
+      archived.expectEvents(scan.tableId(), read.entity(), scan.fold().start(end), end + 1, sight);
+    }
+    for (int tableId : read.plan().storedTableIds) {
+      archived.expectLatest(tableId, read.entity(), read.time(), sight);
+    }
   }
 
   /** Reads the values that have the given mode, by the rules of an instant. */

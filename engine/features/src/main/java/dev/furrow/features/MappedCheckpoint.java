@@ -42,6 +42,12 @@ final class MappedCheckpoint implements Checkpoint, Checkpoint.Source {
   @Override
   public @Nullable Checkpoint startingWith(Block block) {
     Segment segment = block.segment();
+    if (segment != null
+        && segment.attachment() == null
+        && segment instanceof StoredPart part
+        && part.isArchived()) {
+      Sidecars.attachArchived(part);
+    }
     if (segment == null
         || !(segment.attachment() instanceof Sidecars sidecars)
         || areRowsFetched(segment)) {

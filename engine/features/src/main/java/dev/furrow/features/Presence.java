@@ -32,7 +32,7 @@ record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight si
 
   private boolean in(Table table) {
     return table.kind() == Table.Kind.SOURCE
-        ? reader.events(store, table.id(), entity, Times.BEGINNING, Times.NEVER, sight) > 0
+        ? reader.hasEvent(store, table.id(), entity, sight)
         : reader.latest(store, table.id(), entity, Times.NEVER, sight) != null;
   }
 }

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * read. So the file needs no sync: whatever is wrong with it costs only time.
  */
 final class Sidecar implements AutoCloseable {
-  static final String FILE_NAME = "checkpoints";
+  static final String FILE_NAME = Segment.ARCHIVED_SIDECAR;
   static final int VERSION = 2;
   static final long NONE = 0;
   static final int MAX_PAGE_BYTES = 2 << 20;
@@ -75,7 +75,7 @@ final class Sidecar implements AutoCloseable {
       // A health of its own, since its damage must not condemn the store.
       ByteSource file = LocalFile.mapped(path, new Health());
       try {
-        return new Sidecar(segment, readLayout(segment, file), file);
+        return open(segment, file);
       } catch (RuntimeException e) {
         file.close();
         throw e;
@@ -86,6 +86,11 @@ final class Sidecar implements AutoCloseable {
       LOG.warn("Ignoring {}: {}", path, e.getMessage());
       return null;
     }
+  }
+
+  /** Throws if the file is damaged, or can't be read. */
+  static Sidecar open(Segment segment, ByteSource file) {
+    return new Sidecar(segment, readLayout(segment, file), file);
   }
 
   private static CheckpointLayout readLayout(Segment segment, ByteSource file) {

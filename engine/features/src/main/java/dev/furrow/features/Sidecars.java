@@ -1,7 +1,11 @@
 package dev.furrow.features;
 
+import dev.furrow.archive.ArchiveException;
 import dev.furrow.features.fold.CheckpointLayout;
+import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.Segment;
+import dev.furrow.store.block.StoredPart;
+import dev.furrow.store.bytes.ByteSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +45,20 @@ final class Sidecars implements AutoCloseable {
       found.add(file);
     }
     return new Sidecars(found);
+  }
+
+  /** Gives a segment the file that went to the archive with it. Its rows serve if that fails. */
+  static void attachArchived(StoredPart segment) {
+    try {
+      segment.attach(
+          segment.archivedSidecar() instanceof ByteSource file
+              ? new Sidecars(List.of(Sidecar.open(segment, file)))
+              : NONE);
+    } catch (CorruptStoreException _) {
+      segment.attach(NONE);
+    } catch (ArchiveException _) {
+      // The next read tries again.
+    }
   }
 
   static Path path(Segment segment, int number) {

@@ -15,6 +15,7 @@ import dev.furrow.features.fold.Summariser;
 import dev.furrow.features.fold.SummaryPlan;
 import dev.furrow.features.fold.Window;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
@@ -52,7 +53,12 @@ public final class Summaries {
   /** A load of less summarised time than this slows reads too little to be worth waiting for. */
   private static final long FORESEEN_FROM = 6 * Times.HOUR;
 
-  private record Wanted(SummaryPlan plan, Division<List<Division.Member>> division) {}
+  private record Wanted(
+      List<Division.Member> members, SummaryPlan plan, Division<List<Division.Member>> division) {
+    Wanted(List<Division.Member> members) {
+      this(members, Summaries.plan(members), new Division<>(members, share -> share));
+    }
+  }
 
   private record Lack(int tableId, Summary base, List<Division.Member> members) {}
 
@@ -106,7 +112,7 @@ public final class Summaries {
     long now = store.readableAt();
     Sight sight = Sight.at(now, catalog.get()::loadStates);
     List<Lack> lacks = new ArrayList<>();
-    for (Map.Entry<Integer, Wanted> table : wanted.plans().entrySet()) {
+    for (Map.Entry<Integer, Wanted> table : wantedIn(store).entrySet()) {
       if (store.summary(table.getKey(), now, sight) instanceof Summary base) {
         List<Summary> all = Division.withSupplements(base);
         var last = table.getValue().division().among(all).getLast();
@@ -197,7 +203,7 @@ public final class Summaries {
    * asOf} has been published. The present summaries serve until then.
    */
   public void foresee(ShardStore store, int tableId, long loadId, long asOf, long until) {
-    if (wanted.plans().get(tableId) instanceof Wanted ofTable) {
+    if (wantedIn(store).get(tableId) instanceof Wanted ofTable) {
       SummaryPlan plan = ofTable.plan();
       write(
           store, tableId, plan, plan.order(asOf, stretches(asOf, until), null).foreseeing(loadId));
@@ -245,7 +251,7 @@ public final class Summaries {
    * windows end before the times that a summary serves.
    */
   private Map<Integer, SummaryPlan> plansFor(ShardStore store) {
-    Map<Integer, Wanted> all = wanted.plans();
+    Map<Integer, Wanted> all = wantedIn(store);
     Map<Integer, SummaryPlan> ofBusy = new HashMap<>();
     store.forEachSegment(
         segment -> {
@@ -260,6 +266,32 @@ public final class Summaries {
     return ofBusy;
   }
 
+  /**
+   * An aggregate whose window reaches into the archive is left out until the store has fetched it.
+   */
+  private Map<Integer, Wanted> wantedIn(ShardStore store) {
+    Map<Integer, Wanted> local = new HashMap<>();
+    long earliest = store.readableAt() - 2 * Rounds.LENGTH;
+    wanted
+        .plans()
+        .forEach(
+            (tableId, all) -> {
+              long from = store.archived().localFrom(tableId);
+              if (all.plan().start(earliest) >= from) {
+                local.put(tableId, all);
+                return;
+              }
+              List<Division.Member> some =
+                  all.members().stream()
+                      .filter(one -> one.window().start(earliest) >= from)
+                      .toList();
+              if (!some.isEmpty()) {
+                local.put(tableId, new Wanted(some));
+              }
+            });
+    return local;
+  }
+
   private static Wanted wantedOf(List<AggregatedView> views, Table source) {
     List<Division.Member> members = new ArrayList<>();
     for (AggregatedView view : views) {
@@ -271,7 +303,7 @@ public final class Summaries {
                 Window.of(aggregate, source.origin())));
       }
     }
-    return new Wanted(plan(members), new Division<>(members, share -> share));
+    return new Wanted(members);
   }
 
   private static SummaryPlan plan(List<Division.Member> members) {

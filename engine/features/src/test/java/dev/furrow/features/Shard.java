@@ -36,6 +36,7 @@ import dev.furrow.store.Loads;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.block.Vectors;
+import dev.furrow.store.bytes.ArchiveCache;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
 import java.nio.charset.StandardCharsets;
@@ -80,6 +81,10 @@ final class Shard implements AutoCloseable {
     open();
     List<NodeRecord> founders = List.of(new NodeRecord("n1", "localhost", 1, "a", false));
     submit(start, new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
+  }
+
+  void useArchive(ArchiveCache cache) {
+    restart(() -> storage.useArchive(cache));
   }
 
   /** Until the next entry. */

@@ -10,6 +10,9 @@ public interface Segment {
   /** Blocks with this many rows have an {@linkplain Block#ordinal() ordinal}. */
   int LARGE_BLOCK_ROWS = 32;
 
+  /** The sidecar of this name goes to the archive with its segment. */
+  String ARCHIVED_SIDECAR = "checkpoints";
+
   int tableId();
 
   /** A hash of its rows' bytes. Put it in a sidecar to bind the two. */

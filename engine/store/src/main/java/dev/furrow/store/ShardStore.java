@@ -124,8 +124,8 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    */
   List<EntityKey> keys(int tableId, TimeRange range, Sight sight, long leastHash, int limit);
 
-  /** The entities with this hash that have rows in the table: nearly always none or one. */
-  List<EntityKey> entitiesWithHash(int tableId, long hash);
+  /** The entities with this hash that may have rows in a range: nearly always none or one. */
+  List<EntityKey> entitiesWithHash(int tableId, long hash, TimeRange range);
 
   /** Says what publishing a staged load would change, against what is visible to {@code before}. */
   default LoadComparison compare(int tableId, long loadId, Sight before) {
@@ -152,6 +152,8 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
 
   StoreFiles files();
 
+  ArchivedRuns archived();
+
   /** Pins the files of {@link #flushed()}. Call {@link #flush()} first for a recent one. */
   Snapshot snapshot();
 
@@ -167,7 +169,7 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   long digest(long at);
 
   /**
-   * Reads every file and verifies every checksum, at the pace of background work.
+   * Reads every local file and verifies every checksum, at the pace of background work.
    *
    * @throws CorruptStoreException after telling the listener
    */

@@ -1,7 +1,9 @@
 package dev.furrow.store;
 
+import dev.furrow.store.bytes.ArchivedFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Snapshot extends AutoCloseable {
   Progress progress();
+
+  /**
+   * Its other files, which are in the archive, by name. A folder that is given them too needs no
+   * archive.
+   */
+  SortedMap<String, ArchivedFile> archived();
 
   /** The manifest comes last. A folder with segments but no manifest does not open. */
   List<Path> files();

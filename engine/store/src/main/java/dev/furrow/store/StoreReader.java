@@ -70,6 +70,9 @@ public interface StoreReader {
    */
   EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight);
 
+  /** Whether an entity has a visible event, of any time. */
+  boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight);
+
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */
   boolean keepsRejectMarks(ShardStore store);
 

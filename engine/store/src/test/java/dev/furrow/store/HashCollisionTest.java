@@ -54,7 +54,7 @@ class HashCollisionTest {
     scans.scan(TimeRange.ALL, sight, row -> keys.add(row.entity() + "=" + row.value(0)));
 
     assertThat(values).containsExactly(7L, 7L);
-    assertThat(scans.entitiesWithHash(HASH)).hasSize(30);
+    assertThat(scans.entitiesWithHash(HASH, TimeRange.ALL)).hasSize(30);
     assertThat(keys)
         .hasSize(30 + 15 + 10 + 5)
         .isSorted()

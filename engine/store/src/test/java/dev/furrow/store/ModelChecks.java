@@ -36,6 +36,11 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
         .isEqualTo(expected(entity, range, sight).stream().map(Seen::withoutAcceptance).toList());
   }
 
+  void presence(ShardStore store, EntityKey entity, Sight sight) {
+    assertThat(reader.hasEvent(store, table, entity, sight))
+        .isEqualTo(!expected(entity, TimeRange.ALL, sight).isEmpty());
+  }
+
   void latest(ShardStore store, EntityKey entity, long time, Sight sight) {
     List<Seen> expected = expected(entity, new TimeRange(Times.BEGINNING, time + 1), sight);
     Slice found = reader.latest(store, table, entity, time, sight);
@@ -74,7 +79,8 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
     assertThat(all.stream().map(row -> new Identity(row.eventTime(), row.id())).toList())
         .isEqualTo(List.copyOf(winners.keySet()));
     if (accepted > 0) {
-      assertThat(store.entitiesWithHash(table, entity.hash())).containsExactly(entity);
+      assertThat(store.entitiesWithHash(table, entity.hash(), TimeRange.ALL))
+          .containsExactly(entity);
     }
   }
 

@@ -52,6 +52,7 @@ class StoreModelTest {
   private boolean hasIds;
   private CacheFiller filler;
   private EntityCache cache;
+  private TestArchive archive;
   private long hiddenRows;
 
   private final Map<Long, List<Written>> patches = new HashMap<>();
@@ -64,6 +65,10 @@ class StoreModelTest {
   @MethodSource("seeds")
   void readsAgreeWithTheModel(long seed) {
     play(seed, false);
+  }
+
+  static LongStream aThirdOfTheSeeds() {
+    return LongStream.range(0, seeds().count() / 3);
   }
 
   static LongStream fewSeeds() {
@@ -86,6 +91,14 @@ class StoreModelTest {
     assertThat(cache.usedBytes()).isPositive();
   }
 
+  @ParameterizedTest
+  @MethodSource("aThirdOfTheSeeds")
+  void soDoThoseOfRunsThatGoToTheArchiveAndBack(long seed) {
+    archive = new TestArchive(folder);
+    play(seed, false);
+    assertThat(archive.cache.reads()).isPositive();
+  }
+
   private void play(long seed, boolean isCrowded) {
     random = new SplittableRandom(seed);
     hasIds = seed % 3 != 0;
@@ -94,7 +107,15 @@ class StoreModelTest {
       rows.crowd();
     }
     long memory = seed % 4 == 0 ? 200_000 : 64 << 20;
-    Storage storage = new Storage(memory, 2, SegmentHook.NONE, seed % 5 < 2 ? 20_000 : 1 << 30);
+    Storage storage =
+        new Storage(
+            memory,
+            2,
+            SegmentHook.NONE,
+            seed % 5 < 2 ? 20_000 : archive != null ? 200_000 : 1 << 30);
+    if (archive != null) {
+      storage.useArchive(archive.cache);
+    }
     try (Harness opened = new Harness(folder.resolve("a"), storage)) {
       harness = opened;
       harness.tick(0);
@@ -107,6 +128,9 @@ class StoreModelTest {
       }
       for (int step = 0; step < STEPS; step++) {
         change();
+        if (archive != null && step % 12 == 11) {
+          moveRuns();
+        }
         read();
       }
       finalChecks();
@@ -145,6 +169,48 @@ class StoreModelTest {
     }
     instants.add(harness.now);
     harness.tick(1 + random.nextLong(20 * Times.MINUTE));
+  }
+
+  /** Afterwards, no read of the present may call the archive. */
+  private void moveRuns() {
+    harness.tick(random.nextLong(9, 70) * Times.DAY);
+    harness.flush();
+    harness.store.compact().join();
+    await().pollInterval(Duration.ofMillis(2)).until(harness.storage::isIdle);
+    long from = random.nextInt(3) > 0 ? RandomRows.TIMES.to() : rows.time(RandomRows.TIMES);
+    long readAt = random.nextBoolean() ? from : rows.time(RandomRows.TIMES);
+    LocalNeed need =
+        new LocalNeed(
+            from,
+            random.nextBoolean() ? Times.BEGINNING : anyInstant(),
+            harness.now,
+            hasIds ? LocalNeed.Carry.NEWEST_EVENT : LocalNeed.Carry.LATEST_ROW,
+            readAt);
+    ArchivedRuns archived = harness.store.archived();
+    archived.shed(_ -> need, archive);
+    archived.fetch(_ -> need, () -> {});
+    assertThat(archived.lacking(TABLE, need)).isZero();
+    harness.restart();
+    archive.whileAway(
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            checks.events(
+                harness.store, rows.entity(), new TimeRange(from, Times.NEVER), harness.sight());
+            if (archive.hasJustTaken && hasIds) {
+              checks.presence(harness.store, rows.entity(), harness.sight());
+            } else if (archive.hasJustTaken) {
+              checks.latest(
+                  harness.store,
+                  rows.entity(),
+                  readAt + random.nextLong(i * Times.HOUR + 1),
+                  harness.sight());
+            }
+          }
+          harness.store.scrub();
+          var _ = harness.store.digest(harness.now);
+          writeInstant(null);
+          harness.flush();
+        });
   }
 
   private void beginLoad() {
@@ -277,6 +343,9 @@ class StoreModelTest {
   }
 
   private void read() {
+    if (archive != null) {
+      checks.presence(harness.store, rows.entity(), anySight());
+    }
     checks.events(
         harness.store,
         rows.entity(),
@@ -318,7 +387,7 @@ class StoreModelTest {
       assertThat(children.values().stream().mapToLong(child -> child.digest(at)).sum())
           .isEqualTo(harness.store.digest(at));
       assertThat(children.values().stream().mapToLong(child -> child.hiddenRows(TABLE)).sum())
-          .isEqualTo(hiddenRows);
+          .isEqualTo(archive == null ? hiddenRows : harness.store.hiddenRows(TABLE));
       for (int i = 0; i < 10; i++) {
         EntityKey entity = rows.entity();
         checks.events(children.get(map.shardOf(entity)), entity, TimeRange.ALL, anySight());
@@ -340,7 +409,9 @@ class StoreModelTest {
   }
 
   private void finalChecks() {
-    assertThat(harness.store.hiddenRows(TABLE)).isEqualTo(hiddenRows);
+    // A row that only an archived patch hides is not counted.
+    assertThat(harness.store.hiddenRows(TABLE))
+        .isBetween(archive == null ? hiddenRows : 0, hiddenRows);
     ShardStore twin = harness.storage.open(folder.resolve("b"), harness.loads, harness.damage::add);
     harness.replayInto(twin);
     harness.save();

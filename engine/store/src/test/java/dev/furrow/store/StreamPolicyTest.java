@@ -97,9 +97,10 @@ class StreamPolicyTest {
       runs.add(run(1000, new Bounds(now + i, now + i)));
     }
 
-    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, 0, Rounds.NONE))
+    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, 0, Rounds.NONE, false))
         .containsExactly(new Merge(Merge.Purpose.ROUTINE, runs.subList(3, 6)));
-    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, now + 4, Rounds.NONE)).isEmpty();
+    assertThat(StreamPolicy.plan(runs, runs.get(2)::equals, 0, now + 4, Rounds.NONE, false))
+        .isEmpty();
   }
 
   private void flush(long period, long rows) {
@@ -118,7 +119,7 @@ class StreamPolicyTest {
   private void mergeUntilRest(long closingAt) {
     List<Merge> due;
     do {
-      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, rounds);
+      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, rounds, false);
       for (Merge merge : due) {
         List<RunInfo> inputs = merge.inputs();
         int at = Collections.indexOfSubList(runs, inputs);
@@ -134,7 +135,14 @@ class StreamPolicyTest {
   private RunInfo run(long rows, Bounds period) {
     List<Long> stream = List.of(LoadState.STREAMED);
     return new RunInfo(
-        random.nextLong(), SegmentFile.FORMAT, rows * ROW_BYTES, rows, period, period, stream);
+        random.nextLong(),
+        SegmentFile.FORMAT,
+        rows * ROW_BYTES,
+        rows,
+        period,
+        period,
+        stream,
+        false);
   }
 
   private double rewrites() {

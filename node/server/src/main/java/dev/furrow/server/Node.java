@@ -15,8 +15,11 @@ import dev.furrow.server.admin.HealthRoutes;
 import dev.furrow.server.admin.Metrics;
 import dev.furrow.server.admin.SplitRoutes;
 import dev.furrow.server.admin.UpgradeRoutes;
+import dev.furrow.server.archive.ArchiveKeeper;
 import dev.furrow.server.archive.ArchiveRoutes;
+import dev.furrow.server.archive.ArchiveSweep;
 import dev.furrow.server.archive.ContinuousBackup;
+import dev.furrow.server.archive.FetchFirst;
 import dev.furrow.server.archive.NodeArchive;
 import dev.furrow.server.archive.RestoreWatch;
 import dev.furrow.server.audit.DecisionRoutes;
@@ -112,6 +115,7 @@ final class Node implements AutoCloseable {
   private final NettyTransport transport;
   private final NodeTimeline timeline;
   private final NodeArchive archive;
+  private final ArchiveKeeper archiveKeeper;
   private final ShardHost shards;
   private final ContinuousBackup backup;
   private final Workers workers;
@@ -147,6 +151,7 @@ final class Node implements AutoCloseable {
     Path identity = settings.identityFolder();
     ArchiveSeeds origin =
         ArchiveSeeds.of(identity, timeline::time, ObjectStore::at, Duration.ofMinutes(5));
+    storage.useArchive(archive.cache());
     // Hang up as soon as the shards have stopped: the others replace a node that has, at once.
     own(transport);
     shards =
@@ -180,6 +185,9 @@ final class Node implements AutoCloseable {
     routes = new Routes(new NotFoundCheck(timeline));
     PeerFiles peerFiles =
         own(new PeerFiles(self, transport, timeline, shards, metrics, storage.upkeep()));
+    archiveKeeper =
+        own(new ArchiveKeeper(self.name(), timeline, shards, archive, peerFiles, metrics));
+    own(new ArchiveSweep(timeline, archive, metrics));
     DailyUpkeep daily =
         own(
             new DailyUpkeep(
@@ -201,7 +209,9 @@ final class Node implements AutoCloseable {
                 new Nightly(
                     self, dataFolder, timeline, calls, workers, metrics, checkpoints, daily)));
     if (simulated != null) {
-      serve(new SimulationRoutes(dataFolder, timeline, shards, simulated, storage, nightly, daily));
+      serve(
+          new SimulationRoutes(
+              dataFolder, timeline, shards, simulated, storage, nightly, daily, archiveKeeper));
     }
     serve(new BackupRoutes(timeline, shards.leases()));
 
@@ -281,7 +291,14 @@ final class Node implements AutoCloseable {
     serve(new ModelRoutes(timeline, changes, largeBodies, models, rehearsals, annex));
     serve(
         new AliasRoutes(
-            timeline, calls, changes, models, rehearsals, annex, kafka::rejectWarnings));
+            timeline,
+            calls,
+            changes,
+            models,
+            rehearsals,
+            annex,
+            kafka::rejectWarnings,
+            new FetchFirst(transport, timeline, archiveKeeper)::await));
     serve(new ManifestRoutes(timeline));
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
     ShadowReplay shadow =
@@ -352,8 +369,11 @@ final class Node implements AutoCloseable {
     serve(new AccessRoutes(self, timeline, changes, annex));
     serve(new UpgradeRoutes(timeline, changes));
     serve(new SplitRoutes(timeline, changes));
-    serve(new ArchiveRoutes(timeline, changes));
-    serve(new ClusterRoutes(self, transport, timeline, shards, changes, rehearsals, backup));
+
+    serve(new ArchiveRoutes(timeline, changes, calls, archiveKeeper));
+    serve(
+        new ClusterRoutes(
+            self, transport, timeline, shards, changes, rehearsals, backup, archiveKeeper::report));
     serve(new HealthRoutes(self, timeline, shards, warmUp::isDone));
   }
 

@@ -357,6 +357,7 @@ class OpenApiTest {
     api.call("POST /v1/upgrade/finish");
     api.call("POST /v1/shards/split", Map.of("to", api.call("GET /v1/shards").path("shards")));
     api.call("POST /v1/archive", Map.of("url", "file://" + archive, "restore_window", "7d"));
+    api.call("POST /v1/archive/scrub");
     api.call("POST /v1/nightly");
     api.call("POST /v1/restore/confirm", Map.of("reason", "there was none"));
     api.call("POST /v1/time/confirm", Map.of("reason", "the clocks are right"));

@@ -2,10 +2,13 @@ package dev.furrow.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A real SeaweedFS on loopback, with one bucket. It is installed on first use. */
 public final class S3Server implements AutoCloseable {
@@ -22,7 +27,14 @@ public final class S3Server implements AutoCloseable {
   public static final String REGION = "us-east-1";
   private static final Duration TO_START = Duration.ofSeconds(120);
 
+  private static final String BUCKET_PATH = "/buckets/" + BUCKET + "/";
+  private static final Pattern ENTRY =
+      Pattern.compile("\"FullPath\":\"" + BUCKET_PATH + "([^\"]+)\".*?\"Mode\":(\\d+)");
+  private static final long FOLDER_MODE = 1L << 31;
+
   private final int port = TestPorts.claim();
+  private final int filer = TestPorts.claim();
+  private final List<Path> sockets = new ArrayList<>();
   private final Process process;
 
   public S3Server(Path folder) throws IOException {
@@ -34,7 +46,7 @@ public final class S3Server implements AutoCloseable {
               "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}"""
                 .formatted(ACCESS_KEY, SECRET_KEY));
     int master = TestPorts.claim();
-    int filer = TestPorts.claim();
+
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -58,25 +70,62 @@ public final class S3Server implements AutoCloseable {
                 "-s3.port.iceberg=0",
                 "-volume.port=" + TestPorts.claim()));
     for (String part : List.of("master", "volume", "filer", "s3")) {
-      command.add("-" + part + ".port.grpc=" + TestPorts.claim());
+      command.add("-" + part + ".port.grpc=" + claimWithSocket(part));
     }
     Path log = folder.resolve("log");
+    ProcessBuilder server = new ProcessBuilder(command);
+    // Or the first puts would wait 15 s for six more volumes.
+    server.environment().put("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
     process =
-        new ProcessBuilder(command)
+        server
             .directory(folder.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     long deadline = System.nanoTime() + TO_START.toNanos();
     while (status("GET", port, "/status") != 200
         || status("GET", master, "/dir/assign?collection=" + BUCKET) != 200
-        || status("POST", filer, "/buckets/" + BUCKET + "/") != 201) {
+        || status("POST", filer, BUCKET_PATH) != 201) {
       if (!process.isAlive() || System.nanoTime() > deadline) {
         close();
         throw new IOException("SeaweedFS did not start:\n" + Files.readString(log));
       }
       LockSupport.parkNanos(100_000_000);
+    }
+  }
+
+  /** For a static field. Its folder goes when the JVM ends. */
+  public static S3Server inScratchFolder() {
+    try {
+      Path folder = Files.createTempDirectory("furrow-s3-");
+      S3Server server = new S3Server(folder);
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    server.close();
+                    run("rm", "-rf", folder.toString());
+                  }));
+      return server;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * SeaweedFS also names a socket in /tmp after the port, which other network namespaces see too.
+   */
+  private int claimWithSocket(String part) throws IOException {
+    while (true) {
+      int claimed = TestPorts.claim();
+      try {
+        sockets.add(
+            Files.createFile(Path.of("/tmp/seaweedfs-" + part + "-grpc-" + claimed + ".sock")));
+        return claimed;
+      } catch (FileAlreadyExistsException taken) {
+        // Try the next.
+      }
     }
   }
 
@@ -102,15 +151,44 @@ public final class S3Server implements AutoCloseable {
 
   private static int status(String method, int port, String path) {
     try {
-      var call =
-          (HttpURLConnection)
-              URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
-      call.setRequestMethod(method);
-      call.setReadTimeout(10_000);
-      return call.getResponseCode();
+      return call(method, port, path).getResponseCode();
     } catch (IOException notYet) {
       return 0;
     }
+  }
+
+  private static HttpURLConnection call(String method, int port, String path) throws IOException {
+    var call =
+        (HttpURLConnection) URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
+    call.setRequestMethod(method);
+    call.setRequestProperty("Accept", "application/json");
+    call.setReadTimeout(10_000);
+    return call;
+  }
+
+  /** The keys under a folder, which ends in a slash, as the server's own file browser has them. */
+  public List<String> keys(String folder) {
+    try (InputStream page =
+        call("GET", filer, BUCKET_PATH + folder + "?limit=100000").getInputStream()) {
+      return ENTRY
+          .matcher(new String(page.readAllBytes(), UTF_8))
+          .results()
+          .flatMap(
+              entry ->
+                  Long.parseLong(entry.group(2)) >= FOLDER_MODE
+                      ? keys(entry.group(1) + "/").stream()
+                      : Stream.of(entry.group(1)))
+          .toList();
+    } catch (FileNotFoundException e) {
+      return List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Loses an object. */
+  public void delete(String key) {
+    status("DELETE", filer, BUCKET_PATH + key);
   }
 
   public int port() {
@@ -156,15 +234,21 @@ public final class S3Server implements AutoCloseable {
   }
 
   private void signal(String name) {
+    run("sh", "-c", "kill -" + name + " " + process.pid());
+  }
+
+  private static void run(String... command) {
     try {
-      new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().onExit().join();
+      new ProcessBuilder(command).start().onExit().join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     process.destroyForcibly().onExit().join();
+    sockets.forEach(socket -> socket.toFile().delete());
+    sockets.clear();
   }
 }

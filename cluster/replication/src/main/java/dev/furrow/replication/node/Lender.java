@@ -64,7 +64,7 @@ final class Lender implements Leases {
     }
     // The peer will need the log from where this store ends, however long the copy takes.
     Snapshot snapshot = store.snapshot();
-    return lend(shard, snapshot, snapshot.progress().position());
+    return lend(shard, snapshot, snapshot.progress().position(), false);
   }
 
   @Override
@@ -82,11 +82,11 @@ final class Lender implements Leases {
     return folder(shard)
         .snapshotAt(time)
         .thenApplyAsync(
-            snapshot -> lend(shard, snapshot, Long.MAX_VALUE), Thread::startVirtualThread);
+            snapshot -> lend(shard, snapshot, Long.MAX_VALUE, true), Thread::startVirtualThread);
   }
 
-  private Bytes.Writer lend(int shard, Snapshot snapshot, long keepsLogAfter) {
-    Loan loan = new Loan(peers.self(), shard, snapshot, keepsLogAfter, lentFolder);
+  private Bytes.Writer lend(int shard, Snapshot snapshot, long keepsLogAfter, boolean isWhole) {
+    Loan loan = new Loan(peers.self(), shard, snapshot, keepsLogAfter, isWhole, lentFolder);
     loans.put(loan.lease.id(), loan);
     return Peers.body(0).sized(Json.bytes(loan.lease));
   }

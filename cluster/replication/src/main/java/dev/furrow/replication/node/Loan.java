@@ -4,6 +4,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Snapshot;
+import dev.furrow.store.bytes.ArchivedFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -23,14 +25,23 @@ final class Loan {
   final Lease lease;
   final long keepsLogAfter;
   private final Path folder;
+  private final Map<String, ArchivedFile> archived;
   private volatile long renewedAt = System.nanoTime();
 
-  /** Takes the snapshot's files into a new folder under {@code parent}, and closes it. */
-  Loan(String node, int shard, Snapshot snapshot, long keepsLogAfter, Path parent) {
+  /**
+   * Takes the snapshot's files into a new folder under {@code parent}, and closes it.
+   *
+   * @param isWhole whether it has the archived files too, as a backup must. A peer needs none.
+   */
+  Loan(
+      String node, int shard, Snapshot snapshot, long keepsLogAfter, boolean isWhole, Path parent) {
     String id = UUID.randomUUID().toString();
     this.keepsLogAfter = keepsLogAfter;
     folder = parent.resolve(id);
     List<Lease.File> files = new ArrayList<>();
+    archived = isWhole ? snapshot.archived() : Map.of();
+    archived.forEach(
+        (name, file) -> files.add(new Lease.File(name, file.size(), file.file().sha256())));
     try (snapshot) {
       Files.createDirectories(folder);
       for (Path file : snapshot.files()) {
@@ -52,6 +63,9 @@ final class Loan {
       throw FurrowException.notFound("the lease has no byte " + offset + " in a file " + index);
     }
     Lease.File file = files.get(index);
+    if (archived.get(file.name()) instanceof ArchivedFile away) {
+      return away.readUncached(offset, Lease.CHUNK_BYTES);
+    }
     try (RandomAccessFile in = new RandomAccessFile(folder.resolve(file.name()).toFile(), "r")) {
       byte[] chunk = new byte[(int) Math.min(Lease.CHUNK_BYTES, file.bytes() - offset)];
       in.seek(offset);
@@ -62,12 +76,19 @@ final class Loan {
     }
   }
 
-  /** Hands out a passing folder with the same files, since an open store adds and deletes some. */
+  /**
+   * Verifies the archived files, and hands out a passing folder with the others, since an open
+   * store adds and deletes some.
+   */
   void inspect(Consumer<Path> inspector) throws IOException {
     Path twin = Files.createTempDirectory(folder, "inspected-");
     try {
       for (Lease.File file : lease.files()) {
-        Files.createLink(twin.resolve(file.name()), folder.resolve(file.name()));
+        if (archived.get(file.name()) instanceof ArchivedFile away) {
+          away.verify();
+        } else {
+          Files.createLink(twin.resolve(file.name()), folder.resolve(file.name()));
+        }
       }
       inspector.accept(twin);
     } finally {

@@ -58,6 +58,11 @@ public interface Part {
     return loadIds()[0] == LoadState.STREAMED;
   }
 
+  /** Whether reading it may call the archive. */
+  default boolean isArchived() {
+    return false;
+  }
+
   default boolean holds(long loadId) {
     return Arrays.binarySearch(loadIds(), loadId) >= 0;
   }

@@ -86,7 +86,12 @@ public final class Predecessors {
   public void lookUp(EntityKey entity, List<? extends Part> earlier) {
     int own = blocks.size();
     for (Part part : earlier) {
-      if (isAskedWithin(part.minTime(), part.maxTime())) {
+      if (!isAskedWithin(part.minTime(), part.maxTime())) {
+        continue;
+      }
+      if (part.isArchived()) {
+        leaveUnsettled(part.minTime(), part.maxTime());
+      } else {
         try {
           part.find(entity, blocks);
         } catch (NotResidentException | FurrowException e) {

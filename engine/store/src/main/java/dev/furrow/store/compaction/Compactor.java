@@ -148,7 +148,29 @@ public final class Compactor {
    * The runs that all copies come to have and that last for days, unless they are being rewritten.
    */
   public synchronized List<Run> lasting(Table table) {
-    return new Planner(table, table.loads(loads), busy).lasting(segments.closedAt(), rounds);
+    return plannerOf(table).lasting(segments.closedAt(), rounds);
+  }
+
+  private Planner plannerOf(Table table) {
+    return new Planner(table, table.loads(loads), busy, segments.hasArchive());
+  }
+
+  /**
+   * Runs a short job on this thread, and returns true, unless a merge has taken one of the runs.
+   */
+  public boolean unlessMerged(Table table, List<Run> runs, Jobs.Job job) {
+    synchronized (this) {
+      if (runs.stream().anyMatch(busy::contains) || !List.of(table.parts()).containsAll(runs)) {
+        return false;
+      }
+      busy.addAll(runs);
+    }
+    try {
+      jobs.run(job);
+      return true;
+    } finally {
+      finished(table, new Merge(Purpose.AGEING, List.of()), runs, /* failed= */ false);
+    }
   }
 
   /** Gives one of the {@link #lasting} runs to a job, and merges it with no other meanwhile. */
@@ -204,7 +226,7 @@ public final class Compactor {
   }
 
   private void start(Table table, boolean thorough) {
-    Planner planner = new Planner(table, table.loads(loads), busy);
+    Planner planner = plannerOf(table);
     Merge abandoned = new Merge(Purpose.ROUTINE, planner.abandoned());
     if (!abandoned.inputs().isEmpty()) {
       List<Run> runs = planner.runsOf(abandoned);

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class Planner {
   private final LoadIndex loads;
   private final Set<Run> busy;
+  private final boolean hasArchive;
   private final Map<Long, Run> byId = new HashMap<>();
   private final List<RunInfo> stream = new ArrayList<>();
   private final List<RunInfo> idleDecisions = new ArrayList<>();
@@ -32,7 +33,8 @@ final class Planner {
   private final List<RunInfo> abandoned = new ArrayList<>();
   private final Set<Long> unfinishedLoads = new HashSet<>();
 
-  Planner(Table table, LoadIndex loads, Set<Run> busy) {
+  Planner(Table table, LoadIndex loads, Set<Run> busy, boolean hasArchive) {
+    this.hasArchive = hasArchive;
     this.loads = loads;
     this.busy = busy;
     for (Part part : table.parts()) {
@@ -50,6 +52,8 @@ final class Planner {
     LoadState load = loads.find(run.loadIds()[0]);
     if (run.isStreamed() && !isDecisions) {
       stream.add(run.info());
+    } else if (run.isArchived()) {
+      return;
     } else if (busy.contains(run)) {
       unfinishedLoads.add(run.loadIds()[0]);
     } else if (run.isStreamed()) {
@@ -65,7 +69,7 @@ final class Planner {
 
   List<Merge> plan(long closedAt, long closingAt, Rounds rounds, boolean thorough) {
     Visibility now = new Visibility().reset(loads, Times.NEVER - 1, Times.NEVER - 1);
-    List<Merge> merges = new ArrayList<>(SizePolicy.planDecisions(idleDecisions));
+    List<Merge> merges = new ArrayList<>(planLog(closedAt, rounds));
     merges.addAll(
         SizePolicy.planLoads(
             idleLoads, loads, run -> now.maySee(runOf(run)), unfinishedLoads, thorough));
@@ -73,15 +77,45 @@ final class Planner {
       upgradeOne(merges);
     }
     merges.addAll(
-        StreamPolicy.plan(stream, run -> busy.contains(runOf(run)), closedAt, closingAt, rounds));
+        StreamPolicy.plan(
+            stream, run -> busy.contains(runOf(run)), closedAt, closingAt, rounds, hasArchive));
     return merges;
+  }
+
+  /** For the archive, every copy makes one run of each period, so that one upload serves all. */
+  private List<Merge> planLog(long closedAt, Rounds rounds) {
+    if (!hasArchive) {
+      return SizePolicy.planDecisions(idleDecisions);
+    }
+    List<Merge> merges = new ArrayList<>();
+    logByPeriod(rounds)
+        .forEach(
+            (end, runs) -> {
+              if (end > closedAt) {
+                merges.addAll(SizePolicy.planDecisions(runs));
+              } else if (runs.size() > 1) {
+                merges.add(new Merge(Purpose.AGEING, SizePolicy.smallest(runs)));
+              }
+            });
+    return merges;
+  }
+
+  private Map<Long, List<RunInfo>> logByPeriod(Rounds rounds) {
+    return idleDecisions.stream()
+        .collect(
+            Collectors.groupingBy(
+                run -> rounds.endOf(run.accepted().max(), StreamPolicy.FIRST_TIER)));
   }
 
   List<Run> lasting(long closedAt, Rounds rounds) {
     Map<List<Long>, Long> runsOfLoads =
         idleLoads.stream().collect(Collectors.groupingBy(RunInfo::loadIds, Collectors.counting()));
+    Stream<RunInfo> mergedLog =
+        logByPeriod(rounds).values().stream()
+            .filter(runs -> hasArchive && runs.size() == 1)
+            .map(List::getFirst);
     return Stream.concat(
-            stream.stream()
+            Stream.concat(stream.stream(), mergedLog)
                 .filter(
                     run -> rounds.endOf(run.accepted().max(), StreamPolicy.FIRST_TIER) <= closedAt),
             idleLoads.stream()
@@ -90,7 +124,7 @@ final class Planner {
                         runsOfLoads.getOrDefault(run.loadIds(), 0L) == 1
                             && isWholeAndPublished(run.loadIds().getFirst())))
         .map(this::runOf)
-        .filter(run -> !busy.contains(run))
+        .filter(run -> !busy.contains(run) && !run.isArchived())
         .toList();
   }
 

@@ -125,7 +125,7 @@ public final class SizePolicy {
   }
 
   /** As many as one merge may take, smallest first. */
-  private static List<RunInfo> smallest(List<RunInfo> runs) {
+  static List<RunInfo> smallest(List<RunInfo> runs) {
     return runs.stream()
         .sorted(Comparator.comparingLong(RunInfo::bytes))
         .limit(MAX_MERGED_RUNS)

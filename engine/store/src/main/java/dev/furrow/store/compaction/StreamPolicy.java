@@ -31,13 +31,16 @@ public final class StreamPolicy {
   /** The shortest period of several rounds that becomes one run: two days. */
   public static final long FIRST_TIER = 8 * Rounds.LENGTH;
 
+  /** Runs go to an archive once they span eight days. */
+  public static final long ARCHIVED_TIER = 4 * FIRST_TIER;
+
   /**
    * Closed runs merge into periods of these lengths. Each divides the one before. Those under a
    * round matter only while loads keep closing runs early.
    */
   private static final long[] TIERS = {
     32 * FIRST_TIER,
-    4 * FIRST_TIER,
+    ARCHIVED_TIER,
     FIRST_TIER,
     Rounds.LENGTH,
     Rounds.LENGTH / 3,
@@ -60,11 +63,16 @@ public final class StreamPolicy {
    * @param closingAt those accepted after it and by this time are to be closed
    */
   public static List<Merge> plan(
-      List<RunInfo> runs, Predicate<RunInfo> busy, long closedAt, long closingAt, Rounds rounds) {
+      List<RunInfo> runs,
+      Predicate<RunInfo> busy,
+      long closedAt,
+      long closingAt,
+      Rounds rounds,
+      boolean hasArchive) {
     List<RunInfo> closed = acceptedIn(runs, Long.MIN_VALUE, closedAt);
     List<Merge> merges = new ArrayList<>();
     if (closed.stream().noneMatch(busy)) {
-      merges.add(new Merge(Purpose.AGEING, dueToAge(closed, closedAt, rounds)));
+      merges.add(new Merge(Purpose.AGEING, dueToAge(closed, closedAt, rounds, hasArchive)));
     }
     for (List<RunInfo> closing :
         byEnd(acceptedIn(runs, closedAt, closingAt), rounds::flushOf).values()) {
@@ -123,7 +131,12 @@ public final class StreamPolicy {
     return OPEN_RATIO + (run.id() & 0xFF) / 256.0;
   }
 
-  private static List<RunInfo> dueToAge(List<RunInfo> closed, long closedAt, Rounds rounds) {
+  private static boolean areLocal(List<RunInfo> runs) {
+    return runs.stream().noneMatch(RunInfo::isArchived);
+  }
+
+  private static List<RunInfo> dueToAge(
+      List<RunInfo> closed, long closedAt, Rounds rounds, boolean hasArchive) {
     // Format 1 merged by size, so its runs overlap in acceptance time, and have to go together.
     for (int end = closed.size(); end > 0; end--) {
       if (closed.get(end - 1).hasOldFormat()) {
@@ -132,18 +145,20 @@ public final class StreamPolicy {
     }
     // A copy that lags may miss these merges, so they stay within a period that all will merge.
     for (List<RunInfo> period : byEnd(closed, time -> rounds.endOf(time, TIERS[0])).values()) {
-      if (period.size() > 1 && RunInfo.bytes(period) <= TINY_BYTES) {
+      if (period.size() > 1 && RunInfo.bytes(period) <= TINY_BYTES && areLocal(period)) {
         return period;
       }
     }
     for (long tier : TIERS) {
+      // A run leaves whole, so a long one would keep months on the disk that no window needs.
+      long endedBy = hasArchive && tier > ARCHIVED_TIER ? closedAt - tier : closedAt;
       for (List<RunInfo> ended :
-          byEnd(closed, time -> rounds.endOf(time, tier)).headMap(closedAt, true).values()) {
+          byEnd(closed, time -> rounds.endOf(time, tier)).headMap(endedBy, true).values()) {
         // A run from before release 0.4.0 may reach far back into earlier periods.
         boolean skipsFirst =
             ended.getFirst().accepted().min() < ended.getLast().accepted().max() - 2 * tier;
         List<RunInfo> due = ended.subList(skipsFirst ? 1 : 0, ended.size());
-        if (due.size() > (tier < FIRST_TIER ? mostLeftInRound(rounds) : 1)) {
+        if (due.size() > (tier < FIRST_TIER ? mostLeftInRound(rounds) : 1) && areLocal(due)) {
           return due;
         }
       }

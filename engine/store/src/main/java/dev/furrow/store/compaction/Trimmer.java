@@ -43,7 +43,7 @@ public final class Trimmer {
     cleanAt = saved;
     for (Table table : tables.all()) {
       for (Part part : table.parts()) {
-        if (part instanceof Run run && hasOthersRows(table, run)) {
+        if (part instanceof Run run && !run.isArchived() && hasOthersRows(table, run)) {
           cleanAt = null;
           var started = compactor.startOn(table, run, purpose -> () -> trim(table, run, purpose));
           if (started != null) {

@@ -78,14 +78,16 @@ public final class CacheFiller {
     long room = cache.room() - filled.values().stream().mapToLong(Long::longValue).sum();
     for (View view : views) {
       long owner = view.edition.owner();
-      if (!filled.containsKey(owner) && leastBytesOf(view) < room) {
+      if (!filled.containsKey(owner)
+          && view.table.archivedRuns().stream().noneMatch(newestParts(view))
+          && leastBytesOf(view) < room) {
         long taken = fill(view, room);
         filled.put(owner, taken);
         room -= taken;
       }
       if (filled.containsKey(owner)) {
         // A small file that was read whole would have the same rows in memory twice.
-        segmentsAmong(Stream.of(view.table.parts()))
+        segmentsAmong(Stream.of(view.table.parts()).filter(part -> !part.isArchived()))
             .forEach(segment -> ((LocalFile) segment.file()).dropCopy());
       }
     }

@@ -1,11 +1,13 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.archive.ArchiveException;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.LanePosition;
 import dev.furrow.store.LoadComparison;
@@ -24,6 +26,7 @@ import dev.furrow.store.StoreStats;
 import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryWriter;
 import dev.furrow.store.WatermarkHistory;
+import dev.furrow.store.archiving.Archiver;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.compaction.Compactor;
@@ -72,6 +75,7 @@ public final class FolderStore implements ShardStore {
   private final Trimmer trimmer;
   private final SummaryShelf summaries;
   private final StoreFiles files;
+  private final ArchivedRuns archived;
 
   FolderStore(
       Storage storage,
@@ -93,6 +97,7 @@ public final class FolderStore implements ShardStore {
             health,
             storage.hook(),
             storage.upkeep(),
+            storage.archive(),
             storage.fileBytes());
     Flusher flusher = new Flusher(segments, jobs, health, loads, storage.flushThreads());
     applier =
@@ -111,6 +116,19 @@ public final class FolderStore implements ShardStore {
     dropSiblingsCounts();
     summaries = new SummaryShelf(path, flushed().time(), storage.fileBytes(), health);
     files = new FolderFiles(this, tables, segments, compactor, summaries, loads, health);
+    archived =
+        new Archiver(
+            new Archiver.Store(
+                tables,
+                segments,
+                compactor,
+                jobs,
+                health,
+                loads,
+                rounds,
+                heritage.hashes(),
+                this::readableAt,
+                storage.fileBytes()));
     health.reportTo(listener);
     for (SegmentFile segment : tables.segments()) {
       var _ = jobs.submit(storage.compactionThreads(0), () -> visit(segment, segments::runHook));
@@ -128,6 +146,9 @@ public final class FolderStore implements ShardStore {
     } catch (RuntimeException | Error e) {
       // Part of the entry may be in memory. The files are sound, so reopening puts it right.
       health.close();
+      if (e instanceof ArchiveException) { // A refusal would promise that nothing was stored.
+        throw new IllegalStateException("A change feed's source has archived runs", e);
+      }
       throw e;
     }
     dropSiblingsCounts();
@@ -320,8 +341,8 @@ public final class FolderStore implements ShardStore {
   }
 
   @Override
-  public List<EntityKey> entitiesWithHash(int tableId, long hash) {
-    return new Scans(tables.get(tableId), health).entitiesWithHash(hash);
+  public List<EntityKey> entitiesWithHash(int tableId, long hash, TimeRange range) {
+    return new Scans(tables.get(tableId), health).entitiesWithHash(hash, range);
   }
 
   @Override
@@ -392,6 +413,11 @@ public final class FolderStore implements ShardStore {
   @Override
   public StoreFiles files() {
     return files;
+  }
+
+  @Override
+  public ArchivedRuns archived() {
+    return archived;
   }
 
   @Override

@@ -266,6 +266,12 @@ public final class Reader implements StoreReader {
   }
 
   @Override
+  public boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight) {
+    return events.newestTime(((FolderStore) store).tableAt(tableId, sight), entity, sight)
+        != Times.BEGINNING;
+  }
+
+  @Override
   public boolean keepsRejectMarks(ShardStore store) {
     return ((FolderStore) store).hasRows(TableSchema.REJECT_MARKS_ID);
   }

@@ -7,6 +7,7 @@ import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.StoreListener;
 import dev.furrow.store.Upkeep;
+import dev.furrow.store.bytes.ArchiveCache;
 import dev.furrow.store.compaction.Merge;
 import dev.furrow.store.compaction.Niceness;
 import dev.furrow.store.manifest.Spills;
@@ -47,6 +48,7 @@ public final class Storage implements AutoCloseable {
   private final Upkeep upkeep = new Upkeep();
   private final Set<FolderStore> stores = ConcurrentHashMap.newKeySet();
   private final Map<Integer, LoadCache> loadCaches = new ConcurrentHashMap<>();
+  private volatile ArchiveCache archive = ArchiveCache.none();
   private final ExecutorService flushThreads;
   private final ExecutorService mergeThreads;
   private final ExecutorService longMergeThreads;
@@ -82,6 +84,15 @@ public final class Storage implements AutoCloseable {
     var _ =
         timer.scheduleWithFixedDelay(
             this::maintain, MAINTENANCE_MILLIS, MAINTENANCE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Call it before a store is opened. */
+  public void useArchive(ArchiveCache cache) {
+    archive = cache;
+  }
+
+  ArchiveCache archive() {
+    return archive;
   }
 
   /**

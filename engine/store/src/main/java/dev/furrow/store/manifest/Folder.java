@@ -1,11 +1,16 @@
 package dev.furrow.store.manifest;
 
+import dev.furrow.store.FileSet;
 import dev.furrow.store.Progress;
+import dev.furrow.store.Segment;
 import dev.furrow.store.Snapshot;
+import dev.furrow.store.bytes.ArchiveCache;
+import dev.furrow.store.bytes.ArchivedFile;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.DiskReads;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;
+import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.SegmentInfo;
 import dev.furrow.store.table.Companion;
 import java.io.IOException;
@@ -19,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +74,23 @@ public final class Folder {
       syncFolder(path.resolve(".."));
     }
     manifestFile.sync();
-    return readManifest();
+
+    return withFilesAtHand(readManifest());
+  }
+
+  /** An archived run whose files are all here is local, as in a store from a backup's folder. */
+  private Manifest withFilesAtHand(Manifest manifest) throws IOException {
+    Set<String> names = list(path).stream().map(Folder::name).collect(Collectors.toSet());
+    Set<Long> away =
+        manifest.segments().stream()
+            .filter(file -> !names.contains(file.location()))
+            .map(SegmentInfo::run)
+            .collect(Collectors.toSet());
+    List<SegmentInfo> files =
+        manifest.segments().stream()
+            .map(file -> away.contains(file.run()) ? file : file.with(null))
+            .toList();
+    return manifest.with(manifest.closedAt(), files, manifest.dictionaries());
   }
 
   Manifest readManifest() throws IOException {
@@ -107,11 +130,17 @@ public final class Folder {
     Set<String> spills =
         manifest.spills().stream().map(SpillFile::fileName).collect(Collectors.toSet());
     Set<String> live =
-        manifest.segments().stream().map(SegmentInfo::location).collect(Collectors.toSet());
+        manifest.segments().stream()
+            .filter(file -> !file.isArchived())
+            .map(SegmentInfo::location)
+            .collect(Collectors.toSet());
+    List<String> carried = manifest.carried().stream().map(CarriedRows.Entry::fileName).toList();
     for (Path file : list(path)) {
       String owner = owningSegment(file);
       if (name(file).startsWith(SNAPSHOT)) {
         deleteSnapshot(file);
+      } else if (name(file).contains(CarriedRows.SUFFIX) && !carried.contains(name(file))) {
+        Files.delete(file);
       } else if (name(file).endsWith(SpillFile.SUFFIX)
           ? !spills.contains(name(file))
           : !owner.isEmpty() && !live.contains(owner)) {
@@ -150,12 +179,15 @@ public final class Folder {
   }
 
   /** Makes hard links, which keep the files whatever compaction does next. */
-  Snapshot snapshot(Manifest manifest) throws IOException {
+  Snapshot snapshot(Manifest manifest, ArchiveCache archive) throws IOException {
     Path folder = Files.createTempDirectory(path, SNAPSHOT);
     try {
       List<Path> files = new ArrayList<>();
       Map<String, String> digests = new HashMap<>();
       for (SegmentInfo entry : manifest.segments()) {
+        if (entry.isArchived()) {
+          continue;
+        }
         if (!entry.sha256().isEmpty()) {
           digests.put(entry.location(), entry.sha256());
         }
@@ -166,12 +198,16 @@ public final class Folder {
         Path file = require(entry.fileName(), entry.bytes());
         files.add(Files.createLink(folder.resolve(entry.fileName()), file));
       }
+      for (CarriedRows.Entry entry : manifest.carried()) {
+        Path file = require(entry.fileName(), entry.bytes());
+        files.add(Files.createLink(folder.resolve(entry.fileName()), file));
+      }
       for (SpillFile spill : manifest.spills()) {
         Path file = require(spill.fileName(), spill.bytes());
         files.add(Files.createLink(folder.resolve(spill.fileName()), file));
       }
       files.add(Files.write(folder.resolve(MANIFEST), manifest.encode()));
-      return new LinkedSnapshot(manifest.state().progress(), List.copyOf(files), digests, folder);
+      return new LinkedSnapshot(manifest, archive, List.copyOf(files), digests, folder);
     } catch (IOException | RuntimeException e) {
       deleteSnapshot(folder);
       throw e;
@@ -198,8 +234,33 @@ public final class Folder {
   }
 
   private record LinkedSnapshot(
-      Progress progress, List<Path> files, Map<String, String> digests, Path folder)
+      Manifest manifest,
+      ArchiveCache archive,
+      List<Path> files,
+      Map<String, String> digests,
+      Path folder)
       implements Snapshot {
+    @Override
+    public Progress progress() {
+      return manifest.state().progress();
+    }
+
+    @Override
+    public SortedMap<String, ArchivedFile> archived() {
+      SortedMap<String, ArchivedFile> byName = new TreeMap<>();
+      for (SegmentInfo entry : manifest.segments()) {
+        if (entry.archived() instanceof SegmentInfo.Archived archived) {
+          byName.put(entry.location(), new ArchivedFile(entry.file(), archive));
+          if (archived.sidecar() instanceof FileSet.File sidecar) {
+            byName.put(
+                entry.location() + "." + Segment.ARCHIVED_SIDECAR,
+                new ArchivedFile(sidecar, archive));
+          }
+        }
+      }
+      return byName;
+    }
+
     @Override
     public @Nullable String sha256(Path file) {
       return digests.get(name(file));

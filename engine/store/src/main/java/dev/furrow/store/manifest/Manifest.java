@@ -1,23 +1,30 @@
 package dev.furrow.store.manifest;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.Json;
+import dev.furrow.store.FileSet;
 import dev.furrow.store.Progress;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.SegmentInfo;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a store is, besides the files that it describes. On disk, version 2 is a
  * checksum, a version byte, the state as JSON, the closing time, a count of {@link SegmentInfo}s,
  * and a count of {@link DictionaryFiles}. Version 3 adds the time of the last flush, a count of
- * {@link SpillFile}s, and the SHA-256 of each segment.
+ * {@link SpillFile}s, and the SHA-256 of each segment. Then come the archived segments, by their
+ * places, and the files of {@link CarriedRows}.
  *
  * @param closedAt the streamed runs accepted by this time are closed
  * @param segments those of a run together, in hash order
@@ -30,12 +37,14 @@ public record Manifest(
     List<SegmentInfo> segments,
     List<DictionaryFiles.Entry> dictionaries,
     long flushedAt,
-    List<SpillFile> spills) {
+    List<SpillFile> spills,
+    List<CarriedRows.Entry> carried) {
   static final Manifest EMPTY =
       new Manifest(
           new State(Progress.START, List.of(), Map.of(), Map.of()), 0, List.of(), List.of());
   private static final int WITHOUT_SPILLS = 2;
   private static final int VERSION = 3;
+  private static final FileSet.File NO_SIDECAR = new FileSet.File("", 0);
 
   /** That of a store whose rows are all in runs. */
   Manifest(
@@ -43,7 +52,7 @@ public record Manifest(
       long closedAt,
       List<SegmentInfo> segments,
       List<DictionaryFiles.Entry> dictionaries) {
-    this(state, closedAt, segments, dictionaries, state.progress().time(), List.of());
+    this(state, closedAt, segments, dictionaries, state.progress().time(), List.of(), List.of());
   }
 
   /**
@@ -74,11 +83,17 @@ public record Manifest(
       kept.add(spill);
     }
     long inRunsBy = kept.isEmpty() ? save.state().progress().time() : flushedAt;
-    return new Manifest(save.state(), closedAt, segments, dictionaries, inRunsBy, kept);
+    return new Manifest(save.state(), closedAt, segments, dictionaries, inRunsBy, kept, carried);
   }
 
   Manifest with(long newClosedAt, List<SegmentInfo> files, List<DictionaryFiles.Entry> texts) {
-    return new Manifest(state, newClosedAt, files, texts, flushedAt, spills);
+    return new Manifest(state, newClosedAt, files, texts, flushedAt, spills, carried);
+  }
+
+  Manifest withCarried(int tableId, CarriedRows.@Nullable Entry entry) {
+    Stream<CarriedRows.Entry> others = carried.stream().filter(old -> old.tableId() != tableId);
+    List<CarriedRows.Entry> all = Stream.concat(others, Stream.ofNullable(entry)).toList();
+    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, all);
   }
 
   byte[] encode() {
@@ -91,9 +106,42 @@ public record Manifest(
     out.int64(flushedAt).varint(spills.size());
     spills.forEach(spill -> out.int64(spill.uid()).varint(spill.bytes()));
     segments.forEach(segment -> out.sized(HexFormat.of().parseHex(segment.sha256())));
+    writeArchived(out);
     byte[] body = out.toArray();
     int checksum = Buffer.checksum(body, 0, body.length);
     return new Bytes.Writer().int32(checksum).raw(body, 0, body.length).toArray();
+  }
+
+  private void writeArchived(Bytes.Writer out) {
+    out.varint(segments.stream().filter(SegmentInfo::isArchived).count());
+    for (int i = 0; i < segments.size(); i++) {
+      if (segments.get(i).archived() instanceof SegmentInfo.Archived archived) {
+        FileSet.File sidecar = Objects.requireNonNullElse(archived.sidecar(), NO_SIDECAR);
+        out.varint(i).int64(archived.shard().first()).int64(archived.shard().last());
+        LongStream.of(archived.rowDigests()).forEach(out::varint);
+        out.sized(HexFormat.of().parseHex(sidecar.sha256())).varint(sidecar.bytes());
+      }
+    }
+    out.varint(carried.size());
+    carried.forEach(file -> out.int32(file.tableId()).int64(file.uid()).varint(file.bytes()));
+  }
+
+  /** Marks the archived segments, and returns the carried rows. */
+  private static List<CarriedRows.Entry> readArchived(Bytes.Reader in, List<SegmentInfo> segments) {
+    for (int left = in.count(); left > 0; left--) {
+      int place = in.count();
+      HashRange shard = new HashRange(in.int64(), in.int64());
+      long[] digests = LongStream.generate(in::varint).limit(SegmentInfo.Archived.PARTS).toArray();
+      var sidecar = new FileSet.File(HexFormat.of().formatHex(in.sized()), in.varint());
+      var archived =
+          new SegmentInfo.Archived(shard, digests, sidecar.equals(NO_SIDECAR) ? null : sidecar);
+      segments.set(place, segments.get(place).with(archived));
+    }
+    List<CarriedRows.Entry> carried = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      carried.add(new CarriedRows.Entry(in.int32(), in.int64(), in.varint()));
+    }
+    return carried;
   }
 
   /**
@@ -129,9 +177,10 @@ public record Manifest(
     for (int left = in.count(); left > 0; left--) {
       spills.add(new SpillFile(in.int64(), in.varint()));
     }
-    for (int i = 0; in.remaining() > 0; i++) {
+    for (int i = 0; i < segments.size() && in.remaining() > 0; i++) {
       segments.set(i, segments.get(i).withSha256(HexFormat.of().formatHex(in.sized())));
     }
-    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills);
+    List<CarriedRows.Entry> carried = in.remaining() > 0 ? readArchived(in, segments) : List.of();
+    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, carried);
   }
 }

@@ -11,12 +11,14 @@ import dev.furrow.store.Upkeep;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.bytes.ArchiveCache;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Downloads;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.memory.SpilledBatch;
+import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.PartMerger;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.segment.RunWriter;
@@ -25,6 +27,7 @@ import dev.furrow.store.segment.SegmentInfo;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -32,11 +35,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +61,7 @@ public final class Segments {
   private final Health health;
   private final SegmentHook hook;
   private final Upkeep upkeep;
+  private final ArchiveCache archive;
   private final long fileBytes;
   private final DictionaryFiles dictionaries;
   private final Spills spills;
@@ -70,28 +76,54 @@ public final class Segments {
    * @param fileBytes the size at which a run goes on in another file
    */
   public Segments(
-      Folder folder, Tables tables, Health health, SegmentHook hook, Upkeep upkeep, long fileBytes)
+      Folder folder,
+      Tables tables,
+      Health health,
+      SegmentHook hook,
+      Upkeep upkeep,
+      ArchiveCache archive,
+      long fileBytes)
       throws IOException {
     this.folder = folder;
     this.tables = tables;
     this.health = health;
     this.hook = hook;
     this.upkeep = upkeep;
+    this.archive = archive;
     this.fileBytes = fileBytes;
     this.dictionaries = new DictionaryFiles(folder.path(), tables, health);
     this.spills = new Spills(folder, health, upkeep);
-    this.manifest = folder.openManifest();
+    this.manifest = withoutSiblingsArchived(folder.openManifest(), tables);
     try {
       dictionaries.restore(manifest.dictionaries());
       for (var ofTable : group(manifest.segments(), SegmentInfo::tableId)) {
         openTable(tables.getOrCreate(ofTable.getFirst().tableId()), ofTable);
       }
       dictionaries.advanceTo(tables.dictionaryStates()); // with those in segments of format 1
+      for (CarriedRows.Entry entry : manifest.carried()) {
+        tables.getOrCreate(entry.tableId()).carry(open(entry));
+      }
       folder.sweep(manifest);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  /**
+   * After a split, an archived run is not rewritten, but each half lists only the files that it
+   * reads.
+   */
+  private static Manifest withoutSiblingsArchived(Manifest manifest, Tables tables) {
+    List<SegmentInfo> own = new ArrayList<>(manifest.segments());
+    own.removeIf(
+        file ->
+            file.isArchived()
+                && !tables
+                    .getOrCreate(file.tableId())
+                    .hashes()
+                    .overlaps(new HashRange(file.hashes().min(), file.hashes().max())));
+    return manifest.with(manifest.closedAt(), own, manifest.dictionaries());
   }
 
   private static Collection<List<SegmentInfo>> group(
@@ -115,13 +147,26 @@ public final class Segments {
     List<SegmentFile> files = new ArrayList<>();
     try {
       for (SegmentInfo info : infos) {
-        files.add(new SegmentFile(folder.require(info), info, table.dictionaries(), saved, blamed));
+        files.add(
+            info.isArchived()
+                ? new SegmentFile(info, table.dictionaries(), archive)
+                : new SegmentFile(folder.require(info), info, table.dictionaries(), saved, blamed));
       }
       return new Run(files);
     } catch (IOException | RuntimeException e) {
       files.forEach(SegmentFile::release);
       throw e;
     }
+  }
+
+  private CarriedRows open(CarriedRows.Entry entry) throws IOException {
+    return CarriedRows.open(
+        folder.open(folder.require(entry.fileName(), entry.bytes()), entry.bytes()));
+  }
+
+  /** Whether the cluster has one. */
+  public boolean hasArchive() {
+    return archive.hasArchive();
   }
 
   public Manifest.State state() {
@@ -268,6 +313,63 @@ public final class Segments {
     return true;
   }
 
+  /** Commits runs as archived, with these descriptions of their files, and deletes the files. */
+  public void archive(Table table, Map<Run, List<SegmentInfo>> runs) throws IOException {
+    for (Map.Entry<Run, List<SegmentInfo>> run : runs.entrySet()) {
+      long id = new SecureRandom().nextLong();
+      List<SegmentInfo> infos = run.getValue().stream().map(info -> info.inRun(id)).toList();
+      install(table, List.of(run.getKey()), open(table, infos, Dictionaries.NONE, health));
+    }
+  }
+
+  /** Makes an archived run local. */
+  public void bringBack(Table table, Run run) throws IOException {
+    List<FileSet.File> files = run.files().stream().map(file -> file.info().file()).toList();
+    FileSet all = new FileSet(table.id(), files, List.of());
+    Downloads.requireRoom(all, folder.path());
+    var _ = replace(table, run, all, archive.sourceOf(files), _ -> true);
+  }
+
+  /** What either manifest that may be on disk needs of the archive. */
+  public synchronized List<FileSet.File> archivedFiles() {
+    return Stream.concat(manifest.segments().stream(), undecided.stream().map(SegmentFile::info))
+        .flatMap(SegmentInfo::archivedFiles)
+        .toList();
+  }
+
+  /** Syncs a new file, and returns its size. */
+  public interface Writing {
+    long writeTo(Path file) throws IOException;
+  }
+
+  /** Replaces a table's carried rows, with none if there is nothing to write. */
+  public void carry(Table table, @Nullable Writing writing) throws IOException {
+    CarriedRows.Entry entry = null;
+    if (writing != null) {
+      long uid = new SecureRandom().nextLong();
+      Path file = folder.path().resolve(new CarriedRows.Entry(table.id(), uid, 0).fileName());
+      try {
+        entry = new CarriedRows.Entry(table.id(), uid, writing.writeTo(file));
+      } catch (IOException | RuntimeException e) {
+        Files.deleteIfExists(file);
+        throw e;
+      }
+    }
+    CarriedRows rows = entry == null ? CarriedRows.NONE : open(entry);
+    synchronized (this) {
+      health.check();
+      List<CarriedRows.Entry> replaced = new ArrayList<>(manifest.carried());
+      Manifest next = manifest.withCarried(table.id(), entry);
+      folder.writeManifest(next);
+      manifest = next;
+      table.carry(rows);
+      replaced.removeAll(next.carried());
+      for (CarriedRows.Entry former : replaced) {
+        Files.deleteIfExists(folder.path().resolve(former.fileName()));
+      }
+    }
+  }
+
   /** Commits a run in the place of others. */
   public void install(Table table, List<Run> inputs, Run run) throws IOException {
     try {
@@ -364,7 +466,7 @@ public final class Segments {
   }
 
   public synchronized Snapshot snapshot() throws IOException {
-    return folder.snapshot(manifest);
+    return folder.snapshot(manifest, archive);
   }
 
   /** Hard-links the saved store into an empty folder, with its sidecars and summaries. */
@@ -377,7 +479,9 @@ public final class Segments {
   public void scrub() throws IOException {
     synchronized (this) {
       for (SegmentInfo entry : folder.readManifest().segments()) {
-        folder.require(entry);
+        if (!entry.isArchived()) {
+          folder.require(entry);
+        }
       }
       for (DictionaryFiles.Entry entry : manifest.dictionaries()) {
         var _ = dictionaries.read(entry);
@@ -438,6 +542,7 @@ public final class Segments {
   public synchronized void close() {
     tables.segments().forEach(SegmentFile::release);
     undecided.forEach(SegmentFile::release);
+    tables.all().forEach(table -> table.carried().retire());
     tables.all().forEach(table -> retireMemory(List.of(table.parts())));
   }
 }

@@ -13,7 +13,9 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /** Turns an entity's blocks in a time range into slices of its visible rows. */
@@ -73,6 +75,59 @@ public final class EventFinder {
     int selected = select(from, to, since, orAt, sight.seesEchoes());
     overlaps.settle(slices, selected, sight.seesEchoes());
     return selected;
+  }
+
+  /** The time of an entity's newest visible event, or {@link Times#BEGINNING} if it has none. */
+  public long newestTime(Table table, EntityKey entity, Sight sight) {
+    count = 0;
+    visibility
+        .reset(table, sight)
+        .focus(table, entity, Times.BEGINNING, NEVER, blocks.residentOnly());
+    blocks.reset(table.dictionaries(), Times.BEGINNING, NEVER);
+    List<Run> archived = new ArrayList<>();
+    for (Part part : table.parts(visibility)) {
+      if (!visibility.mayRead(part, Times.BEGINNING, NEVER)) {
+        continue;
+      }
+      if (part instanceof Run run && run.isArchived()) {
+        archived.add(run);
+      } else {
+        part.find(entity, blocks);
+      }
+    }
+    long wholeFrom = table.carried().standIn(archived, entity, blocks);
+    int selected = select(Times.BEGINNING, NEVER, EVER, NO_TIMES, sight.seesEchoes());
+    overlaps.settle(slices, selected, sight.seesEchoes());
+    long newest = newestAmong(keepVisible(selected));
+    return newest >= wholeFrom ? newest : newestIn(table, entity, wholeFrom, sight);
+  }
+
+  /** Looks ever further back from a time, since each archived run costs calls. */
+  private long newestIn(Table table, EntityKey entity, long before, Sight sight) {
+    long start = Math.min(before, sight.acceptedBy());
+    for (long reach = Times.DAY;
+        start > Times.BEGINNING + reach && reach < 4_000 * Times.DAY;
+        reach *= 4) {
+      long newest = newestAmong(find(table, entity, start - reach, NEVER, sight));
+      if (newest >= start - reach) {
+        return newest;
+      }
+    }
+    return newestAmong(find(table, entity, Times.BEGINNING, NEVER, sight));
+  }
+
+  private long newestAmong(int found) {
+    long newest = Times.BEGINNING;
+    for (int i = 0; i < found; i++) {
+      Slice slice = slice(i);
+      if (slice.block().maxTime() > newest) {
+        newest =
+            Math.max(
+                newest,
+                slice.isWhole() ? slice.block().maxTime() : slice.block().time(slice.to() - 1));
+      }
+    }
+    return newest;
   }
 
   /** See {@link BlockSet#release}. */

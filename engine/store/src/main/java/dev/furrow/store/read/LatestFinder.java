@@ -9,6 +9,7 @@ import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
@@ -109,8 +110,11 @@ public final class LatestFinder {
     long before = eventTime == Times.NEVER ? eventTime : eventTime + 1;
     visibility.focus(table, entity, Times.BEGINNING, before, blocks.residentOnly());
     isWalking = false;
+    boolean isRecent = eventTime >= table.carried().readAt();
     for (int searches = 0; searches < MAX_SEARCHES; searches++) {
-      search(table, entity, before);
+      if (search(table, entity, before, isRecent) > blocks.from()) {
+        var _ = search(table, entity, before, false);
+      }
       if (!found) {
         return null;
       }
@@ -120,7 +124,12 @@ public final class LatestFinder {
       before = blocks.from();
     }
     isWalking = true;
-    search(table, entity, before);
+    long wholeFrom = search(table, entity, before, isRecent);
+    BlockSlice row = walkBack(onLongWork);
+    if (wholeFrom <= (row == null ? earliest : row.block().time(row.from()))) {
+      return row;
+    }
+    var _ = search(table, entity, before, false);
     return walkBack(onLongWork);
   }
 
@@ -129,19 +138,33 @@ public final class LatestFinder {
     return blocks.release() + visibility.heldBytes();
   }
 
-  private void search(Table table, EntityKey entity, long before) {
+  /** Returns the event time from which it has missed no row for trying the carried ones. */
+  private long search(Table table, EntityKey entity, long before, boolean triesCarried) {
+    List<Run> passed = null;
     found = false;
     blocks.reset(table.dictionaries(), earliest, before);
     // The table keeps the list of visible parts for one set of loads only.
-    for (Part part : omitsLoads ? table.parts() : table.parts(visibility)) {
+    Part[] parts = omitsLoads ? table.parts() : table.parts(visibility);
+    CarriedRows carried = table.carried();
+    for (Part part : parts) {
       if (part instanceof Run && part.maxTime() < blocks.from()) {
         break; // the runs after it are older still
       }
       if (visibility.mayRead(part, blocks.from(), before)
           && (!omitsLoads || visibility.maySee(part))) {
-        part.find(entity, blocks);
+        if (!(part instanceof Run run
+            && run.isArchived()
+            && carried.covers(run.fileOf(entity.hash())))) {
+          part.find(entity, blocks);
+        } else if (triesCarried) {
+          passed = passed == null ? new ArrayList<>() : passed;
+          passed.add(run);
+        } else if (run.maxTime() >= carried.firstTime(entity, blocks)) {
+          part.find(entity, blocks);
+        }
       }
     }
+    return passed == null ? Times.BEGINNING : carried.standIn(passed, entity, blocks);
   }
 
   /** Passes each time of the set's blocks once, from the newest, until a row wins there. */

@@ -79,7 +79,7 @@ public final class Prefetcher {
   }
 
   public void add(Part part, Want want) {
-    if (part instanceof Run run && count < MAX_PARTS) {
+    if (part instanceof Run run && !run.isArchived() && count < MAX_PARTS) {
       wants[count] = want;
       runs[count++] = run;
     } else if (part instanceof MemTable memTable && inMemory < MAX_PARTS) {

@@ -1,6 +1,7 @@
 package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.RowBatch;
@@ -19,6 +20,8 @@ import dev.furrow.store.block.RowId;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.segment.Run;
+import dev.furrow.store.segment.SegmentFile;
+import dev.furrow.store.segment.SegmentInfo;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
@@ -58,7 +61,15 @@ public final class Scans {
     try (Table.Pinned pinned = table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
       BlockSet blocks = new BlockSet();
       blocks.reset(table.dictionaries(), range.from(), range.to());
-      pinned.parts().forEach(part -> part.find(entity, blocks));
+      List<Run> archived = new ArrayList<>();
+      for (Part part : pinned.parts()) {
+        if (part instanceof Run run && run.isArchived()) {
+          archived.add(run);
+        } else {
+          part.find(entity, blocks);
+        }
+      }
+      table.carried().find(archived, entity, blocks);
       Versions versions = versions(blocks, pinned, sight, range);
       // Where an identity comes in pieces, this one goes ahead to find which version wins.
       Versions scout = versions(blocks, pinned, sight, range);
@@ -134,7 +145,7 @@ public final class Scans {
     return all;
   }
 
-  /** Visits those of some ids that some batches have for an entity at one event time. */
+  /** Visits those of some ids that some local batches have for an entity at one event time. */
   public void findInBatches(
       LongPredicate batches,
       EntityKey entity,
@@ -142,7 +153,10 @@ public final class Scans {
       NavigableSet<RowId> ids,
       Consumer<RowId> found) {
     Predicate<Part> wanted =
-        part -> part.overlaps(time, time + 1) && Arrays.stream(part.loadIds()).anyMatch(batches);
+        part ->
+            part.overlaps(time, time + 1)
+                && !part.isArchived()
+                && Arrays.stream(part.loadIds()).anyMatch(batches);
     try (Table.Pinned pinned = table.pin(health, wanted)) {
       BlockSet blocks = new BlockSet();
       blocks.reset(table.dictionaries(), time, time + 1);
@@ -253,8 +267,8 @@ public final class Scans {
     return winner == Versions.NONE || versions.rows().isRetraction(winner) ? Versions.NONE : winner;
   }
 
-  public List<EntityKey> entitiesWithHash(long hash) {
-    try (Table.Pinned pinned = table.pin(health, part -> true)) {
+  public List<EntityKey> entitiesWithHash(long hash, TimeRange range) {
+    try (Table.Pinned pinned = table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
       Set<EntityKey> keys = new LinkedHashSet<>();
       pinned.parts().forEach(part -> part.findKeys(hash, keys));
       return List.copyOf(keys);
@@ -306,12 +320,29 @@ public final class Scans {
     long sum = 0;
     for (Part part : parts) {
       if (part instanceof Run run && isWhollyAccepted(run, sight)) {
-        sum += run.rowDigest(() -> readDigest(new Table.Pinned(List.of(run)), sight));
+        sum += run.rowDigest(() -> digestOf(run, sight));
       } else {
         others.add(part);
       }
     }
     return others.isEmpty() ? sum : sum + readDigest(new Table.Pinned(others), sight);
+  }
+
+  private long digestOf(Run run, Sight sight) {
+    long sum = 0;
+    for (SegmentFile file : run.files()) {
+      sum +=
+          file.info().archived() instanceof SegmentInfo.Archived archived
+                  && archived.rowDigestOf(table.hashes()) instanceof Long kept
+              ? kept
+              : readDigest(new Table.Pinned(List.of(file)), sight);
+    }
+    return sum;
+  }
+
+  /** A part's digest for each of some ranges, which are in order and cover the table's hashes. */
+  public long[] digests(Part part, List<HashRange> ranges, Sight sight) {
+    return readDigests(new Table.Pinned(List.of(part)), ranges, sight);
   }
 
   private boolean isWhollyAccepted(Run run, Sight sight) {
@@ -326,22 +357,29 @@ public final class Scans {
   }
 
   private long readDigest(Table.Pinned pinned, Sight sight) {
+    return readDigests(pinned, List.of(HashRange.ALL), sight)[0];
+  }
+
+  private long[] readDigests(Table.Pinned pinned, List<HashRange> ranges, Sight sight) {
     EntityWalk walk =
         new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL).within(table.hashes());
     Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
-    long sum = 0;
-    while (walk.next()) {
+    long[] sums = new long[ranges.size()];
+    for (int range = 0; walk.next(); ) {
+      while (ranges.get(range).endsBefore(walk.hash())) {
+        range++;
+      }
       for (versions.begin(); versions.nextPiece() || versions.nextIdentity(); ) {
         for (int row = versions.from(); row < versions.to(); row++) {
           if (versions.isAccepted(row)) {
             long seed = mix(mix(table.id(), walk.hash()), versions.loadId(row));
-            sum += hashRow(seed, versions.rows(), row);
+            sums[range] += hashRow(seed, versions.rows(), row);
           }
         }
         health.check();
       }
     }
-    return sum;
+    return sums;
   }
 
   /** A UUID counts as its text, and its second column as no column, whatever the format. */

@@ -47,7 +47,7 @@ final class EarlierRuns {
   }
 
   private boolean passesFilter(int index, long entityHash, long time) {
-    if (--untilFilter[index] == 0 && runs.get(index) instanceof Run run) {
+    if (--untilFilter[index] == 0 && runs.get(index) instanceof Run run && !run.isArchived()) {
       filters[index] = run.files().getLast().readFilter();
     }
     IdentityFilter filter = filters[index];

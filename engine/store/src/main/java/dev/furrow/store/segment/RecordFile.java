@@ -92,6 +92,22 @@ public final class RecordFile {
     return mayHave;
   }
 
+  /** Whether a look-up of a hash would probably not wait. It is only a hint. */
+  boolean isAtHand(long hash) {
+    long line = index.home(hash);
+    if (line == index.lines()) {
+      return true;
+    }
+    if (!file.isResident(index.lineOffset(line), HashIndex.LINE_BYTES)) {
+      return false;
+    }
+    long[] slots = new long[HashIndex.SLOTS];
+    file.words(index.lineOffset(line), slots);
+    return Arrays.stream(slots)
+        .filter(slot -> HashIndex.matches(slot, hash))
+        .allMatch(slot -> file.isResident(HashIndex.recordOffset(slot), RECORD_HEADER));
+  }
+
   private boolean isRecordOf(EntityKey entity, long offset, BlockSet blocks) {
     Buffer.Cursor record = blocks.cursor;
     readRecord(offset, blocks.records, record, blocks.residentOnly());

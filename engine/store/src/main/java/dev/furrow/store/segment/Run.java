@@ -26,6 +26,7 @@ public final class Run implements Part {
   private final long minAccepted;
   private final long maxAccepted;
   private final long[] loadIds;
+  private final boolean isArchived;
 
   private volatile @Nullable Long rowDigest;
 
@@ -37,6 +38,7 @@ public final class Run implements Part {
     info = RunInfo.of(files.stream().map(SegmentFile::info).toList());
     first = files.getFirst();
     laterFilesFrom = files.stream().skip(1).mapToLong(file -> file.info().hashes().min()).toArray();
+    isArchived = info.isArchived();
     minTime = info.times().min();
     maxTime = info.times().max();
     minAccepted = info.accepted().min();
@@ -53,6 +55,11 @@ public final class Run implements Part {
     long digest = rowDigest instanceof Long known ? known : reader.getAsLong();
     rowDigest = digest;
     return digest;
+  }
+
+  @Override
+  public boolean isArchived() {
+    return isArchived;
   }
 
   public List<SegmentFile> files() {

@@ -6,7 +6,14 @@ import java.util.List;
 
 /** The sum of what the manifest says of one run's files. */
 public record RunInfo(
-    long id, int format, long bytes, long rows, Bounds times, Bounds accepted, List<Long> loadIds) {
+    long id,
+    int format,
+    long bytes,
+    long rows,
+    Bounds times,
+    Bounds accepted,
+    List<Long> loadIds,
+    boolean isArchived) {
 
   public static RunInfo of(List<SegmentInfo> files) {
     SegmentInfo first = files.getFirst();
@@ -17,7 +24,8 @@ public record RunInfo(
         files.stream().mapToLong(SegmentInfo::rows).sum(),
         files.stream().map(SegmentInfo::times).reduce(first.times(), Bounds::union),
         first.accepted(),
-        files.stream().flatMap(file -> file.loadIds().stream()).distinct().sorted().toList());
+        files.stream().flatMap(file -> file.loadIds().stream()).distinct().sorted().toList(),
+        first.isArchived());
   }
 
   public static long bytes(List<RunInfo> runs) {

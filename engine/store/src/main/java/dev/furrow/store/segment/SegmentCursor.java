@@ -44,7 +44,7 @@ final class SegmentCursor implements Part.Cursor {
   /** One that is to visit every entity, and read most of the bodies. */
   static SegmentCursor scanning(SegmentFile segment) {
     SegmentCursor cursor = new SegmentCursor(segment, 0);
-    if (segment.bytes() > READ_AHEAD_BYTES && DirectFiles.areWanted()) {
+    if (segment.bytes() > READ_AHEAD_BYTES && !segment.isArchived() && DirectFiles.areWanted()) {
       cursor.lines = new DirectScan(segment.file(), READ_AHEAD_BYTES);
       cursor.records =
           new RecordFile(
@@ -121,9 +121,10 @@ final class SegmentCursor implements Part.Cursor {
     if (visited < RECORDS_BEFORE_READ_AHEAD) {
       return offset;
     }
+    long step = segment.isArchived() ? 8 * READ_AHEAD_BYTES : READ_AHEAD_BYTES;
     long end = fetchedTo;
-    for (; end < offset + 2 * READ_AHEAD_BYTES; end += READ_AHEAD_BYTES) {
-      segment.file().readAhead(end, READ_AHEAD_BYTES);
+    for (; end < offset + 2 * step; end += step) {
+      segment.file().readAhead(end, step);
     }
     return end;
   }

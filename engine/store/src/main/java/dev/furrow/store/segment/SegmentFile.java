@@ -3,12 +3,15 @@ package dev.furrow.store.segment;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.Block;
+import dev.furrow.store.FileSet;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.StoredPart;
+import dev.furrow.store.bytes.ArchiveCache;
+import dev.furrow.store.bytes.ArchivedFile;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Health;
@@ -46,6 +49,9 @@ public final class SegmentFile implements StoredPart {
    */
   private static final int GRACE_SECONDS = 10;
 
+  /** A busy entity's other blocks are mostly read from checkpoints. */
+  private static final int MOST_EXPECTED_BLOCKS = 64;
+
   private final SegmentInfo info;
   private final ByteSource file;
   private final Dictionaries dictionaries;
@@ -64,9 +70,19 @@ public final class SegmentFile implements StoredPart {
    */
   public SegmentFile(
       Path path, SegmentInfo info, Dictionaries dictionaries, Dictionaries saved, Health health) {
+    this(new LocalFile(path, info.bytes(), health), info, dictionaries, saved);
+  }
+
+  /** One that is in the archive. */
+  public SegmentFile(SegmentInfo info, Dictionaries dictionaries, ArchiveCache cache) {
+    this(new ArchivedFile(info.file(), cache), info, dictionaries, Dictionaries.NONE);
+  }
+
+  private SegmentFile(
+      ByteSource file, SegmentInfo info, Dictionaries dictionaries, Dictionaries saved) {
     this.info = info;
     this.dictionaries = dictionaries;
-    this.file = new LocalFile(path, info.bytes(), health);
+    this.file = file;
     try {
       footer = info.format() == FORMAT ? null : readOwnFooter(saved);
     } catch (RuntimeException e) {
@@ -90,7 +106,8 @@ public final class SegmentFile implements StoredPart {
   }
 
   private SegmentFooter readOwnFooter(Dictionaries saved) {
-    SegmentFooter found = readFooter(file, saved);
+    // The magic number is not worth a call to the archive.
+    SegmentFooter found = isArchived() ? SegmentFooter.read(file, saved) : readFooter(file, saved);
     if (found.uid() != info.uid()) {
       throw file.damaged("it is another segment than the manifest names");
     }
@@ -140,7 +157,8 @@ public final class SegmentFile implements StoredPart {
         footer.width(),
         footer.rows(),
         entities > 0 ? entities : Math.min(footer.rows(), 9 * index.homeLines() / 2),
-        "");
+        "",
+        null);
   }
 
   public SegmentInfo info() {
@@ -149,12 +167,46 @@ public final class SegmentFile implements StoredPart {
 
   @Override
   public void find(EntityKey entity, BlockSet blocks) {
-    if (blocks.residentOnly() && !isOpen()) {
+    if (blocks.residentOnly() && (!isOpen() || isArchived())) {
       throw new NotResidentException();
     }
     if (records().find(entity, blocks)) {
       addBlocks(blocks.cursor, blocks);
     }
+  }
+
+  @Override
+  public boolean isArchived() {
+    return file instanceof ArchivedFile;
+  }
+
+  /** If it is archived, starts to fetch an entity's rows of some event times. It never waits. */
+  public void expect(EntityKey entity, long from, long to) {
+    if (file instanceof ArchivedFile archived && !(isOpen() && records().isAtHand(entity.hash()))) {
+      archived.cache().scout(() -> fetch(entity, from, to));
+    }
+  }
+
+  private void fetch(EntityKey entity, long from, long to) {
+    if (attachment == null && archivedSidecar() instanceof ByteSource sidecar) {
+      sidecar.readAhead(0, 1);
+      sidecar.readAhead(sidecar.size() - 1, 1);
+    }
+    BlockSet blocks = new BlockSet();
+    blocks.reset(dictionaries, from, to);
+    find(entity, blocks);
+    for (int i = 0; i < Math.min(blocks.size(), MOST_EXPECTED_BLOCKS); i++) {
+      blocks.get(i).prefetch();
+    }
+  }
+
+  @Override
+  public @Nullable ByteSource archivedSidecar() {
+    return file instanceof ArchivedFile archived
+            && info.archived() instanceof SegmentInfo.Archived(_, _, FileSet.File sidecar)
+            && sidecar != null
+        ? new ArchivedFile(sidecar, archived.cache())
+        : null;
   }
 
   /** Reads a directory, but only as far back as the set's range reaches. */
@@ -223,8 +275,12 @@ public final class SegmentFile implements StoredPart {
   @Override
   public void release() {
     if (references.decrementAndGet() == 0) {
-      CompletableFuture.delayedExecutor(GRACE_SECONDS, TimeUnit.SECONDS).execute(this::unmap);
+      afterGrace(this::unmap);
     }
+  }
+
+  static void afterGrace(Runnable closing) {
+    CompletableFuture.delayedExecutor(GRACE_SECONDS, TimeUnit.SECONDS).execute(closing);
   }
 
   /** Call it before the file is deleted, so that its last readers can finish. */

@@ -1,8 +1,12 @@
 package dev.furrow.store.segment;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.core.HashRange;
+import dev.furrow.store.FileSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the manifest says of one file. It is enough to plan compaction, and to tell whether a read
@@ -17,6 +21,7 @@ import java.util.List;
  * @param loadIds in order, with 0 for the stream
  * @param entities only an estimate, for a file from another copy or a manifest of version 1
  * @param sha256 of the whole file, in hexadecimal; empty for one from before release 0.4.0
+ * @param archived null unless the file is only in the archive
  */
 public record SegmentInfo(
     int tableId,
@@ -33,9 +38,34 @@ public record SegmentInfo(
     int width,
     long rows,
     long entities,
-    String sha256) {
+    String sha256,
+    @Nullable Archived archived) {
   /** A manifest of version 1 has none. */
   public static final long NO_CHECKSUM = -1;
+
+  /**
+   * @param shard the hashes of the shard that archived it
+   * @param rowDigests one for each shard that this may split into, so that no audit reads the file
+   * @param sidecar the one that went with it
+   */
+  public record Archived(HashRange shard, long[] rowDigests, FileSet.@Nullable File sidecar) {
+    public static final int PARTS = 16;
+
+    /** Null for a shard that has split further than that. */
+    public @Nullable Long rowDigestOf(HashRange hashes) {
+      long sum = 0;
+      List<HashRange> parts = shard.split(PARTS);
+      for (int i = 0; i < PARTS; i++) {
+        HashRange part = parts.get(i);
+        if (hashes.contains(part.first()) && hashes.contains(part.last())) {
+          sum += rowDigests[i];
+        } else if (part.contains(hashes.first())) {
+          return null;
+        }
+      }
+      return sum;
+    }
+  }
 
   /** Both ends are included. */
   public record Bounds(long min, long max) {
@@ -51,10 +81,37 @@ public record SegmentInfo(
   public SegmentInfo withSha256(String digest) {
     return new SegmentInfo(
         tableId, uid, run, location, format, bytes, checksum, hashes, times, accepted, loadIds,
-        width, rows, entities, digest);
+        width, rows, entities, digest, archived);
   }
 
-  /** Without its SHA-256. */
+  public SegmentInfo with(@Nullable Archived state) {
+    return new SegmentInfo(
+        tableId, uid, run, location, format, bytes, checksum, hashes, times, accepted, loadIds,
+        width, rows, entities, sha256, state);
+  }
+
+  public SegmentInfo inRun(long id) {
+    return new SegmentInfo(
+        tableId, uid, id, location, format, bytes, checksum, hashes, times, accepted, loadIds,
+        width, rows, entities, sha256, archived);
+  }
+
+  public boolean isArchived() {
+    return archived != null;
+  }
+
+  public FileSet.File file() {
+    return new FileSet.File(sha256, bytes);
+  }
+
+  /** What the archive must keep for it. */
+  public Stream<FileSet.File> archivedFiles() {
+    return archived == null
+        ? Stream.empty()
+        : Stream.concat(Stream.of(file()), Stream.ofNullable(archived.sidecar()));
+  }
+
+  /** Without its SHA-256, or whether it is archived. */
   public void write(Bytes.Writer out) {
     out.int32(tableId).int64(uid).int64(run).string(location);
     out.varint(format).varint(bytes).int64(checksum);
@@ -80,7 +137,8 @@ public record SegmentInfo(
         in.count(),
         in.varint(),
         in.varint(),
-        "");
+        "",
+        null);
   }
 
   private static List<Long> readLoadIds(Bytes.Reader in) {

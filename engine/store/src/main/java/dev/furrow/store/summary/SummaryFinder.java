@@ -125,7 +125,7 @@ public final class SummaryFinder implements SummaryRecord {
     for (LoadState load : summary.changedLoads(table.loads(sight.loads()))) {
       if (!load.ownsRange() && load.visibleAt(summary.asOf()) && summary.differs(load, sight)) {
         for (Part part : table.parts()) {
-          if (part.holds(load.id())) {
+          if (part.holds(load.id()) && part.maxTime() >= from) {
             part.find(entity, patched);
           }
         }

@@ -2,6 +2,7 @@ package dev.furrow.store.table;
 
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
@@ -10,6 +11,7 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.memory.MemTable;
+import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.segment.SegmentFile;
 import java.util.ArrayList;
@@ -47,6 +49,9 @@ public final class Table {
   private volatile Map<Companion, Table> companions = Map.of();
   private volatile @Nullable Edition edition;
   private volatile boolean hasOnlyLoads;
+  private volatile List<Run> archivedRuns = List.of();
+  private volatile long localFrom = Times.BEGINNING;
+  private volatile CarriedRows carried = CarriedRows.NONE;
   private long changes;
 
   /** Which of some parts may be seen by any sight that is past the last change of some loads. */
@@ -198,10 +203,31 @@ public final class Table {
         .sum();
   }
 
+  /** By falling greatest event time. */
+  public List<Run> archivedRuns() {
+    return archivedRuns;
+  }
+
+  /** The first event time from which no archived run has a row. */
+  public long localFrom() {
+    return localFrom;
+  }
+
+  public CarriedRows carried() {
+    return carried;
+  }
+
+  public void carry(CarriedRows rows) {
+    CarriedRows former = carried;
+    carried = rows;
+    former.retire();
+  }
+
+  /** Those on the node's disk. */
   List<SegmentFile> segments() {
     List<SegmentFile> segments = new ArrayList<>();
     for (Part part : parts) {
-      if (part instanceof Run run) {
+      if (part instanceof Run run && !run.isArchived()) {
         segments.addAll(run.files());
       }
     }
@@ -217,6 +243,8 @@ public final class Table {
     if (added.stream().anyMatch(Part::isStreamed)) {
       hasOnlyLoads = false;
     }
+    archivedRuns = next.stream().filter(Part::isArchived).map(Run.class::cast).toList();
+    localFrom = archivedRuns.isEmpty() ? Times.BEGINNING : archivedRuns.getFirst().maxTime() + 1;
     parts = next.toArray(Part[]::new);
     current = null;
     changes++;

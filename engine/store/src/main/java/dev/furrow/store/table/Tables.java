@@ -54,6 +54,7 @@ public final class Tables {
     return table;
   }
 
+  /** Those on the node's disk. */
   public List<SegmentFile> segments() {
     return all().stream().flatMap(table -> table.segments().stream()).toList();
   }

@@ -67,7 +67,7 @@ final class HiddenCounts {
     return whileSealed;
   }
 
-  /** The rows whose identity a patch has. Only patches are read, once for each place. */
+  /** The rows whose identity a patch has. Only local patches are read, once for each place. */
   private BitSet patched(Table table, RowBatch rows, long at) {
     LongPredicate isPatch =
         id ->
@@ -76,7 +76,7 @@ final class HiddenCounts {
                 && load.visibleAt(at);
     Part[] parts =
         Arrays.stream(table.parts())
-            .filter(part -> Arrays.stream(part.loadIds()).anyMatch(isPatch))
+            .filter(part -> !part.isArchived() && Arrays.stream(part.loadIds()).anyMatch(isPatch))
             .toArray(Part[]::new);
     Map<Place, NavigableMap<RowId, List<Integer>>> rowsById = new HashMap<>();
     for (int row = 0; row < rows.size(); row++) {

@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,7 @@ public final class AliasRoutes implements RouteGroup {
   private final Rehearsals rehearsals;
   private final Annex annex;
   private final Function<List<Table>, List<String>> rejectWarnings;
+  private final ObjIntConsumer<Model> fetchFirst;
   private final ShardCall<int[], long[]> watermarks;
 
   public AliasRoutes(
@@ -138,7 +140,9 @@ public final class AliasRoutes implements RouteGroup {
       Models models,
       Rehearsals rehearsals,
       Annex annex,
-      Function<List<Table>, List<String>> rejectWarnings) {
+      Function<List<Table>, List<String>> rejectWarnings,
+      ObjIntConsumer<Model> fetchFirst) {
+    this.fetchFirst = fetchFirst;
     this.timeline = timeline;
     this.changes = changes;
     this.models = models;
@@ -233,15 +237,17 @@ public final class AliasRoutes implements RouteGroup {
     boolean mayBeUntried =
         body.acceptRefusals() || model.alias(alias).wouldLower(version.version(), share);
     ArtifactCheck artifact = models.loadEverywhere(version);
+    List<Table> tables = catalog.tablesBehind(version.spec().refs());
+    if (catalog.archive() != null
+        && !body.dryRun()
+        && preview(catalog, request, body.command(name, leastWatermarks(tables), artifact, null))
+            instanceof Result.Moved) {
+      fetchFirst.accept(model, version.version());
+    }
     Rehearsal rehearsal =
         rehearsals.rehearsePromotion(model, alias, version.version(), mayBeUntried);
-    Command command =
-        body.command(
-            name,
-            leastWatermarks(catalog.tablesBehind(version.spec().refs())),
-            artifact,
-            rehearsal);
-    List<String> marked = rejectWarnings.apply(catalog.tablesBehind(version.spec().refs()));
+    Command command = body.command(name, leastWatermarks(tables), artifact, rehearsal);
+    List<String> marked = rejectWarnings.apply(tables);
     return move(catalog, request, command, body.dryRun(), marked);
   }
 
@@ -267,6 +273,9 @@ public final class AliasRoutes implements RouteGroup {
     if (preview(catalog, request, body.forced().command(name, null, null))
         instanceof Result.Moved move) {
       Model model = catalog.model(name);
+      if (!body.force() && !body.dryRun()) {
+        fetchFirst.accept(model, move.version());
+      }
       if (!body.force()) {
         artifact = models.loadEverywhere(model.version(move.version()));
       }

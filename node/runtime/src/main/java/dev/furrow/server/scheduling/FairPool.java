@@ -2,6 +2,7 @@ package dev.furrow.server.scheduling;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.store.ArchiveWaits;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,16 +25,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Handing one in takes no lock that the threads use. Event loops do it, and on a busy machine a
  * thread that yields can go a second without a core, whatever it holds.
  */
-public final class FairPool implements Executor, AutoCloseable {
+public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   /** What a task counts for until it ends, so that free threads don't all go to one team. */
   private static final long ADVANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int MOST_STAND_INS = 64;
+
   private final FairQueue queue;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
   private final Map<Account, Load> loads = new ConcurrentHashMap<>();
   private final int longestLine;
+  private final int size;
+  private final Runnable worker =
+      () -> ScopedValue.where(ArchiveWaits.OF_THREAD, this).run(this::work);
   private final ThreadPoolExecutor threads;
   private final @Nullable Overflow overflow;
 
@@ -54,6 +60,7 @@ public final class FairPool implements Executor, AutoCloseable {
     this.overflow = overflow;
     this.queue = queue;
     this.longestLine = longestLine;
+    this.size = size;
     threads =
         new ThreadPoolExecutor(
             size, size, 1, TimeUnit.MINUTES, new LinkedTransferQueue<>(), factory);
@@ -147,7 +154,45 @@ public final class FairPool implements Executor, AutoCloseable {
     arrivals.add(new Arrival(ticket, task, System.nanoTime()));
     // One call is enough for any number of tasks, since a thread works until there are none.
     if (threads.getQueue().size() < threads.getCorePoolSize()) {
-      threads.execute(this::work);
+      threads.execute(worker);
+    }
+  }
+
+  /** A thread that waits for the archive gets a stand-in, so that other work does not wait too. */
+  @Override
+  public <T> T during(Supplier<T> wait) {
+    Ticket ticket = Ticket.current();
+    if (!addStandIns(1, ticket)) {
+      if (queue.sheds()) {
+        throw FurrowException.unavailable(
+            "too many calls are waiting for the archive; try again shortly");
+      }
+      return wait.get();
+    }
+    try {
+      threads.execute(worker);
+      return wait.get();
+    } finally {
+      var _ = addStandIns(-1, ticket);
+    }
+  }
+
+  private boolean addStandIns(int more, Ticket ticket) {
+    synchronized (queue) {
+      int count = threads.getCorePoolSize() + more;
+      if (count > size + MOST_STAND_INS) {
+        return false;
+      }
+      threads.setMaximumPoolSize(count + 1);
+      threads.setCorePoolSize(count);
+      threads.setMaximumPoolSize(count);
+      // Prompt work gives up its team's turn too: the team's scores must not wait for its replays.
+      if (queue.sheds() && more > 0) {
+        queue.end(ticket);
+      } else if (queue.sheds()) {
+        queue.begin(ticket);
+      }
+      return true;
     }
   }
 

@@ -101,6 +101,10 @@ final class FairQueue {
     return job;
   }
 
+  boolean sheds() {
+    return sheds;
+  }
+
   void begin(Ticket ticket) {
     lineOf(ticket).underWay++;
   }

@@ -2,13 +2,16 @@ package dev.furrow.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.Futures;
+import dev.furrow.store.ArchiveWaits;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,22 @@ class FairPoolTest {
           .succeedsWithin(Duration.ofMinutes(1));
       assertThat(stuck).noneMatch(CompletableFuture::isDone);
       gate.complete(null);
+    }
+  }
+
+  @Test
+  void tasksThatWaitForTheArchiveHoldUpNoOtherAndAreBounded() {
+    try (FairPool pool = FairPool.prompt(2, 1_000, Thread.ofPlatform().factory())) {
+      Ticket ticket = Ticket.forChange(accounts.ofTeam("replaying"));
+      var waiting =
+          IntStream.range(0, 100)
+              .mapToObj(_ -> pool.run(ticket, () -> ArchiveWaits.run(gate::join)))
+              .toList();
+      assertThat(pool.run(ticket, () -> 1)).succeedsWithin(Duration.ofMinutes(1));
+      await().until(() -> waiting.stream().filter(CompletableFuture::isDone).count() == 100 - 64);
+      gate.complete(null);
+      await().until(() -> waiting.stream().allMatch(CompletableFuture::isDone));
+      assertThat(waiting).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(100 - 64);
     }
   }
 

@@ -19,6 +19,8 @@ import dev.furrow.registry.UnseenField;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.admin.NodeReports.Report;
+import dev.furrow.server.archive.ArchiveReport;
+import dev.furrow.server.archive.ArchiveStatus;
 import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Changes;
@@ -28,11 +30,13 @@ import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.timeline.Timeline;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +75,7 @@ public final class ClusterRoutes implements RouteGroup {
       List<UnseenField> fieldProblems,
       int pendingLoads,
       @Nullable NightlyRun nightly,
+      @Nullable ArchiveStatus archive,
       List<RollbackReadiness> rollbacks) {}
 
   private record Drain(boolean cancel) {}
@@ -88,12 +93,13 @@ public final class ClusterRoutes implements RouteGroup {
       Shards allShards,
       Changes changes,
       Rehearsals rehearsals,
-      ContinuousBackup backup) {
+      ContinuousBackup backup,
+      Supplier<ArchiveReport> archive) {
     this.self = self;
     this.timeline = timeline;
     this.changes = changes;
     this.rehearsals = rehearsals;
-    nodeReports = new NodeReports(self, transport, timeline, allShards, backup);
+    nodeReports = new NodeReports(self, transport, timeline, allShards, backup, archive);
   }
 
   @Override
@@ -187,7 +193,15 @@ public final class ClusterRoutes implements RouteGroup {
         UnseenField.ofAll(catalog),
         catalog.pendingLoads().size(),
         catalog.lastNightlyRun(),
+        archiveStatus(catalog, reports, time),
         rollbacks);
+  }
+
+  private static @Nullable ArchiveStatus archiveStatus(
+      Catalog catalog, Map<String, Report> reports, long time) {
+    Map<String, ArchiveReport> byNode = new HashMap<>();
+    reports.forEach((node, report) -> byNode.put(node, report.archive()));
+    return ArchiveStatus.of(catalog, byNode, time);
   }
 
   private static List<ShardProblem> shardProblems(Catalog catalog, List<NodeStatus> nodes) {

@@ -11,6 +11,7 @@ import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.archive.ArchiveReport;
 import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.timeline.Timeline;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every node how it is. A broken link from this one must not make another look down. */
@@ -31,25 +33,29 @@ final class NodeReports {
       boolean leader,
       boolean fillsItsSeat,
       List<CopyStatus> copies,
-      ContinuousBackup.@Nullable Standing restorePoint) {}
+      ContinuousBackup.@Nullable Standing restorePoint,
+      ArchiveReport archive) {}
 
   private final LocalNode self;
   private final Transport transport;
   private final Timeline timeline;
   private final Shards shards;
   private final ContinuousBackup backup;
+  private final Supplier<ArchiveReport> archive;
 
   NodeReports(
       LocalNode self,
       Transport transport,
       Timeline timeline,
       Shards shards,
-      ContinuousBackup backup) {
+      ContinuousBackup backup,
+      Supplier<ArchiveReport> archive) {
     this.backup = backup;
     this.self = self;
     this.transport = transport;
     this.timeline = timeline;
     this.shards = shards;
+    this.archive = archive;
     transport.on(STATUS, (_, _) -> completedFuture(Json.bytes(own())));
     transport.on(
         STATUS_OF, (_, name) -> directly(timeline.catalog().node(new String(name, UTF_8))));
@@ -57,7 +63,11 @@ final class NodeReports {
 
   private Report own() {
     return new Report(
-        timeline.isLeader(), timeline.fillsItsSeat(), shards.status(), backup.standing());
+        timeline.isLeader(),
+        timeline.fillsItsSeat(),
+        shards.status(),
+        backup.standing(),
+        archive.get());
   }
 
   /** By name, of the nodes that answer. */

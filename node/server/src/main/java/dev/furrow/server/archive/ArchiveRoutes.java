@@ -1,28 +1,40 @@
 package dev.furrow.server.archive;
 
 import dev.furrow.catalog.access.Role;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
+import dev.furrow.server.archive.ArchiveKeeper.Scrubbed;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.node.ShardCall;
+import dev.furrow.server.node.ShardCalls;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a running cluster its archive. */
+/** Gives a running cluster its archive, and scrubs it on demand. */
 public final class ArchiveRoutes implements RouteGroup {
   private record Wanted(String url, @Nullable Duration restoreWindow) {}
 
   private final Timeline timeline;
   private final Changes changes;
+  private final ShardCall<byte[], byte[]> scrub;
 
-  public ArchiveRoutes(Timeline timeline, Changes changes) {
+  public ArchiveRoutes(Timeline timeline, Changes changes, ShardCalls calls, ArchiveKeeper keeper) {
+    scrub =
+        calls.async(
+            "scrub-archive",
+            ShardCalls.Pace.BACKGROUND,
+            (shard, store, _) -> keeper.scrub(shard, store).thenApply(Json::bytes));
     this.timeline = timeline;
     this.changes = changes;
   }
@@ -30,6 +42,20 @@ public final class ArchiveRoutes implements RouteGroup {
   @Override
   public void addTo(Routes routes) {
     routes.post("/v1/archive", Access.role(Role.ADMINISTRATOR), this::set);
+    routes.post("/v1/archive/scrub", Access.role(Role.ADMINISTRATOR), _ -> scrub());
+  }
+
+  private Scrubbed scrub() {
+    if (timeline.currentCatalog().archive() == null) {
+      throw FurrowException.refused("the cluster has no archive; see `furrow archive set`");
+    }
+    List<Scrubbed> shards =
+        scrub.onAll(timeline.time(), new byte[0]).stream()
+            .map(answer -> Json.read(answer, Scrubbed.class))
+            .toList();
+    return new Scrubbed(
+        shards.stream().mapToLong(Scrubbed::files).sum(),
+        shards.stream().flatMap(shard -> shard.lost().stream()).distinct().sorted().toList());
   }
 
   private Object set(Request request) {

@@ -8,6 +8,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.store.FileTrees;
+import dev.furrow.store.bytes.ArchiveCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +17,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's one connection to the archive that its catalog names, made on first use. */
-public final class NodeArchive implements AutoCloseable {
+public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
   private final Supplier<Catalog> catalog;
   private final Path scratch;
+  private final ArchiveCache cache;
   private @Nullable Archive archive;
 
   public NodeArchive(Supplier<Catalog> catalog, Path dataFolder) throws IOException {
@@ -26,9 +28,28 @@ public final class NodeArchive implements AutoCloseable {
     scratch = dataFolder.resolve("archive-scratch");
     FileTrees.delete(scratch);
     Files.createDirectories(scratch);
+    // Its index takes a 400th of this from the heap.
+    long cacheBytes =
+        Math.min(8 * Runtime.getRuntime().maxMemory(), scratch.toFile().getUsableSpace() / 20);
+    cache =
+        new ArchiveCache(
+            this, scratch.resolve("cache"), Long.getLong("furrow.archiveCacheBytes", cacheBytes));
   }
 
-  /** Null if the cluster has none. It may block, and throw an {@link ArchiveException}. */
+  public ArchiveCache cache() {
+    return cache;
+  }
+
+  Path scratchFile() {
+    return scratch.resolve(UUID.randomUUID().toString());
+  }
+
+  @Override
+  public boolean isSet() {
+    return catalog.get().archive() != null;
+  }
+
+  @Override
   public synchronized @Nullable Archive find() {
     Catalog now = catalog.get();
     if (archive == null && now.created() && now.archive() instanceof ArchiveSettings settings) {
@@ -67,7 +88,8 @@ public final class NodeArchive implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public synchronized void close() throws IOException {
+    cache.close();
     if (archive != null) {
       archive.close();
     }

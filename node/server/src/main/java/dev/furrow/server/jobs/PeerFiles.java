@@ -118,6 +118,14 @@ public final class PeerFiles implements AutoCloseable {
             call(node, READ, new Bytes.Writer().varint(shard).string(sha256).varint(offset)));
   }
 
+  /** The files of the shard's other live members. */
+  public List<FileSet.Source> ofOtherMembers(int shard) {
+    return liveMembers(shard).stream()
+        .filter(node -> !isSelf(node))
+        .map(node -> at(node, shard))
+        .toList();
+  }
+
   CompletableFuture<byte[]> call(String node, MessageType type, Bytes.Writer body) {
     return Futures.attempt(
         () ->

@@ -8,6 +8,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Miniature;
 import dev.furrow.core.Times;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.archive.ArchiveKeeper;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
@@ -40,6 +41,7 @@ public final class SimulationRoutes implements RouteGroup {
   private final Storage storage;
   private final Nightly nightly;
   private final DailyUpkeep daily;
+  private final ArchiveKeeper archive;
 
   public SimulationRoutes(
       Path dataFolder,
@@ -48,7 +50,9 @@ public final class SimulationRoutes implements RouteGroup {
       SimulatedClock clock,
       Storage storage,
       Nightly nightly,
-      DailyUpkeep daily) {
+      DailyUpkeep daily,
+      ArchiveKeeper archive) {
+    this.archive = archive;
     this.daily = daily;
     this.dataFolder = dataFolder;
     this.timeline = timeline;
@@ -96,6 +100,7 @@ public final class SimulationRoutes implements RouteGroup {
     while (!storage.isIdle()) {
       Thread.sleep(POLL_MILLIS);
     }
+    archive.tend();
     return status();
   }
 

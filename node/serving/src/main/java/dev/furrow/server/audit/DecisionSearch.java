@@ -93,8 +93,10 @@ public final class DecisionSearch {
   private Decision[] lookUpHere(ShardStore store, DecisionId id) {
     List<Decision> found = new ArrayList<>();
     if (id.time() >= 0 && id.time() < Times.NEVER) {
-      for (EntityKey entity : store.entitiesWithHash(Decision.TABLE.id(), id.entityHash())) {
-        search.logOf(store, entity).scan(new TimeRange(id.time(), id.time() + 1), found::add);
+      TimeRange instant = new TimeRange(id.time(), id.time() + 1);
+      for (EntityKey entity :
+          store.entitiesWithHash(Decision.TABLE.id(), id.entityHash(), instant)) {
+        search.logOf(store, entity).scan(instant, found::add);
       }
     }
     return found.stream().filter(decision -> decision.id().equals(id)).toArray(Decision[]::new);

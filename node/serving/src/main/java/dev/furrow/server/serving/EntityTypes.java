@@ -11,6 +11,7 @@ import dev.furrow.store.Sight;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,19 +33,25 @@ public final class EntityTypes {
   public static Set<String> holding(ShardStore store, Catalog catalog, EntityKey key, long asOf) {
     Set<String> types = new TreeSet<>();
     Sight sight = Sight.at(asOf, catalog::loadStates);
-    for (Table table : catalog.tables()) {
-      if (!types.contains(of(table))) {
-        store.history(
-            table.id(),
-            key,
-            new TimeRange(Times.BEGINNING, Times.NEVER),
-            sight,
-            _ -> {
-              types.add(of(table));
-              return false;
-            });
-      }
-    }
+    ObjLongConsumer<Table> look =
+        (table, from) -> {
+          if (!types.contains(of(table))) {
+            store.history(
+                table.id(),
+                key,
+                new TimeRange(from, Times.NEVER),
+                sight,
+                _ -> {
+                  types.add(of(table));
+                  return false;
+                });
+          }
+        };
+    // What is on the node's disk mostly settles it.
+    catalog.tables().forEach(table -> look.accept(table, store.archived().localFrom(table.id())));
+    catalog.tables().stream()
+        .filter(table -> store.archived().localFrom(table.id()) != Times.BEGINNING)
+        .forEach(table -> look.accept(table, Times.BEGINNING));
     return types;
   }
 

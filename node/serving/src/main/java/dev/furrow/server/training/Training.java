@@ -58,6 +58,8 @@ public final class Training {
   /** The room that a text is expected to take. */
   private static final int BYTES_PER_TEXT = 256;
 
+  private static final int ROWS_AHEAD = 16;
+
   private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject, String draft) {}
 
   private record Compiled(Plan plan, Feeds feeds) {}
@@ -216,6 +218,7 @@ public final class Training {
     private final Bytes.Reader gathered;
     private final Compiled features;
     private final TrainingRows.Writer rows;
+    private int expected;
 
     Part(ShardStore store, Bytes.Reader request) {
       this.store = store;
@@ -236,7 +239,23 @@ public final class Training {
               MAX_TEXT_BYTES * labels.size() / labelsInCall + SPARE_TEXT_BYTES);
     }
 
+    /** Rows are evaluated one by one, but the archive must be asked for many at once. */
+    private void lookAheadOf(int row) {
+      for (; expected < Math.min(row + ROWS_AHEAD, labels.size()); expected++) {
+        Evaluator.expect(
+            features.plan(),
+            catalog,
+            store,
+            labels.entity(expected),
+            labels.eventTime(expected),
+            recipe.snapshot());
+      }
+    }
+
     void evaluate(int row) {
+      if (!store.archived().isEmpty()) {
+        lookAheadOf(row);
+      }
       Evaluator evaluator = evaluators.ofWorker();
       EntityKey entity = labels.entity(row);
       long time = labels.eventTime(row);

@@ -1,0 +1,153 @@
+package dev.furrow.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.core.FileDigests;
+import dev.furrow.core.backup.ArchiveUrl;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/** Roots, collectors and scrubs over one file in a folder. */
+class CollectorTest {
+  private static final byte[] BYTES = {1, 2, 3};
+
+  @TempDir Path folder;
+  private ObjectStore objects;
+  private Archive archive;
+  private Path file;
+  private String sha256;
+  private String root;
+  private int roots;
+
+  @BeforeEach
+  void open() throws IOException {
+    objects = ObjectStore.at(ArchiveUrl.of(folder));
+    archive = new Archive(objects, "one", folder);
+    file = Files.write(folder.resolve("file"), BYTES);
+    sha256 = FileDigests.of(file);
+  }
+
+  @Test
+  void aFileGoesAGraceAfterTheLastRootOfAnyCluster() {
+    Archive restored = new Archive(objects, "two", folder);
+    archive.hold("a", Set.of(sha256));
+    archive.upload(sha256, file);
+    restored.hold("a", Set.of(sha256));
+    restored.upload(sha256, file);
+    assertThat(objects.keys("files/")).hasSize(1);
+
+    archive.release("a");
+    Collector.collect(objects, 0, 10);
+    Collector.collect(objects, 100, 10);
+    assertThat(archive.has(sha256)).isTrue();
+
+    restored.release("a");
+    Collector.collect(objects, 200, 10);
+    Collector.collect(objects, 209, 10);
+    assertThat(archive.has(sha256)).isFalse();
+    assertThat(archive.read(sha256, 0, 3)).isEqualTo(BYTES);
+    Collector.collect(objects, 210, 10);
+    assertThat(objects.keys("files/")).isEmpty();
+    assertThat(objects.keys("condemned/")).isEmpty();
+  }
+
+  @Test
+  void aRootThatCannotBeReadStopsTheCollector() throws IOException {
+    archive.hold("a", Set.of(sha256));
+    archive.upload(sha256, file);
+    Files.write(folder.resolve("roots/one/a"), BYTES);
+    assertThatThrownBy(() -> Collector.collect(objects, 0, 0)).isInstanceOf(ArchiveException.class);
+    assertThat(archive.has(sha256)).isTrue();
+  }
+
+  @Test
+  void strayFilesAreLeftAlone() {
+    for (String stray : Set.of("files/.DS_Store", "files/notes/a", "condemned/.DS_Store")) {
+      objects.putIfAbsent(stray, BYTES);
+    }
+    Collector.collect(objects, 0, 0);
+    Collector.collect(objects, 1, 0);
+    assertThat(objects.keys("files/")).hasSize(2);
+  }
+
+  @Test
+  void aDamagedObjectIsFoundAndReplacedBeforeAnyoneReliesOnIt() throws IOException {
+    archive.upload(sha256, file);
+    Files.write(folder.resolve(objects.keys("files/").getFirst()), new byte[] {1, 2, 4});
+    assertThat(archive.scrub(sha256)).isFalse();
+    assertThatThrownBy(() -> archive.download(sha256, folder.resolve("copy")))
+        .hasMessageContaining("lost or damaged");
+
+    archive.secure(sha256, file);
+    assertThat(objects.keys("files/")).hasSize(1);
+    assertThat(archive.read(sha256, 0, 3)).isEqualTo(BYTES);
+  }
+
+  @Test
+  void aDamagedFileIsNotUploaded() throws IOException {
+    Files.write(file, new byte[] {9});
+    assertThatThrownBy(() -> archive.upload(sha256, file)).hasMessageContaining("is damaged");
+    assertThat(objects.keys("files/")).isEmpty();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 4);
+  }
+
+  /** Either side does whole turns between any two calls of the other. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCollectorDeletesWhatIsHeldEvenWithoutAGrace(int seed) {
+    Random random = new Random(seed);
+    Runnable collect = () -> Collector.collect(objects, 0, 0);
+    for (int turn = 0; turn < 60; turn++) {
+      if (random.nextBoolean()) {
+        holdOrRelease(new Archive(interrupted(random, collect), "one", folder), random);
+      } else {
+        Collector.collect(interrupted(random, () -> holdOrRelease(archive, random)), 0, 0);
+      }
+      if (root != null) {
+        assertThat(archive.read(sha256, 0, 3)).isEqualTo(BYTES);
+      }
+    }
+  }
+
+  private void holdOrRelease(Archive holder, Random random) {
+    String former = root;
+    root = null;
+    if (former == null || random.nextInt(3) == 0) {
+      root = "r" + roots++;
+      holder.hold(root, Set.of(sha256));
+    }
+    if (former == null) {
+      holder.upload(sha256, file);
+    } else {
+      holder.release(former);
+    }
+  }
+
+  private ObjectStore interrupted(Random random, Runnable other) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (random.nextInt(3) == 0) {
+                other.run();
+              }
+              return ReflectionSupport.invokeMethod(method, objects, arguments);
+            });
+  }
+}

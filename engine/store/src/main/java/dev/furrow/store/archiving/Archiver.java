@@ -1,0 +1,249 @@
+package dev.furrow.store.archiving;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.FileDigests;
+import dev.furrow.core.HashRange;
+import dev.furrow.core.Times;
+import dev.furrow.store.ArchivedRuns;
+import dev.furrow.store.FileSet;
+import dev.furrow.store.Loads;
+import dev.furrow.store.LocalNeed;
+import dev.furrow.store.Rounds;
+import dev.furrow.store.Segment;
+import dev.furrow.store.Sight;
+import dev.furrow.store.block.Part;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.compaction.Compactor;
+import dev.furrow.store.compaction.Jobs;
+import dev.furrow.store.manifest.Segments;
+import dev.furrow.store.read.Scans;
+import dev.furrow.store.segment.Run;
+import dev.furrow.store.segment.SegmentFile;
+import dev.furrow.store.segment.SegmentInfo;
+import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Tables;
+import dev.furrow.store.table.Visibility;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+
+/**
+ * The one {@link ArchivedRuns}. A run is <i>local</i> or <i>archived</i>, and the manifest's commit
+ * is the only step between the two.
+ *
+ * <ul>
+ *   <li>A run becomes archived only after the custodian has taken its files, and the carried rows
+ *       cover it. Its local files are deleted after that commit.
+ *   <li>It becomes local only after its files are synced, and have their SHA-256.
+ *   <li>No merge, flush or write waits while the archive is called. A run that is merged meanwhile
+ *       simply does not leave.
+ * </ul>
+ */
+public final class Archiver implements ArchivedRuns {
+  /** A backlog frees its disk in steps of about this size. */
+  private static final long STEP_BYTES = 16L << 30;
+
+  /** The parts of the store that it works with. */
+  public record Store(
+      Tables tables,
+      Segments segments,
+      Compactor compactor,
+      Jobs jobs,
+      Health health,
+      Loads loads,
+      Rounds rounds,
+      HashRange hashes,
+      LongSupplier readableAt,
+      long fileBytes) {}
+
+  private final Store store;
+  private volatile boolean isEmpty;
+
+  public Archiver(Store store) {
+    this.store = store;
+    isEmpty = tablesWithArchivedRuns().isEmpty();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return isEmpty;
+  }
+
+  @Override
+  public List<FileSet.File> files() {
+    return store.segments.archivedFiles();
+  }
+
+  @Override
+  public long localFrom(int tableId) {
+    return store.tables.get(tableId).localFrom();
+  }
+
+  @Override
+  public long lacking(int tableId, LocalNeed need) {
+    Residence residence = residenceOf(store.tables.get(tableId), _ -> need);
+    return residence.returning().stream().mapToLong(run -> run.info().bytes()).sum()
+        + (residence.hasOutdatedCarry() ? 1 : 0);
+  }
+
+  @Override
+  public synchronized void fetch(IntFunction<LocalNeed> needs, Runnable beforeRun) {
+    for (Table table : tablesWithArchivedRuns()) {
+      for (Run run : residenceOf(table, needs).returning()) {
+        if (residenceOf(table, needs).needs(run)) {
+          beforeRun.run();
+          store.jobs.run(() -> store.segments.bringBack(table, run));
+        }
+      }
+      Residence residence = residenceOf(table, needs);
+      if (residence.hasOutdatedCarry() || table.archivedRuns().isEmpty()) {
+        carry(table, residence, List.of());
+      }
+    }
+    isEmpty = tablesWithArchivedRuns().isEmpty();
+  }
+
+  @Override
+  public void shed(IntFunction<LocalNeed> needs, Custodian custodian) {
+    for (Table table : store.tables.all()) {
+      boolean goesOn = !needs.apply(table.id()).equals(LocalNeed.EVERYTHING);
+      while (goesOn) {
+        List<Run> runs = nextToLeave(table, residenceOf(table, needs));
+        try (Table.Pinned pinned = table.pin(store.health, runs::contains)) {
+          goesOn =
+              !runs.isEmpty()
+                  && pinned.parts().size() == runs.size()
+                  && shed(table, runs, needs, custodian);
+        }
+      }
+    }
+  }
+
+  /** The oldest first, in the same order on every copy. */
+  private List<Run> nextToLeave(Table table, Residence residence) {
+    List<Run> step = new ArrayList<>();
+    long bytes = 0;
+    for (Run run :
+        store.compactor.lasting(table).stream()
+            .sorted(Comparator.comparingLong(Run::maxTime).thenComparingLong(Run::maxAccepted))
+            .toList()) {
+      if (bytes < STEP_BYTES && residence.mayLeave(run, store.rounds, store.fileBytes)) {
+        step.add(run);
+        bytes += run.info().bytes();
+      }
+    }
+    return step;
+  }
+
+  private boolean shed(
+      Table table, List<Run> runs, IntFunction<LocalNeed> needs, Custodian custodian) {
+    Map<Path, FileSet.File> known = new HashMap<>();
+    SequencedMap<FileSet.File, Path> offered = new LinkedHashMap<>();
+    for (SegmentFile file : runs.stream().flatMap(run -> run.files().stream()).toList()) {
+      Path path = file.file().path();
+      String sha256 = file.info().sha256();
+      known.put(path, sha256.isEmpty() ? identify(path) : new FileSet.File(sha256, file.bytes()));
+      offered.put(known.get(path), path);
+      Path sidecar = file.sidecar(Segment.ARCHIVED_SIDECAR);
+      if (Files.exists(sidecar)) {
+        known.put(sidecar, identify(sidecar));
+        offered.put(known.get(sidecar), sidecar);
+      }
+    }
+    if (!custodian.takes(offered)) {
+      return false;
+    }
+    Map<Run, List<SegmentInfo>> archived = new HashMap<>();
+    for (Run run : runs) {
+      archived.put(run, run.files().stream().map(file -> asArchived(table, file, known)).toList());
+    }
+    synchronized (this) {
+      isEmpty = false;
+      carry(table, residenceOf(table, needs), runs);
+      return runs.stream().noneMatch(residenceOf(table, needs)::needs)
+          && store.compactor.unlessMerged(
+              table, runs, () -> store.segments.archive(table, archived));
+    }
+  }
+
+  /** The digest reads every block, so a file from before release 0.4.0 is verified here. */
+  private SegmentInfo asArchived(Table table, SegmentFile file, Map<Path, FileSet.File> known) {
+    Sight all = Sight.at(Times.NEVER - 1, store.loads);
+    long[] digests =
+        new Scans(table, store.health)
+            .digests(file, store.hashes.split(SegmentInfo.Archived.PARTS), all);
+    return file.info()
+        .withSha256(Objects.requireNonNull(known.get(file.file().path())).sha256())
+        .with(
+            new SegmentInfo.Archived(
+                store.hashes, digests, known.get(file.sidecar(Segment.ARCHIVED_SIDECAR))));
+  }
+
+  private static FileSet.File identify(Path file) {
+    try {
+      return new FileSet.File(FileDigests.of(file), Files.size(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void carry(Table table, Residence residence, List<Run> leaving) {
+    List<Run> covered = residence.toCover(leaving);
+    store.jobs.run(
+        () ->
+            store.segments.carry(
+                table,
+                covered.isEmpty()
+                    ? null
+                    : new Carrier(table, covered, residence.need, residence.sight, store.health)
+                        ::writeTo));
+  }
+
+  private Residence residenceOf(Table table, IntFunction<LocalNeed> needs) {
+    return new Residence(
+        table, needs.apply(table.id()), Sight.at(store.readableAt.getAsLong(), store.loads));
+  }
+
+  private List<Table> tablesWithArchivedRuns() {
+    return store.tables.all().stream().filter(table -> !table.archivedRuns().isEmpty()).toList();
+  }
+
+  @Override
+  public void expectEvents(int tableId, EntityKey entity, long from, long to, Sight sight) {
+    Table table = store.tables.get(tableId);
+    if (from < table.localFrom()) {
+      Visibility visibility = new Visibility().reset(table, sight);
+      for (Run run : table.archivedRuns()) {
+        if (visibility.mayRead(run, from, to) && visibility.maySee(run)) {
+          run.fileOf(entity.hash()).expect(entity, from, to);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void expectLatest(int tableId, EntityKey entity, long eventTime, Sight sight) {
+    Table table = store.tables.get(tableId);
+    if (table.localFrom() == Times.BEGINNING || eventTime >= table.carried().readAt()) {
+      return;
+    }
+    Visibility visibility = new Visibility().reset(table, sight);
+    for (Part part : table.parts(visibility)) {
+      if (part instanceof Run run && visibility.mayRead(run, Times.BEGINNING, eventTime + 1)) {
+        run.fileOf(entity.hash()).expect(entity, Times.BEGINNING, eventTime + 1);
+        return;
+      }
+    }
+  }
+}

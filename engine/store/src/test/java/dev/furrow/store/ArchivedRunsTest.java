@@ -1,0 +1,148 @@
+package dev.furrow.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.HashRange;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.store.engine.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One old run, larger than the cache, and an archive that fails it. */
+class ArchivedRunsTest {
+  private static final int TABLE = 16;
+
+  @TempDir Path folder;
+  private final Random random = new Random(1);
+  private TestArchive archive;
+  private Harness harness;
+  private LocalNeed nothing;
+  private List<Object> values;
+
+  @BeforeEach
+  void writeARun() {
+    archive = new TestArchive(folder);
+    Storage storage = new Storage(64 << 20, 1, SegmentHook.NONE, 4 << 20);
+    storage.useArchive(archive.cache);
+    harness = new Harness(folder.resolve("store"), storage);
+    List<Written> rows =
+        LongStream.range(0, 40_000)
+            .mapToObj(
+                i ->
+                    new Written(
+                        EntityKey.of(i % 300),
+                        Harness.START - i,
+                        i,
+                        false,
+                        Times.NEVER,
+                        List.of(random.nextLong())))
+            .toList();
+    harness.write(TABLE, LoadState.STREAMED, List.of(FieldType.LONG), rows);
+    harness.tick(20 * Times.DAY);
+    harness.flush();
+    harness.store.compact().join();
+    nothing =
+        new LocalNeed(
+            harness.now, Times.BEGINNING, harness.now, LocalNeed.Carry.NEWEST_EVENT, harness.now);
+    values = scan();
+  }
+
+  @AfterEach
+  void close() {
+    harness.close();
+    assertThat(harness.damage).isEmpty();
+  }
+
+  @Test
+  void aRunThatIsNotTakenStays() {
+    harness.store.archived().shed(_ -> nothing, _ -> false);
+    harness.restart();
+    assertThat(harness.store.archived().files()).isEmpty();
+    assertThat(scan()).isEqualTo(values);
+  }
+
+  @Test
+  void aDamagedObjectGivesTheRightRowsOrARefusal() throws IOException {
+    Path object = shed();
+    byte[] sound = Files.readAllBytes(object);
+    int refusals = 0;
+    for (int i = 0; i < 40; i++) {
+      byte[] bad = i % 10 == 0 ? Arrays.copyOf(sound, random.nextInt(sound.length)) : sound.clone();
+      bad[bad.length - 1 - random.nextInt(i % 2 == 0 ? bad.length : 5_000)] ^= 4;
+      Files.write(object, bad);
+      archive.emptyCache();
+      try {
+        assertThat(scan()).isEqualTo(values);
+      } catch (FurrowException e) {
+        assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(archive.cache.suspects()).isNotEmpty();
+        refusals++;
+      }
+    }
+    assertThat(refusals).isGreaterThan(30);
+    assertThatThrownBy(() -> harness.store.archived().fetch(_ -> LocalNeed.EVERYTHING, () -> {}))
+        .hasMessageContaining("the archive has lost or damaged");
+
+    Files.write(object, sound);
+    archive.emptyCache();
+    assertThat(scan()).isEqualTo(values);
+    assertThat(Files.size(folder.resolve("cache"))).isLessThan(sound.length);
+  }
+
+  @Test
+  void theDigestsOfAShardThatHasSplitOftenAddUp() throws IOException {
+    long whole = harness.store.digest(harness.now);
+    shed();
+    archive.whileAway(() -> assertThat(digestOfParts(16)).isEqualTo(whole));
+    assertThat(digestOfParts(32)).isEqualTo(whole);
+    ShardMap map = ShardMap.of(7);
+    assertThat(map.rangeOf(12).split(2))
+        .isEqualTo(map.childrenOf(12).stream().map(map::rangeOf).toList());
+  }
+
+  private long digestOfParts(int count) {
+    long sum = 0;
+    for (HashRange part : HashRange.ALL.split(count)) {
+      Heritage heritage = new Heritage(part, Heritage.Birth.LOWER_HALF, () -> 0);
+      try (ShardStore child = harness.fork(folder.resolve(count + "-" + part.first()), heritage)) {
+        sum += child.digest(harness.now);
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return sum;
+  }
+
+  private Path shed() throws IOException {
+    harness.store.archived().shed(_ -> nothing, archive);
+    assertThat(harness.store.stats().segments()).isZero();
+    try (Stream<Path> objects = Files.walk(folder.resolve("files"))) {
+      return objects.filter(Files::isRegularFile).findAny().orElseThrow();
+    }
+  }
+
+  private List<Object> scan() {
+    List<Object> found = new ArrayList<>();
+    harness.store.scan(TABLE, TimeRange.ALL, harness.sight(), row -> found.add(Reads.Seen.of(row)));
+    return found;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.furrow.server.archive;
+
+import dev.furrow.archive.Archive;
+import dev.furrow.core.Times;
+import dev.furrow.store.ArchivedRuns;
+import dev.furrow.store.FileSet;
+import dev.furrow.store.Rounds;
+import dev.furrow.store.Segment;
+import dev.furrow.store.ShardStore;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Keeps one store's files in the archive. The shard's primary uploads them. Another copy does so
+ * only once the archive has gained none of its files for a round. Each reads back every byte before
+ * it lets its own go. One thread at a time uses it.
+ */
+final class Custody implements ArchivedRuns.Custodian {
+  final ShardStore store;
+  private final Archive archive;
+  private final StoreRoot.Copy copy;
+  private final BooleanSupplier isPrimary;
+  private Set<String> held = Set.of();
+  private long heldAt = Times.BEGINNING;
+
+  /** How many segments each step that waits for the primary lacks, by its first. */
+  private final Map<String, Long> awaited = new HashMap<>();
+
+  private long lastNewsAt;
+
+  Custody(Archive archive, StoreRoot.Copy copy, ShardStore store, BooleanSupplier isPrimary) {
+    this.archive = archive;
+    this.copy = copy;
+    this.store = store;
+    this.isPrimary = isPrimary;
+  }
+
+  /** Writes the round's {@link StoreRoot}, if that is due. */
+  void renew() {
+    hold(List.of());
+  }
+
+  private void hold(Collection<FileSet.File> leaving) {
+    long time = store.readableAt();
+    Set<String> files = new HashSet<>();
+    store.archived().files().forEach(file -> files.add(file.sha256()));
+    leaving.forEach(file -> files.add(file.sha256()));
+    if (heldAt <= time - Rounds.LENGTH || !held.containsAll(files)) {
+      heldAt = Times.BEGINNING; // A root that failed may yet appear, and outdate the last.
+      StoreRoot root = StoreRoot.fresh(copy, time);
+      archive.hold(root.name(), files);
+      archive.hold(root.confirmation().name(), Set.of());
+      held = files;
+      heldAt = time;
+    }
+  }
+
+  @Override
+  public boolean takes(SequencedMap<FileSet.File, Path> files) {
+    hold(files.keySet());
+    if (!isPrimary.getAsBoolean() && awaitsPrimary(files)) {
+      return false;
+    }
+    // Checkpoints first, so that a copy which finds the segments finds those too.
+    files.reversed().forEach((file, path) -> archive.secure(file.sha256(), path));
+    return true;
+  }
+
+  /** Checkpoints may be a copy's own, so it waits only for segments. */
+  private boolean awaitsPrimary(SequencedMap<FileSet.File, Path> files) {
+    long lacking =
+        files.entrySet().stream()
+            .filter(file -> !file.getValue().toString().endsWith(Segment.ARCHIVED_SIDECAR))
+            .filter(file -> !archive.has(file.getKey().sha256()))
+            .count();
+    String step = files.firstEntry().getKey().sha256();
+    if (!Objects.equals(awaited.put(step, lacking), lacking)) {
+      lastNewsAt = store.readableAt();
+    }
+    boolean waits = lacking > 0 && store.readableAt() - lastNewsAt < Rounds.LENGTH;
+    if (!waits) {
+      awaited.remove(step);
+    }
+    return waits;
+  }
+}
