@@ -21,6 +21,7 @@ from gate import Addition, Departure, Gate, Newcomer, Outgrown, Outlived, Retire
 from loads import Loads
 from losses import Survivor, Witness
 from moves import Moves
+from points import Holds, Points
 from reform import Reform
 from riders import Riders
 from rulings import Rulings
@@ -44,6 +45,8 @@ MODELS: dict[str, type[Model[Any]]] = {
         Loads,
         Files,
         Archive,
+        Points,
+        Holds,
         Gate,
         Addition,
         Newcomer,
