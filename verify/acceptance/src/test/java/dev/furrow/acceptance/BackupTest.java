@@ -160,9 +160,10 @@ class BackupTest {
   }
 
   @Test
-  void oldTokensWorkAndBothActsAreAudited() {
+  void oldTokensWaitForTheConfirmationAndBothActsAreAudited() {
+ assertThat(restored.get("/v1/audit").findValuesAsString("action")).contains("backup", "restore");
     try (var old = FurrowClient.connect(restoredNodes.urls().getFirst(), CLUSTER.nodes().token())) {
-      assertThat(old.get("/v1/audit").findValuesAsString("action")).contains("backup", "restore");
+      assertThatThrownBy(() -> old.get("/v1/audit")).hasMessageContaining("confirm-restore");
     }
   }
 

@@ -47,7 +47,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Three nodes play a seeded history into a real S3 server, through the death of their leader, an
- * outage of the archive and a stop of all. It is restored beside them, and after they are gone.
+ * outage of the archive in which shards split twice, and a stop of all. It is restored beside them, and after they are gone.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ContinuousBackupTest {
@@ -85,7 +85,7 @@ class ContinuousBackupTest {
   @BeforeAll
   static void playAHistory() throws IOException {
     s3 = new S3Server(dir.resolve("s3"));
-    nodes = start("original", options(3).shards(4).archive(ArchiveSettings.parse(url(), null)));
+    nodes = start("original", options(3).shards(2).archive(ArchiveSettings.parse(url(), null)));
     original = clientOf(nodes);
     original.apply(Map.of("definitions.yaml", DEFINITIONS));
     Map<String, Object> leaver =
@@ -109,12 +109,18 @@ class ContinuousBackupTest {
     playAMoment();
     nodes.startMissing();
 
+    // No child can upload a base, so each must be restored from its ancestors'.
     s3.pause();
+    playAMoment();
+    original.post("/v1/shards/split", Map.of("to", 6));
+    await().atMost(1, MINUTES).until(() -> shardCount(original) > 2);
+    playAMoment();
+    await().atMost(2, MINUTES).until(() -> shardCount(original) == 6);
     playAMoment();
     assertThat(newestPoint(original)).isLessThan(HISTORY.getLast().time());
     s3.resume();
+    awaitPoint(original, write(original));
 
-    playAMoment();
     nodes.stop();
     nodes.startMissing();
     cliOf(nodes).json("tokens", "revoke", "leaver");
@@ -139,7 +145,7 @@ class ContinuousBackupTest {
 
   @Order(1)
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void aNamedInstantHasAllThatCameBeforeItAndOnlyRevocationsFromAfter(int index) {
     Moment wanted = HISTORY.get(index);
     LocalCluster drill =
@@ -157,7 +163,7 @@ class ContinuousBackupTest {
               e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAUTHENTICATED));
 
       JsonNode status = restored.get("/v1/status");
-      assertThat(status.path("shards").asInt()).isEqualTo(wanted.shards());
+      assertThat(shardCount(restored)).isEqualTo(wanted.shards());
       assertThat(status.has("restore_problem")).isFalse();
       assertThat(status.at("/restore_point/problem").asString()).contains("furrow archive set");
 
@@ -248,7 +254,11 @@ class ContinuousBackupTest {
             readEveryone(original, time),
             score,
             version,
-            original.get("/v1/status").path("shards").asInt()));
+            shardCount(original)));
+  }
+
+  private static int shardCount(FurrowClient client) {
+    return client.get("/v1/status").path("shards").asInt();
   }
 
   private static boolean isLogged(FurrowClient client, Score score) {

@@ -40,6 +40,7 @@ record LocalRun(
     int faults,
     Intensity intensity) {
   private static final String RUN = "faults";
+  private static final String BACKUPS = "backups";
   private static final int PORTS_PER_NODE = 10;
   private static final int RESTORED_NODES = 3;
 
@@ -48,7 +49,7 @@ record LocalRun(
     SmallMachine.stopOptimising();
     Path home = Files.createDirectories(dir.resolve("cluster"));
     boolean small = kinds.contains(FaultKind.FULL_DISK);
-    var options = LocalCluster.Options.defaults().nodes(nodes).port(port).jvmOptions(nodeJvm());
+    var options = LocalCluster.Options.defaults().nodes(nodes).port(port).jvmOptions(nodeJvm()).archive(kinds.contains(FaultKind.ARCHIVE_AWAY) ? Backups.archiveIn(dir.resolve(BACKUPS)) : null);
     try (SmallDisk _ = small ? SmallDisk.mount(home.resolve(Nemesis.ON_SMALL_DISK)) : null;
         Cables cables = new Cables();
         Brokers brokers = startBrokers()) {
@@ -102,7 +103,7 @@ record LocalRun(
         Workload workload =
             new Workload(RUN, config, brokers.first().address(), seed, intensity, recorder)) {
       workload.start();
-      Backups backups = new Backups(cluster, dir.resolve("backups"));
+      Backups backups = new Backups(cluster, dir.resolve(BACKUPS));
       try (Eviction _ = intensity.wide() ? new Eviction(cluster.dir(), recorder) : null) {
         new Nemesis(cluster, cables, brokers, operator, backups, recorder, workload, seed, log)
             .run(kinds, faults);
@@ -121,7 +122,7 @@ record LocalRun(
         LocalCluster.Options.defaults()
             .nodes(Math.min(nodes, RESTORED_NODES))
             .jvmOptions(jvm)
-            .restore(backup.dir());
+            .restore(backup.from());
     try {
       LocalCluster restored = LocalCluster.start(dir.resolve("restored"), options);
       try {

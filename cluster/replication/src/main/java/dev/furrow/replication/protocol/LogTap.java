@@ -1,5 +1,8 @@
 package dev.furrow.replication.protocol;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.lang.ref.WeakReference;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.core.Times;
 import dev.furrow.replication.AcceptedLog;
@@ -13,11 +16,34 @@ final class LogTap {
   /** Bounds the disk that an archive costs while it is away or too slow. */
   private static final long KEPT = 5 * Times.MINUTE;
 
+  private static final int RECENT_ENTRIES = 1_024;
+
   private final ShardLog log;
+
+  /** Spares most reads of the journal. The references are weak, so no collection copies a payload. */
+  private final Map<Long, WeakReference<Entry>> recent = new HashMap<>();
+
   private long shipped = Long.MAX_VALUE;
 
   LogTap(ShardLog log) {
     this.log = log;
+  }
+
+  void onWrite(Entry entry) {
+    if (shipped != Long.MAX_VALUE) {
+      if (recent.size() == RECENT_ENTRIES) {
+        recent.clear();
+      }
+      recent.put(entry.position(), new WeakReference<>(entry));
+    }
+  }
+
+  private AcceptedLog.Payload payloadOf(ShardLog.Logged logged) {
+    return recent.remove(logged.position()) instanceof WeakReference<Entry> reference
+            && reference.get() instanceof Entry entry
+            && entry.epoch() == logged.epoch()
+        ? entry::payload
+        : logged.slot()::read;
   }
 
   /** See {@link AcceptedLog.Source#after}. */
@@ -40,7 +66,7 @@ final class LogTap {
         break;
       }
       for (ShardLog.Logged entry : log.entriesIn(end.position(), cut.to(), Long.MAX_VALUE)) {
-        entries.add(new AcceptedLog.Entry(cut.time(), entry.slot()::read));
+        entries.add(new AcceptedLog.Entry(cut.time(), payloadOf(entry)));
         bytes += entry.slot().size();
       }
       end = new Progress(cut.to(), cut.time());

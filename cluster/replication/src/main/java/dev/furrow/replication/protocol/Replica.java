@@ -150,6 +150,7 @@ final class Replica {
       Entry entry = leadership.next(payload);
       log.add(entry);
       writers.add(entry, writer);
+      tap.onWrite(entry);
       for (String peer : peers) {
         if (!placement.retiring().contains(peer)) {
           environment.send(peer, new Message.Append(shard, entry));

@@ -1,5 +1,8 @@
 package dev.furrow.faults.nemesis;
 
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.ArchiveUrl;
+import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
@@ -14,9 +17,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs {@code furrow backup}, and keeps the newest one that it calls finished. */
+/** Runs {@code furrow backup}, and keeps the newest one that it calls finished, or an instant of the archive. */
 public final class Backups {
-  public record Backup(Path dir, long instant) {}
+  public record Backup(RestoreOptions from, long instant) {}
 
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
@@ -24,6 +27,7 @@ public final class Backups {
   private final Path home;
   private int attempts;
   private @Nullable Backup newest;
+  private long archived;
 
   public Backups(LocalCluster cluster, Path home) {
     this.cluster = cluster;
@@ -31,7 +35,26 @@ public final class Backups {
   }
 
   public Optional<Backup> newest() {
-    return Optional.ofNullable(newest);
+    return archived == 0
+        ? Optional.ofNullable(newest)
+        : Optional.of(new Backup(new RestoreOptions(archiveIn(home).url().text(), archived, null, null), archived));
+  }
+
+  public static ArchiveSettings archiveIn(Path home) {
+    return new ArchiveSettings(ArchiveUrl.of(home.resolve("archive")), ArchiveSettings.USUAL_WINDOW);
+  }
+
+  void withoutArchive(Runnable meanwhile) throws IOException {
+    Path folder = archiveIn(home).url().folder();
+    Path away = Files.move(folder, home.resolve("unmounted"));
+    meanwhile.run();
+    Files.move(away, folder);
+  }
+
+  /** Returns the newest instant so far. */
+  long noteArchived(long instant) {
+    archived = Math.max(archived, instant);
+    return archived;
   }
 
   boolean haveAllFailed() {
@@ -58,10 +81,10 @@ public final class Backups {
       return false;
     }
     if (newest != null) {
-      Disks.empty(newest.dir());
+      Disks.empty(Path.of(newest.from().source()));
     }
     newest =
-        new Backup(dir, Times.parse(Json.MAPPER.readTree(answer).required("as_of").asString()));
+        new Backup(new RestoreOptions(dir.toString(), null, null, null), Times.parse(Json.MAPPER.readTree(answer).required("as_of").asString()));
     return true;
   }
 }

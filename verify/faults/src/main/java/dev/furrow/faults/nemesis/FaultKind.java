@@ -50,6 +50,8 @@ public enum FaultKind {
   DEPOSED_BROKER,
   /** Each sync of one node takes a second. Needs {@code strace}, and the right to trace. */
   SLOW_DISK,
+  /** The archive is away while a node is killed. The run ends by restoring an instant from it. */
+  ARCHIVE_AWAY,
   /** The next restart of a rolling upgrade, to the build in the run's {@code next-lib} folder. */
   UPGRADE;
 

@@ -65,6 +65,11 @@ record Health(LocalCluster cluster, FurrowClient client) {
     return isKnown(() -> Math.abs(timeError()) < 2 * Times.SECOND);
   }
 
+  /** The newest instant that the archive is said to have, or 0. */
+  long restorePoint() {
+    return status().at("/restore_point/as_of").stringValueOpt().map(Times::parse).orElse(0L);
+  }
+
   private long timeError() {
     return Times.parse(status().required("time").asString()) - Times.wallClock();
   }

@@ -1,5 +1,6 @@
 package dev.furrow.faults.nemesis;
 
+import dev.furrow.core.Times;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
 import dev.furrow.faults.history.Fact;
@@ -279,6 +280,11 @@ public final class Nemesis {
       }
       case JOIN_AND_LEAVE -> {
         return ", as " + joinAndLeave(victim) + " came and went";
+      }
+      case ARCHIVE_AWAY -> {
+        backups.withoutArchive(() -> outage(victim, 1000, 6000));
+        long back = Times.wallClock();
+        await("a new restore point", () -> Health.isKnown(() -> backups.noteArchived(health.restorePoint()) > back));
       }
       case BACKUP -> {
         boolean kill = random.nextBoolean();
