@@ -161,7 +161,8 @@ class BackupTest {
 
   @Test
   void oldTokensWaitForTheConfirmationAndBothActsAreAudited() {
- assertThat(restored.get("/v1/audit").findValuesAsString("action")).contains("backup", "restore");
+    assertThat(restored.get("/v1/audit").findValuesAsString("action"))
+        .contains("backup", "restore");
     try (var old = FurrowClient.connect(restoredNodes.urls().getFirst(), CLUSTER.nodes().token())) {
       assertThatThrownBy(() -> old.get("/v1/audit")).hasMessageContaining("confirm-restore");
     }

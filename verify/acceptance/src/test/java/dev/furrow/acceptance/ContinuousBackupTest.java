@@ -47,7 +47,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Three nodes play a seeded history into a real S3 server, through the death of their leader, an
- * outage of the archive in which shards split twice, and a stop of all. It is restored beside them, and after they are gone.
+ * outage of the archive in which shards split twice, and a stop of all. It is restored beside them,
+ * and after they are gone.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ContinuousBackupTest {
@@ -249,12 +250,7 @@ class ContinuousBackupTest {
     await().atMost(1, MINUTES).ignoreExceptions().until(() -> isLogged(original, score));
     long time = write(original);
     HISTORY.add(
-        new Moment(
-            time,
-            readEveryone(original, time),
-            score,
-            version,
-            shardCount(original)));
+        new Moment(time, readEveryone(original, time), score, version, shardCount(original)));
   }
 
   private static int shardCount(FurrowClient client) {

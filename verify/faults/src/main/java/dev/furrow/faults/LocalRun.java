@@ -49,7 +49,15 @@ record LocalRun(
     SmallMachine.stopOptimising();
     Path home = Files.createDirectories(dir.resolve("cluster"));
     boolean small = kinds.contains(FaultKind.FULL_DISK);
-    var options = LocalCluster.Options.defaults().nodes(nodes).port(port).jvmOptions(nodeJvm()).archive(kinds.contains(FaultKind.ARCHIVE_AWAY) ? Backups.archiveIn(dir.resolve(BACKUPS)) : null);
+    var options =
+        LocalCluster.Options.defaults()
+            .nodes(nodes)
+            .port(port)
+            .jvmOptions(nodeJvm())
+            .archive(
+                kinds.contains(FaultKind.ARCHIVE_AWAY)
+                    ? Backups.archiveIn(dir.resolve(BACKUPS))
+                    : null);
     try (SmallDisk _ = small ? SmallDisk.mount(home.resolve(Nemesis.ON_SMALL_DISK)) : null;
         Cables cables = new Cables();
         Brokers brokers = startBrokers()) {

@@ -1,14 +1,14 @@
 package dev.furrow.replication.protocol;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.lang.ref.WeakReference;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.core.Times;
 import dev.furrow.replication.AcceptedLog;
 import dev.furrow.store.Progress;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a copy's accepted entries to the archive, and keeps them for a while until it has them. */
@@ -20,7 +20,9 @@ final class LogTap {
 
   private final ShardLog log;
 
-  /** Spares most reads of the journal. The references are weak, so no collection copies a payload. */
+  /**
+   * Spares most reads of the journal. The references are weak, so no collection copies a payload.
+   */
   private final Map<Long, WeakReference<Entry>> recent = new HashMap<>();
 
   private long shipped = Long.MAX_VALUE;

@@ -1,10 +1,10 @@
 package dev.furrow.faults.nemesis;
 
+import dev.furrow.core.Json;
+import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.core.backup.RestoreOptions;
-import dev.furrow.core.Json;
-import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.Program;
 import dev.furrow.local.Waiting;
@@ -17,7 +17,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs {@code furrow backup}, and keeps the newest one that it calls finished, or an instant of the archive. */
+/**
+ * Runs {@code furrow backup}, and keeps the newest one that it calls finished, or an instant of the
+ * archive.
+ */
 public final class Backups {
   public record Backup(RestoreOptions from, long instant) {}
 
@@ -37,11 +40,14 @@ public final class Backups {
   public Optional<Backup> newest() {
     return archived == 0
         ? Optional.ofNullable(newest)
-        : Optional.of(new Backup(new RestoreOptions(archiveIn(home).url().text(), archived, null, null), archived));
+        : Optional.of(
+            new Backup(
+                new RestoreOptions(archiveIn(home).url().text(), archived, null, null), archived));
   }
 
   public static ArchiveSettings archiveIn(Path home) {
-    return new ArchiveSettings(ArchiveUrl.of(home.resolve("archive")), ArchiveSettings.USUAL_WINDOW);
+    return new ArchiveSettings(
+        ArchiveUrl.of(home.resolve("archive")), ArchiveSettings.USUAL_WINDOW);
   }
 
   void withoutArchive(Runnable meanwhile) throws IOException {
@@ -84,7 +90,9 @@ public final class Backups {
       Disks.empty(Path.of(newest.from().source()));
     }
     newest =
-        new Backup(new RestoreOptions(dir.toString(), null, null, null), Times.parse(Json.MAPPER.readTree(answer).required("as_of").asString()));
+        new Backup(
+            new RestoreOptions(dir.toString(), null, null, null),
+            Times.parse(Json.MAPPER.readTree(answer).required("as_of").asString()));
     return true;
   }
 }

@@ -1,8 +1,8 @@
 package dev.furrow.faults.nemesis;
 
-import dev.furrow.core.Times;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.workload.Cues;
@@ -284,7 +284,9 @@ public final class Nemesis {
       case ARCHIVE_AWAY -> {
         backups.withoutArchive(() -> outage(victim, 1000, 6000));
         long back = Times.wallClock();
-        await("a new restore point", () -> Health.isKnown(() -> backups.noteArchived(health.restorePoint()) > back));
+        await(
+            "a new restore point",
+            () -> Health.isKnown(() -> backups.noteArchived(health.restorePoint()) > back));
       }
       case BACKUP -> {
         boolean kill = random.nextBoolean();
