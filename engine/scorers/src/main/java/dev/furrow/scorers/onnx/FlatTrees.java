@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Decision trees in one array, walked without a branch. A node with many models finds their trees
  * out of the processor's caches, so all trees go down a level at a time and their misses overlap.
- * The array has the roots, and then each level of every tree.
+ * The array has the roots, and then each level of every tree, so a score sweeps it once, and the processor can fetch ahead.
  *
  * <p>A node is a long: a limit, the place of the first of its two children, and the slot of the row
  * to compare. The second child is taken if the slot is above the limit. A leaf has its weight for a
@@ -13,7 +13,7 @@ import java.util.Arrays;
  * slots: a null is above everything in one, and below everything in the other.
  */
 final class FlatTrees {
-  private static final int TREES_AT_ONCE = 128;
+  
 
   /** It is below every limit. */
   private static final int SLOT_OF_LEAVES = 0;
@@ -73,12 +73,10 @@ final class FlatTrees {
   double sum(double[] row, float base) {
     int[] slots = slotsOf(row);
     long[] reached = Arrays.copyOf(nodes, trees);
-    for (int from = 0; from < trees; from += TREES_AT_ONCE) {
-      boolean hasBranches;
-      do {
-        hasBranches = descend(row, slots, reached, from, Math.min(from + TREES_AT_ONCE, trees));
-      } while (hasBranches);
-    }
+    boolean hasBranches;
+    do {
+      hasBranches = descend(row, slots, reached);
+    } while (hasBranches);
     float ofFloats = 0;
     double ofDoubles = 0;
     for (long leaf : reached) {
@@ -89,10 +87,10 @@ final class FlatTrees {
     return exactLimits.length == 0 ? (double) (ofFloats + base) : ofDoubles + base;
   }
 
-  /** Goes down one level. Returns whether any of those trees has yet to reach a leaf. */
-  private boolean descend(double[] row, int[] slots, long[] reached, int from, int to) {
+  /** Goes down one level. Returns whether any tree has yet to reach a leaf. */
+  private boolean descend(double[] row, int[] slots, long[] reached) {
     long all = 0;
-    for (int tree = from; tree < to; tree++) {
+    for (int tree = 0; tree < reached.length; tree++) {
       long node = reached[tree];
       int slot = (int) node & (slots.length - 1);
       int child = (int) node >>> slotBits;
