@@ -22,7 +22,10 @@ final class Link {
 
   private static final long RECONNECT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private record Call(CompletableFuture<byte[]> reply, Future<?> timer) {}
+  /** Calls that expire one after another would otherwise each cost a look at all the others. */
+  private static final long LEAST_ALARM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private record Call(CompletableFuture<byte[]> reply, long deadline) {}
 
   private final NodeAddress to;
   private final EventLoop loop;
@@ -32,6 +35,11 @@ final class Link {
   private long unsentBytes;
   private long lastCall;
   private long failedAt = System.nanoTime() - RECONNECT_PAUSE_NANOS;
+  
+  /** One for all calls, since nearly all are answered. It rings no later than any is due. */
+  private @Nullable Future<?> alarm;
+
+  private long alarmAt;
   private boolean connecting;
   private @Nullable Channel channel;
 
@@ -50,12 +58,38 @@ final class Link {
     loop.execute(
         () -> {
           long id = ++lastCall;
-          Runnable expire = () -> fail(id, ErrorCode.OUTCOME_UNKNOWN, "did not answer in time");
-          calls.put(
-              id, new Call(reply, loop.schedule(expire, timeout.toNanos(), TimeUnit.NANOSECONDS)));
+          long deadline = System.nanoTime() + timeout.toNanos();
+          calls.put(id, new Call(reply, deadline));
+          ringBy(deadline);
           write(new Frame(type, id, body));
         });
     return reply;
+  }
+
+  private void ringBy(long deadline) {
+    if (alarm != null) {
+      if (alarmAt - deadline <= 0) {
+        return;
+      }
+      alarm.cancel(false);
+    }
+    alarmAt = deadline;
+    long delay = Math.max(LEAST_ALARM_NANOS, deadline - System.nanoTime());
+    alarm = loop.schedule(this::expire, delay, TimeUnit.NANOSECONDS);
+  }
+
+  private void expire() {
+    alarm = null;
+    long now = System.nanoTime();
+    new HashMap<>(calls)
+        .forEach(
+            (id, call) -> {
+              if (call.deadline() - now <= 0) {
+                fail(id, ErrorCode.OUTCOME_UNKNOWN, "did not answer in time");
+              } else {
+                ringBy(call.deadline());
+              }
+            });
   }
 
   void onTrusted(Channel trusted) {
@@ -70,7 +104,6 @@ final class Link {
     if (call == null) {
       return;
     }
-    call.timer().cancel(false);
     if (frame.type() == Frame.REPLY) {
       call.reply().complete(frame.body());
     } else {
@@ -117,7 +150,6 @@ final class Link {
   private void fail(long id, ErrorCode code, String what) {
     Call call = calls.remove(id);
     if (call != null) {
-      call.timer().cancel(false);
       call.reply()
           .completeExceptionally(new FurrowException(code, "the node at " + to + " " + what));
     }

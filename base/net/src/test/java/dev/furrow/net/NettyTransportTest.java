@@ -299,6 +299,24 @@ class NettyTransportTest {
     assertThat(FurrowException.of(call.exceptionNow()).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
+  @Test
+  void callsOnOneLinkEachExpireAtTheirOwnTime() throws IOException {
+    ClusterIdentity cluster = cluster(false);
+    LocalNode callee = node(cluster, "b");
+    try (var a = new NettyTransport(node(cluster, "a"));
+        var b = new NettyTransport(callee)) {
+      b.on(ECHO, (_, _) -> new CompletableFuture<>());
+      var patient = a.call(callee.address(), ECHO, Transport.EMPTY, Duration.ofHours(1));
+      var later = a.call(callee.address(), ECHO, Transport.EMPTY, Duration.ofMillis(300));
+      var sooner = a.call(callee.address(), ECHO, Transport.EMPTY, Duration.ofMillis(20));
+
+      for (var call : List.of(sooner, later)) {
+        assertThat(call).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("in time");
+      }
+      assertThat(patient).isNotDone();
+    }
+  }
+
   private static FurrowException failure(
       Transport from, LocalNode to, MessageType type, Duration timeout) {
     return catchThrowableOfType(
