@@ -59,7 +59,7 @@ final class Holders {
         .put(question.model(), holder);
   }
 
-  private static boolean isSettled(Model model, String alias, long asOf) {
+  static boolean isSettled(Model model, String alias, long asOf) {
     return model.moves().getLast().acceptedAt() <= asOf
         && model.alias(alias).canary() == null
         && model.overrideAt(asOf) == null

@@ -59,7 +59,7 @@ final class PartReader {
    */
   record Answer(byte[] values, Feeds.Lag lag, long nanos) {}
 
-  private record Compiled(Plan plan, Feeds feeds) {}
+  
 
   /** So that a shard with few of the keys has room for a few long texts. */
   private static final long SPARE_BYTES = 256 << 10;
@@ -70,7 +70,7 @@ final class PartReader {
   private final Evaluators evaluators;
   private final ShardCall<byte[], byte[]> promptly;
   private final ShardCall<byte[], byte[]> inBackground;
-  private final Cache<String, Compiled> plans = PlanCaches.create(Compiled::plan);
+  private final Cache<String, FedPlan> plans = PlanCaches.create(FedPlan::plan);
 
   PartReader(
       Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
@@ -99,7 +99,7 @@ final class PartReader {
         && lookups.size() == 1
         && shards.local(shard) instanceof ShardStore store
         && store.readableAt() >= order.instant()
-        && plans.getIfPresent(part.spec()) instanceof Compiled compiled) {
+        && plans.getIfPresent(part.spec()) instanceof FedPlan compiled) {
       return evaluateHere(compiled, store, order, lookups.getFirst(), ticket).thenApply(List::of);
     }
     Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
@@ -113,7 +113,7 @@ final class PartReader {
   }
 
   private CompletableFuture<Answer> evaluateHere(
-      Compiled part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
+      FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
     Catalog catalog = timeline.catalog();
     return evaluators.hereIfQuick(
         ticket,
@@ -133,7 +133,7 @@ final class PartReader {
 
   /** As if the key were in this shard, with the lag of the shard's slowest key. It may wait. */
   Answer probe(PlanPart part, ShardStore store, Lookup lookup) {
-    Compiled compiled = compile(timeline.catalog(), part.spec(), DraftViews.NONE);
+    FedPlan compiled = compile(timeline.catalog(), part.spec(), DraftViews.NONE);
     Order order = new Order(Kind.LIVE, lookup.asOf());
     return new Answer(
         evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup)
@@ -146,8 +146,8 @@ final class PartReader {
       int shard, ShardStore store, byte[] body, Ticket ticket) {
     Call call = new Call(store, body);
     Lookup lookup = call.nextLookup();
-    CompletableFuture<Compiled> part =
-        plans.getIfPresent(call.spec) instanceof Compiled known
+    CompletableFuture<FedPlan> part =
+        plans.getIfPresent(call.spec) instanceof FedPlan known
             ? CompletableFuture.completedFuture(known)
             : workers.interactive().run(ticket, call::compiled);
     return part.thenComposeAsync(
@@ -195,7 +195,7 @@ final class PartReader {
     }
 
     /** May take long. */
-    Compiled compiled() {
+    FedPlan compiled() {
       catalog = order.draft().over(catalog);
       return compile(catalog, spec, order.draft());
     }
@@ -209,7 +209,7 @@ final class PartReader {
       return out.varint(answer.nanos());
     }
 
-    void answerNext(Compiled compiled, Evaluator evaluator) {
+    void answerNext(FedPlan compiled, Evaluator evaluator) {
       Answer answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup());
       write(answer);
       valueBytes += answer.values().length;
@@ -222,19 +222,16 @@ final class PartReader {
     }
   }
 
-  private Compiled compile(Catalog catalog, String spec, DraftViews draft) {
+  private FedPlan compile(Catalog catalog, String spec, DraftViews draft) {
     return plans.get(
         draft.digest().isEmpty() ? spec : draft.digest() + spec,
-        _ -> {
-          Plan plan = PlanPart.compile(catalog, spec);
-          return new Compiled(plan, Feeds.of(catalog, plan));
-        });
+        _ -> new FedPlan(catalog, PlanPart.compile(catalog, spec)));
   }
 
   private static Answer evaluate(
       Evaluator evaluator,
       Catalog catalog,
-      Compiled part,
+      FedPlan part,
       ShardStore store,
       Order order,
       Lookup lookup) {

@@ -92,7 +92,9 @@ public final class Reading implements RouteGroup {
 
   private record Order(Actor recipient, Query query) {}
 
-  private record Read(ShardStore store, Order order, Plan plan, boolean refusesLag) {
+  private record Read(ShardStore store, Order order, FedPlan fed, boolean refusesLag) {
+ Plan plan() { return fed.plan(); }
+
     Query query() {
       return order.query();
     }
@@ -107,7 +109,7 @@ public final class Reading implements RouteGroup {
   private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final ShardCall<byte[], byte[]> onAnyFreshCopy;
-  private final Cache<List<String>, Plan> plans = PlanCaches.create(plan -> plan);
+  private final Cache<List<String>, FedPlan> plans = PlanCaches.create(FedPlan::plan);
 
   public Reading(
       Timeline timeline,
@@ -142,11 +144,11 @@ public final class Reading implements RouteGroup {
         && query.features().size() <= FEW_FEATURES
         && shards.local(timeline.shardMap().shardOf(query.entity())) instanceof ShardStore store
         && CatalogFreshness.isCurrent(timeline, store, 0)
-        && plans.getIfPresent(query.features()) instanceof Plan plan
-        && !plan.hasParts()) {
+        && plans.getIfPresent(query.features()) instanceof FedPlan fed && !fed.plan().hasParts()) {
+ Plan plan = fed.plan();
       Gatherer.Ask ask = choose(store, query);
       ask.requireKeys(plan);
-      Read read = new Read(store, new Order(recipient, query), plan, false);
+      Read read = new Read(store, new Order(recipient, query), fed, false);
       evaluators.adoptThread();
       return evaluators
           .hereIfQuick(
@@ -184,14 +186,10 @@ public final class Reading implements RouteGroup {
       Evaluator evaluator, ShardStore store, Order order, boolean refusesLag, Ticket ticket) {
     Query query = order.query();
     Gatherer.Ask ask = choose(store, query);
-    Plan plan =
-        plans.get(
-            query.features(),
-            features ->
-                Plan.compileWithTimes(
-                    timeline.catalog(), features.stream().map(FeatureRef::parse).toList()));
+    FedPlan fed = plans.get(query.features(), this::compile);
+    Plan plan = fed.plan();
     ask.requireKeys(plan);
-    Read read = new Read(store, order, plan, refusesLag);
+    Read read = new Read(store, order, fed, refusesLag);
     if (!plan.hasParts()) {
       return CompletableFuture.completedFuture(answer(evaluator, read, ask, Others.NONE));
     }
@@ -202,6 +200,12 @@ public final class Reading implements RouteGroup {
             .thenComposeAsync(
                 _ -> gatherAndAnswer(read, choose(store, query), ticket),
                 evaluators.threadsForForwarded(ticket));
+  }
+
+  private FedPlan compile(List<String> features) {
+    Catalog catalog = timeline.catalog();
+    return new FedPlan(
+        catalog, Plan.compileWithTimes(catalog, features.stream().map(FeatureRef::parse).toList()));
   }
 
   private CompletableFuture<byte[]> gatherAndAnswer(Read read, Gatherer.Ask ask, Ticket ticket) {
@@ -241,7 +245,7 @@ public final class Reading implements RouteGroup {
   private long lag(Read read, Others others, long eventTime, long asOf) {
     Catalog catalog = timeline.catalog();
     Feeds.Lag feeds =
-        Feeds.of(catalog, read.plan())
+        read.fed().feeds()
             .lag(catalog, read.store(), read.query().entity(), asOf)
             .worse(others.lag());
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());

@@ -37,6 +37,20 @@ class RecentCallsTest {
     assertThat(calls.revision()).isGreaterThan(revision);
   }
 
+  @Test
+  void theUsualWayHidesNeitherAnotherNorItsOwnNextSecond() {
+    RecentCalls calls = new RecentCalls();
+    RecentCalls.Usual usual = calls.new Usual();
+    usual.noteAnswered(question("web", "x"), 1);
+    usual.note(question("branch", "x"), 2);
+    usual.note(question("web", "y"), 3);
+    usual.note(question("web", "x"), 2 * Times.SECOND);
+
+    assertThat(calls.digest(_ -> true).calls())
+        .extracting(RecentCalls.Heard::time)
+        .containsExactlyInAnyOrder(1L, 2L, 3L, 2 * Times.SECOND);
+  }
+
   private static Question question(String caller, String input) {
     var inputs = Json.MAPPER.createObjectNode().put(input, "x".repeat(10_000));
     var request =
