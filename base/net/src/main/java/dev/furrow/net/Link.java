@@ -35,7 +35,7 @@ final class Link {
   private long unsentBytes;
   private long lastCall;
   private long failedAt = System.nanoTime() - RECONNECT_PAUSE_NANOS;
-  
+
   /** One for all calls, since nearly all are answered. It rings no later than any is due. */
   private @Nullable Future<?> alarm;
 

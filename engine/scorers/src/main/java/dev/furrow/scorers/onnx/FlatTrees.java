@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * Decision trees in one array, walked without a branch. A node with many models finds their trees
  * out of the processor's caches, so all trees go down a level at a time and their misses overlap.
- * The array has the roots, and then each level of every tree, so a score sweeps it once, and the processor can fetch ahead.
+ * The array has the roots, and then each level of every tree, so a score sweeps it once, and the
+ * processor can fetch ahead.
  *
  * <p>A node is a long: a limit, the place of the first of its two children, and the slot of the row
  * to compare. The second child is taken if the slot is above the limit. A leaf has its weight for a
@@ -13,7 +14,6 @@ import java.util.Arrays;
  * slots: a null is above everything in one, and below everything in the other.
  */
 final class FlatTrees {
-  
 
   /** It is below every limit. */
   private static final int SLOT_OF_LEAVES = 0;

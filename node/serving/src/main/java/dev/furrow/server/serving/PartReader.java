@@ -9,7 +9,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Inputs;
-import dev.furrow.features.Plan;
 import dev.furrow.features.PlanPart;
 import dev.furrow.features.Values;
 import dev.furrow.replication.Shards;
@@ -58,8 +57,6 @@ final class PartReader {
    * @param values see {@link Gathered#encode}
    */
   record Answer(byte[] values, Feeds.Lag lag, long nanos) {}
-
-  
 
   /** So that a shard with few of the keys has room for a few long texts. */
   private static final long SPARE_BYTES = 256 << 10;

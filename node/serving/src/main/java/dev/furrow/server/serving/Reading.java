@@ -93,7 +93,9 @@ public final class Reading implements RouteGroup {
   private record Order(Actor recipient, Query query) {}
 
   private record Read(ShardStore store, Order order, FedPlan fed, boolean refusesLag) {
- Plan plan() { return fed.plan(); }
+    Plan plan() {
+      return fed.plan();
+    }
 
     Query query() {
       return order.query();
@@ -144,8 +146,9 @@ public final class Reading implements RouteGroup {
         && query.features().size() <= FEW_FEATURES
         && shards.local(timeline.shardMap().shardOf(query.entity())) instanceof ShardStore store
         && CatalogFreshness.isCurrent(timeline, store, 0)
-        && plans.getIfPresent(query.features()) instanceof FedPlan fed && !fed.plan().hasParts()) {
- Plan plan = fed.plan();
+        && plans.getIfPresent(query.features()) instanceof FedPlan fed
+        && !fed.plan().hasParts()) {
+      Plan plan = fed.plan();
       Gatherer.Ask ask = choose(store, query);
       ask.requireKeys(plan);
       Read read = new Read(store, new Order(recipient, query), fed, false);
@@ -245,7 +248,8 @@ public final class Reading implements RouteGroup {
   private long lag(Read read, Others others, long eventTime, long asOf) {
     Catalog catalog = timeline.catalog();
     Feeds.Lag feeds =
-        read.fed().feeds()
+        read.fed()
+            .feeds()
             .lag(catalog, read.store(), read.query().entity(), asOf)
             .worse(others.lag());
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());
