@@ -14,6 +14,7 @@ dependencies:
   - skl2onnx
   - onnxmltools
   - kafka-python
+  - python-xxhash
   - pytest
   - ruff
   - mypy

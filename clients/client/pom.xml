@@ -30,6 +30,12 @@
       <artifactId>netty-handler</artifactId>
     </dependency>
     <dependency>
+      <!-- Only FurrowPartitioner uses it, and a producer brings its own. -->
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-testing</artifactId>
     </dependency>

@@ -22,6 +22,7 @@ from loads import Loads
 from losses import Survivor, Witness
 from moves import Moves
 from points import Holds, Points
+from ranges import Ranges
 from reform import Reform
 from riders import Riders
 from rulings import Rulings
@@ -42,6 +43,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Clocks,
         Attempts,
         Riders,
+        Ranges,
         Loads,
         Files,
         Archive,

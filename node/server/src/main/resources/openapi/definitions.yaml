@@ -209,6 +209,7 @@ components:
             schema_registry: {type: string}
             start_from: {type: string}
             keyed_by_entity: {type: boolean}
+            partitioner: {enum: [furrow]}
             skip_without_key: {type: boolean}
             max_lateness: {type: string}
             renamed: {type: object, additionalProperties: {type: string}}

@@ -309,6 +309,16 @@ public final class Catalog {
     return keyedPartitions(table, asOf) > 0;
   }
 
+  /** How many partitions were trusted to be ranges of hashes at {@code asOf}: all, or 0. */
+  public int rangedPartitions(Table table, long asOf) {
+    return table.hadRangesAt(asOf) ? keyedPartitions(table, asOf) : 0;
+  }
+
+  /** Whether they are trusted to be that now. */
+  public boolean isRanged(Table table) {
+    return rangedPartitions(table, Times.NEVER - 1) > 0;
+  }
+
   /** See {@link Table#keyedPartitionsAt}. */
   public int keyedPartitions(Table table, long asOf) {
     return table.kafka() == null ? 0 : table.keyedPartitionsAt(findPartitions(table.id()), asOf);

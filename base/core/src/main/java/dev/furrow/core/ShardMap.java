@@ -1,5 +1,6 @@
 package dev.furrow.core;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,6 +66,15 @@ public record ShardMap(int founded, int splits) {
     return hasSplit(shard)
         ? childrenOf(shard).stream().flatMap(child -> heirsOf(child).stream()).toList()
         : List.of(shard);
+  }
+
+  /** Those that have some of these hashes, in their order. */
+  public List<Integer> overlapping(HashRange hashes) {
+    List<Integer> shards = new ArrayList<>(List.of(shardOf(hashes.first())));
+    for (HashRange last; (last = rangeOf(shards.get(shards.size() - 1))).endsBefore(hashes.last()); ) {
+      shards.add(shardOf(last.last() + 1));
+    }
+    return shards;
   }
 
   /** Like the methods below, it answers for any shard that there was or will be. */

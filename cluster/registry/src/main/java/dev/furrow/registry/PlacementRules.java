@@ -148,6 +148,10 @@ final class PlacementRules {
       }
       Partitions known = before == null ? Partitions.unowned(table.id(), command.count()) : before;
       Partitions next = known.withCount(command.count(), id);
+      // The old partitions may still hold, or get, records of the new ones' ranges.
+      if (known.count() < next.count() && decision.catalog.isRanged(table)) {
+        next = distrust(decision, next, "its topic has gained partitions");
+      }
       decision.change(
           new Change.PutPartitions(next.count() < known.count() ? next.keeping(_ -> true) : next));
     }
@@ -174,10 +178,14 @@ final class PlacementRules {
   static Result report(Decision decision, Command.ReportMisKeying command) {
     Partitions before = decision.catalog.findPartitions(command.tableId());
     if (before != null && before.misKeyedAt() == Times.NEVER) {
-      decision.change(new Change.PutPartitions(before.withMisKeyedAt(decision.time)));
-      decision.audit("distrust_keying", decision.catalog.table(command.tableId()).name(), "", null);
+      decision.change(new Change.PutPartitions(distrust(decision, before, "")));
     }
     return decision.done();
+  }
+
+  private static Partitions distrust(Decision decision, Partitions topic, String detail) {
+    decision.audit("distrust_keying", decision.catalog.table(topic.tableId()).name(), detail, null);
+    return topic.withMisKeyedAt(decision.time);
   }
 
   static Result report(Decision decision, Command.ReportTrialPassed command) {

@@ -44,8 +44,7 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** Declares that every entry accepted at or before {@code time} is applied. Never waits. */
   void advance(long time);
 
-  /** Those of its shard's entities. */
-  HashRange hashes();
+  
 
   /** The newest acceptance time that may be read, or 0 for a new store. */
   long readableAt();

@@ -76,6 +76,9 @@ final class Options {
   @Option(names = "--partitions", description = "Of the Kafka topic. Default: 12.")
   int partitions = 12;
 
+  @Option(names = "--ranged", description = "Give that topic `partitioner: furrow`.")
+  boolean ranged;
+
   @Option(names = "--rate", description = "Requests a second, over all drivers. Default: 10,000.")
   double rate = 10_000;
 
@@ -272,10 +275,10 @@ final class Options {
       double length = days() + (double) Harrow.END_TIME_OF_DAY / Times.DAY;
       long history = (long) (length * size * Harrow.EVENTS_PER_DAY);
       return new Dataset(
-          shape, seed, size, history, partitions, historyEnd, new Harrow(days(), hot, treeModels));
+          shape, seed, size, history, partitions, historyEnd, new Harrow(days(), hot, treeModels), ranged);
     }
     long history = Objects.requireNonNullElse(events, (long) size * shape.eventsPerBorrower);
-    return new Dataset(shape, seed, size, history, partitions, historyEnd);
+    return new Dataset(shape, seed, size, history, partitions, historyEnd, null, ranged);
   }
 
   Options forWholeDay() {

@@ -130,8 +130,8 @@ final class SetUp {
                   + harrow.treeModels()
               : "--events " + data.events();
       throw FurrowException.refused(
-          "this cluster was set up with --shape %s --seed %d --borrowers %d %s --partitions %d"
-              .formatted(data.shape(), data.seed(), data.borrowers(), size, data.partitions()));
+          "this cluster was set up with --shape %s --seed %d --borrowers %d %s --partitions %d%s"
+              .formatted(data.shape(), data.seed(), data.borrowers(), size, data.partitions(), data.ranged() ? " --ranged" : ""));
     }
     if (note.day() instanceof WholeDay.Cost day && day.liveBytes() != options.liveBytes) {
       throw FurrowException.refused("this cluster was set up with --live-bytes " + day.liveBytes());

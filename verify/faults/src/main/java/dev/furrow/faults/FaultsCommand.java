@@ -84,8 +84,11 @@ public final class FaultsCommand {
         description = "Leave out the wide workload: lagging feeds, imports, other protocols.")
     boolean narrow;
 
+    @Option(names = "--ranged", description = "Give topics `partitioner: furrow`, and now and then a misplaced record.")
+    boolean ranged;
+
     Intensity intensity() {
-      return new Intensity(Math.max(1, ease), ballast, !narrow);
+      return new Intensity(Math.max(1, ease), ballast, !narrow, ranged);
     }
 
     Path newHistory() throws IOException {

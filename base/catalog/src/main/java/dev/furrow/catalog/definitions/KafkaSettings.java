@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param properties for the Kafka client, within what {@link KafkaProperties} allows
  * @param startFrom {@code earliest}, {@code latest} or an RFC 3339 time
  * @param keyedByEntity whether all of an entity's events are in one partition
+ * @param partitioner absent unless producers say that they place records by Furrow's hash ranges
  * @param skipWithoutKey whether a record whose key is null or absent is no row of this table
  * @param maxLateness the most by which an event is behind the watermark when it is written, which
  *     bounds a gap; absent if there is no such limit
@@ -32,6 +33,7 @@ public record KafkaSettings(
     @Nullable String schemaRegistry,
     String startFrom,
     boolean keyedByEntity,
+ @Nullable Partitioner partitioner,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean skipWithoutKey,
     @Nullable Duration maxLateness,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> renamed,
@@ -42,6 +44,11 @@ public record KafkaSettings(
     JSON,
     AVRO,
     PROTOBUF
+  }
+
+  /** Who chooses a record's partition, if not Kafka's own clients. */
+  public enum Partitioner {
+    FURROW
   }
 
   public KafkaSettings {
@@ -60,6 +67,11 @@ public record KafkaSettings(
       case "latest" -> tableCreatedAt;
       default -> Times.parse(startFrom);
     };
+  }
+
+  /** Whether each partition has one range of the entities' hashes, as a founding shard does. */
+  public boolean hasRanges() {
+    return partitioner == Partitioner.FURROW;
   }
 
   public boolean namesSecrets() {

@@ -171,8 +171,7 @@ final class TableParser {
     if (kafka != null && kafka.keyedByEntity() && key(table.required("entity")).size() > 1) {
       throw table
           .required("kafka")
-          .required("keyed_by_entity")
-          .error("not for a composite key, which is no record's key; remove it");
+          .required(kafka.hasRanges() ? "partitioner" : "keyed_by_entity").error("not for a composite key, which is no record's key; remove it");
     }
     return new StreamSettings(
             kafka,
@@ -206,8 +205,7 @@ final class TableParser {
         "format",
         "schema_registry",
         "start_from",
-        "keyed_by_entity",
-        "skip_without_key",
+        "keyed_by_entity", "partitioner", "skip_without_key",
         "max_lateness",
         "renamed",
         "optional",
@@ -245,6 +243,15 @@ final class TableParser {
         throw field.error("'" + column(field) + "' can't be both required and optional");
       }
     }
+    // Off by default, since producers must use that partitioner. On, a reader writes only to its own
+    // shards, so a node's cost does not grow with the cluster. Turn it on for a busy topic from 6
+    // nodes on. See journal/aligned-partitions.md.
+    KafkaSettings.Partitioner partitioner =
+        kafka.orNull("partitioner", choice -> choice.oneOf(KafkaSettings.Partitioner.class));
+    Boolean isKeyed = kafka.orNull("keyed_by_entity", Element::flag);
+    if (partitioner != null && Boolean.FALSE.equals(isKeyed)) {
+      throw kafka.required("keyed_by_entity").error("a `partitioner` keys by entity; remove this");
+    }
     return new KafkaSettings(
         addresses,
         kafka.required("topic").text(DefinitionParser.MAX_TEXT),
@@ -255,7 +262,7 @@ final class TableParser {
         // Off by default, since only the producer knows how it partitions. On, a lagging partition
         // holds up only its own entities; that gain was not measured. Turn it on if each entity
         // keeps to one partition. See journal/bugs/019-added-partitions-hid-lag.md.
-        kafka.optional("keyed_by_entity").map(Element::flag).orElse(false),
+        partitioner != null || Boolean.TRUE.equals(isKeyed), partitioner,
         // Off by default: a record that has lost its key would go unnoticed, where a reject is
         // counted. Turn it on if some records rightly have none. See journal/entities.md.
         kafka.optional("skip_without_key").map(Element::flag).orElse(false),

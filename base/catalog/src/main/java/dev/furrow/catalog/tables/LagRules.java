@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyedUntil from when an entity's own partition no longer spoke for it
  * @param partitions how many its topic had, which decides an entity's own
  * @param grew whether the change was that the topic gained partitions
+ * @param ranged whether its partitions were ranges of hashes
  */
 public record LagRules(
     @Micros long until,
@@ -21,21 +22,15 @@ public record LagRules(
     @Micros long keyedUntil,
     int partitions,
     @Nullable Duration maxLag,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean grew) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean grew,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ranged) {
   /** By default, Kafka's producers learn of new partitions within five minutes. */
   private static final long PRODUCERS_LEARN_IN = 6 * Times.MINUTE;
 
-  public LagRules(
-      long until,
-      boolean alwaysCurrent,
-      long keyedUntil,
-      int partitions,
-      @Nullable Duration maxLag) {
-    this(until, alwaysCurrent, keyedUntil, partitions, maxLag, false);
-  }
+  
 
   public LagRules endedByGrowth() {
-    return new LagRules(until, alwaysCurrent, keyedUntil, partitions, maxLag, true);
+    return new LagRules(until, alwaysCurrent, keyedUntil, partitions, maxLag, true, ranged);
   }
 
   /** Whether a partition with this watermark may still hold records placed by the old count. */

@@ -303,14 +303,26 @@ public record Table(
     return topic != null && asOf < keyedUntil(topic) ? topic.count() : 0;
   }
 
+  /** See {@link KafkaSettings#hasRanges}. */
+  public boolean hasRanges() {
+    return kafka() instanceof KafkaSettings kafka && kafka.hasRanges();
+  }
+
+  public boolean hadRangesAt(long asOf) {
+    return formerRulesAt(asOf) instanceof LagRules former ? former.ranged() : hasRanges();
+  }
+
+  public boolean everHadRanges() {
+    return hasRanges() || formerRules.stream().anyMatch(LagRules::ranged);
+  }
+
   /** The rules that are in force, as they would be kept if they ended at {@code until}. */
   public LagRules rules(@Nullable Partitions topic, long until) {
     return new LagRules(
         until,
         stream != null && stream.alwaysCurrent(),
         keyedUntil(topic),
-        topic == null ? 0 : topic.count(),
-        maxLag);
+        topic == null ? 0 : topic.count(), maxLag, /* grew= */ false, hasRanges());
   }
 
   public Table withFormer(LagRules ended) {

@@ -1,5 +1,10 @@
 package dev.furrow.timeline.placement;
 
+import java.util.stream.Collectors;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.core.HashRange;
+import dev.furrow.core.ShardMap;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
@@ -20,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round's assignment of Kafka partitions: each topic evenly over as many nodes as it needs, and
- * moving as few as it can.
+ * moving as few as it can. A partition that is a range of hashes goes to a copy of its shards.
  *
  * <p>A node that is new to a topic takes seconds to connect and to compile its code, and scores
  * would be refused meanwhile. So a partition goes only to a proven node: one that reads the topic
@@ -116,6 +121,22 @@ final class Consumers {
     }
 
     Partitions make() {
+      if (catalog.findTable(topic.tableId()) instanceof Table table && catalog.isRanged(table)) {
+        followShards();
+      } else {
+        spread();
+      }
+      // A lone reader needs somebody who can take over at once.
+      if ((proven.size() == 1 || proven.stream().anyMatch(this::isCutOff)) && trials.isEmpty()) {
+        rested()
+            .filter(node -> !proven.contains(node) && !owners.containsValue(node))
+            .min(byLoad)
+            .ifPresent(node -> trials.put(0, node));
+      }
+      return topic.withReaders(owners, trials, processes());
+    }
+
+    private void spread() {
       while (readers.size() > topic.demand().readers() && willing.containsAll(readers)) {
         readers.remove(Collections.max(readers, comparingInt(total::of)));
       }
@@ -128,14 +149,51 @@ final class Consumers {
       // Trials come last, so that a move never answers a load that only a trial would leave.
       balance(staying, proven::contains);
       balance(staying, node -> !proven.contains(node));
-      // A lone reader needs somebody who can take over at once.
-      if ((proven.size() == 1 || proven.stream().anyMatch(this::isCutOff)) && trials.isEmpty()) {
-        rested()
-            .filter(node -> !proven.contains(node) && !owners.containsValue(node))
-            .min(byLoad)
-            .ifPresent(node -> trials.put(0, node));
+    }
+
+    /** Has each range of hashes read where most of it is stored. */
+    private void followShards() {
+      ShardMap ranges = ShardMap.of(topic.count());
+      Set<String> rested = rested().collect(Collectors.toSet());
+      Set<String> able = Set.copyOf(willing);
+      for (int partition = 0; partition < topic.count(); partition++) {
+        HashRange range = ranges.rangeOf(partition);
+        long middle = range.first() + ((range.last() - range.first()) >>> 1);
+        ShardPlacement home = catalog.placement(catalog.shardMap().shardOf(middle));
+        String owner = owners.get(partition);
+        if (owner == null || !proven.contains(owner)) {
+          give(
+              partition,
+              home.members().stream()
+                  .filter(node -> able.contains(node) && (proven.isEmpty() || proven.contains(node)))
+                  .min(comparing((String node) -> !sparesAHop(node, home)).thenComparing(byLoad))
+                  .orElseGet(this::ablest));
+        } else if (nearerThan(owner, home, rested) instanceof String node) {
+          give(partition, node);
+        }
       }
-      return topic.withReaders(owners, trials, processes());
+    }
+
+    private @Nullable String nearerThan(String owner, ShardPlacement home, Set<String> rested) {
+      boolean isAway = !home.members().contains(owner);
+      return home.members().stream()
+          .filter(rested::contains)
+          .filter(
+              node ->
+                  isAway
+                      || sparesAHop(node, home)
+                      || (!followsPrimaries() && ofTopic.of(node) + 1 < ofTopic.of(owner)))
+          .min(comparing((String node) -> !sparesAHop(node, home)).thenComparing(byLoad))
+          .orElse(null);
+    }
+
+    private boolean sparesAHop(String node, ShardPlacement home) {
+      return followsPrimaries() && node.equals(home.primary());
+    }
+
+    /** Fewer partitions span several primaries each, and could all fall on one node. */
+    private boolean followsPrimaries() {
+      return topic.count() >= catalog.shardMap().count();
     }
 
     private void balance(Set<String> givers, Predicate<String> takers) {

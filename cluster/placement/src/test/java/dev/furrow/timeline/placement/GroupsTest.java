@@ -1,5 +1,7 @@
 package dev.furrow.timeline.placement;
 
+import dev.furrow.catalog.shards.Partitions;
+import java.util.function.Supplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.groupingBy;
@@ -87,8 +89,34 @@ class GroupsTest {
     assertThat(copied).hasSize(12);
   }
 
-  @Test
-  void aDrainedGroupsCopiesMoveOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {12, 48, 96})
+  void aRangedPartitionIsReadInItsGroupThroughADeathAndAReturn(int partitions) {
+    var cluster = new PlacedCluster(12, 3, 48);
+    cluster.defineRangedTopic(partitions);
+    Supplier<Partitions> topic = () -> cluster.catalog().partitions().iterator().next();
+    cluster.afterEachChange =
+        () ->
+            topic.get().owners().forEach(
+                (at, owner) ->
+                    assertThat(cluster.catalog().placement(at * 48 / partitions).members()).contains(owner));
+    cluster.run(ofSeconds(2));
+    assertThat(cluster.running()).allMatch(n -> topic.get().ownedBy(n).size() == partitions / 12);
+
+    cluster.kill("n4");
+    cluster.run(ofSeconds(3));
+    cluster.start("n4");
+    cluster.run(ofSeconds(30));
+    assertThat(topic.get().ownedBy("n4")).isEmpty();
+
+    long process = cluster.roster().processId("n4");
+    cluster.apply(new Command.ReportTrialPassed(topic.get().tableId(), "n4", process));
+    cluster.run(ofSeconds(2));
+    assertThat(cluster.running()).allMatch(n -> topic.get().ownedBy(n).size() == partitions / 12);
+    assertThat(topic.get().trials()).isEmpty();
+  }
+
+  @Test void aDrainedGroupsCopiesMoveOnce() {
     var cluster = counting(new PlacedCluster(12, 3, 48));
     for (String node : cluster.placements().getLast().members()) {
       cluster.apply(new Command.DrainNode(node, true));

@@ -1,5 +1,7 @@
 package dev.furrow.timeline.placement;
 
+import dev.furrow.catalog.parse.SourceFile;
+import dev.furrow.catalog.parse.DefinitionParser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
@@ -85,6 +87,17 @@ final class PlacedCluster {
     assertThat(registry.apply(0, Actor.CLUSTER, null, command).result())
         .isNotInstanceOf(Result.Refused.class);
     afterEachChange.run();
+  }
+
+  /** Defines a source whose topic has {@code partitioner: furrow}. */
+  void defineRangedTopic(int partitions) {
+    String yaml =
+        """
+        sources: [{name: s, team: t, entity: e, id: i, time: at, watermark: caught_up,
+                   kafka: {brokers: 'b:1', topic: s, partitioner: furrow}}]
+        """;
+    apply(new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("s.yaml", yaml))), null));
+    apply(new Command.ReportPartitions(catalog().table("s").id(), partitions));
   }
 
   void start(String node) {

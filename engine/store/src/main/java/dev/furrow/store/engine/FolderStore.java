@@ -109,8 +109,8 @@ public final class FolderStore implements ShardStore {
       segments.close();
       throw e;
     }
-    recentWatermarks = new LaneWatermarks(applier, false);
-    keptWatermarks = new LaneWatermarks(applier, true);
+    recentWatermarks = new LaneWatermarks(applier, heritage.hashes(), false);
+    keptWatermarks = new LaneWatermarks(applier, heritage.hashes(), true);
     compactor = new Compactor(segments, tables, jobs, health, loads, rounds, storage::threadsFor);
     trimmer = new Trimmer(segments, tables, compactor);
     dropSiblingsCounts();

@@ -60,7 +60,7 @@ public final class LagGauges {
       if (store != null && timeline.catalog().table(tableId).stream() != null) {
         long time = store.readableAt();
         TableHistory history = timeline.catalog().history(tableId);
-        long lag = history.lag(Watermarks.of(history.table(), store, time), time);
+        long lag = history.lag(Watermarks.of(timeline.catalog(), tableId, store, time), time);
         double age = Math.max(0, (double) timeline.now() - time);
         worst = Math.max(worst, age + timeline.catalog().cluster().clock().realLag(lag, time));
       }

@@ -88,7 +88,7 @@ final class Reconciler {
             table.id(),
             question.loadId(),
             Sight.at(question.time(), catalog::loadStates),
-            streamComplete(table, store, question.time()));
+            streamComplete(catalog, table, store, question.time()));
     LoadReport report =
         new LoadReport(
             found.added(),
@@ -106,12 +106,12 @@ final class Reconciler {
   }
 
   /** Where the stream claims to have everything. What a lagging one lacks is no mismatch. */
-  private static TimeRange streamComplete(Table table, ShardStore store, long time) {
+  private static TimeRange streamComplete(Catalog catalog, Table table, ShardStore store, long time) {
     StreamSettings stream = table.stream();
     if (stream == null) {
       return new TimeRange(Times.BEGINNING, Times.BEGINNING);
     }
-    long through = stream.alwaysCurrent() ? time : Watermarks.of(table, store, time);
+    long through = stream.alwaysCurrent() ? time : Watermarks.of(catalog, table.id(), store, time);
     return new TimeRange(stream.completeFrom(), Math.max(stream.completeFrom(), through));
   }
 

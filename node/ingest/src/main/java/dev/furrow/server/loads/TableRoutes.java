@@ -69,7 +69,7 @@ public final class TableRoutes implements RouteGroup {
             Standing.class,
             (_, store, asked) ->
                 new Standing(
-                    Watermarks.of(timeline.catalog().table(asked.tableId()), store, asked.time()),
+                    Watermarks.of(timeline.catalog(), asked.tableId(), store, asked.time()),
                     HiddenRows.inShard(timeline.catalog().history(asked.tableId()), store)));
   }
 

@@ -27,9 +27,14 @@ import org.jspecify.annotations.Nullable;
  * RejectMark} is in that very write, or a {@linkplain RejectGap gap} covers it.
  */
 final class BadRecords {
+  /** Gives the feed of an entity's hash, if that has yet to get the record. */
+  interface Feeds {
+    @Nullable ShardFeed of(long hash, ConsumerRecord<?, ?> record);
+  }
+
   private final Cursor.Context context;
   private final Bookmarks place;
-  private final Function<EntityKey, @Nullable ShardFeed> feeds;
+  private final Feeds feeds;
   private final RejectTally tally;
   private final List<Reject> rejects = new ArrayList<>();
 
@@ -44,11 +49,7 @@ final class BadRecords {
 
   private CompletableFuture<?> stored = CompletableFuture.completedFuture(null);
 
-  /**
-   * @param feeds gives an entity's, unless its shard is another cursor's
-   */
-  BadRecords(
-      Cursor.Context context, Bookmarks place, Function<EntityKey, @Nullable ShardFeed> feeds) {
+  BadRecords(Cursor.Context context, Bookmarks place, Feeds feeds) {
     this.context = context;
     this.place = place;
     this.feeds = feeds;
@@ -93,8 +94,7 @@ final class BadRecords {
     if (!isView && !isDatedWithin && isBeforeTheTable(record)) {
       return reject;
     }
-    if (feeds.apply(mark.entity()) instanceof ShardFeed feed
-        && feed.lacks(record.partition(), record.offset())) {
+    if (feeds.of(mark.entity().hash(), record) instanceof ShardFeed feed) {
       feed.mark(mark, reject.provenance().key());
     }
     return reject.markedBy(mark);

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import java.util.ArrayList;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Times;
@@ -30,6 +31,10 @@ final class Bookmarks implements AutoCloseable {
   private final Consumer<ByteBuffer, ByteBuffer> consumer;
   private final List<ShardFeed> feeds;
   private final LaneClocks clocks;
+  
+  /** Those that some feed takes. The others are paused. */
+  private final List<Integer> partitions = new ArrayList<>();
+
   private final long[] offsets;
   private final int[] epochs;
 
@@ -57,7 +62,32 @@ final class Bookmarks implements AutoCloseable {
     Arrays.fill(epochs, Position.NO_EPOCH);
     askedLeaders = epochs.clone();
     agreedLeaders = epochs.clone();
-    consumer.assign(context.topic().own().stream().map(this::named).toList());
+    List<TopicPartition> own = context.topic().own().stream().map(this::named).toList();
+    consumer.assign(own);
+    consumer.pause(own);
+    // A poll wants a position even for a paused partition.
+    own.forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  List<Integer> partitions() {
+    return partitions;
+  }
+
+  /** Call this when feeds have left. */
+  void dropUnfed() {
+    List<Integer> unfed =
+        partitions.stream().filter(at -> feeds.stream().noneMatch(feed -> feed.takes(at))).toList();
+    partitions.removeAll(unfed);
+    unfed.forEach(partition -> offsets[partition] = Long.MAX_VALUE);
+    consumer.pause(unfed.stream().map(this::named).toList());
+  }
+
+  /** How many records lie between here and those offsets, in the partitions that both read. */
+  long distanceTo(List<Integer> theirPartitions, long[] theirOffsets) {
+    return theirPartitions.stream()
+        .filter(partitions::contains)
+        .mapToLong(partition -> Math.abs(offsets[partition] - theirOffsets[partition]))
+        .sum();
   }
 
   /** By partition. */
@@ -71,12 +101,15 @@ final class Bookmarks implements AutoCloseable {
 
   /** How many records the broker had beyond here, when it last said. */
   long backlog() {
-    return context.topic().own().stream()
-        .mapToLong(partition -> consumer.currentLag(named(partition)).orElse(0))
+    return partitions.stream().mapToLong(partition -> consumer.currentLag(named(partition)).orElse(0))
         .sum();
   }
 
   void stepBackTo(int partition, Position position) {
+    if (!partitions.contains(partition)) {
+      partitions.add(partition);
+      consumer.resume(List.of(named(partition)));
+    }
     if (position.offset() < offsets[partition]) {
       clocks.forget(partition);
       moveTo(partition, position);
@@ -147,7 +180,7 @@ final class Bookmarks implements AutoCloseable {
    * between polls.
    */
   void checkLeaders() {
-    for (int partition : context.topic().own()) {
+    for (int partition : partitions) {
       Position end = context.watch().confirmations().end(partition);
       if (end == null) {
         continue;
@@ -171,7 +204,7 @@ final class Bookmarks implements AutoCloseable {
   long watermark(int partition) {
     long least = Times.NEVER;
     for (ShardFeed feed : feeds) {
-      least = Math.min(least, feed.watermark(partition));
+      least = feed.takes(partition) ? Math.min(least, feed.watermark(partition)) : least;
     }
     return least;
   }
@@ -268,7 +301,7 @@ final class Bookmarks implements AutoCloseable {
   private void rewind(int partition, Position fork, long nextWrittenAt, int lostEpoch) {
     recordTruncation(partition, fork.offset(), nextWrittenAt);
     feeds.stream()
-        .filter(feed -> feed.epoch(partition) <= lostEpoch)
+        .filter(feed -> feed.takes(partition) && feed.epoch(partition) <= lostEpoch)
         .forEach(feed -> feed.rewind(partition, fork));
     moveTo(partition, fork.offset() <= offsets[partition] ? fork : position(partition));
   }

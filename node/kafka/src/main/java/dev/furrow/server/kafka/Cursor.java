@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -82,7 +83,7 @@ final class Cursor implements AutoCloseable {
     rejectedKeys = new ByteBuffer[topic.partitionCount()];
     lastRead = new long[topic.partitionCount()];
     Arrays.fill(lastRead, Long.MAX_VALUE);
-    bad = new BadRecords(context, place, entity -> feedOf(entity.hash()));
+    bad = new BadRecords(context, place, this::feedOf);
     fields =
         new FieldWatch(
             context.assignment().table(),
@@ -99,8 +100,15 @@ final class Cursor implements AutoCloseable {
     return feeds;
   }
 
-  private @Nullable ShardFeed feedOf(long hash) {
-    return byShard[map.shardOf(hash)];
+  /** That of an entity's shard, if it is this cursor's and has yet to get the record. */
+  private @Nullable ShardFeed feedOf(long hash, ConsumerRecord<?, ?> record) {
+    if (context.assignment().isRanged()
+        && EntityKey.shardOf(hash, topic.partitionCount()) != record.partition()) {
+      context.destination().noteStray();
+      return null;
+    }
+    ShardFeed feed = byShard[map.shardOf(hash)];
+    return feed != null && feed.lacks(record.partition(), record.offset()) ? feed : null;
   }
 
   /** Drops the feeds of the shards that have split. */
@@ -109,15 +117,16 @@ final class Cursor implements AutoCloseable {
     feeds.removeIf(feed -> !next.has(feed.shard()));
     byShard = new ShardFeed[next.idLimit()];
     feeds.forEach(feed -> byShard[feed.shard()] = feed);
+ place.dropUnfed();
   }
 
-  /** How many records lie between this cursor and the given offsets. */
-  long distanceTo(long[] offsets) {
-    return topic.own().stream().mapToLong(p -> Math.abs(place.offsets()[p] - offsets[p])).sum();
+  /** How many records lie between this cursor and the feed. */
+  long distanceTo(ShardFeed feed) {
+    return place.distanceTo(feed.partitions(), feed.nextOffsets());
   }
 
   long distanceTo(Cursor other) {
-    return distanceTo(other.place.offsets());
+    return place.distanceTo(other.place.partitions(), other.place.offsets());
   }
 
   /**
@@ -127,14 +136,12 @@ final class Cursor implements AutoCloseable {
     if (feed.isWithinRound() || feeds.stream().anyMatch(ShardFeed::isWithinRound)) {
       throw new IllegalStateException("a feed whose round has not ended would take its rows twice");
     }
-    for (int partition : topic.own()) {
-      place.stepBackTo(
+    for (int partition : feed.partitions()) { place.stepBackTo(
           partition, new Position(feed.nextOffsets()[partition], feed.epoch(partition)));
     }
     feeds.add(feed);
     byShard[feed.shard()] = feed;
-    for (int partition : topic.own()) {
-      if (feed.takeFoundByTime(partition)) {
+    for (int partition : feed.partitions()) { if (feed.takeFoundByTime(partition)) {
         place.lookBehind(partition, feed.nextOffsets()[partition], now);
       }
     }
@@ -150,7 +157,7 @@ final class Cursor implements AutoCloseable {
         brokenShards.accept(feed.shard());
       }
     }
-    feeds.removeIf(ShardFeed::isBroken);
+    if (feeds.removeIf(ShardFeed::isBroken)) { place.dropUnfed(); }
   }
 
   /** How many records the broker had beyond this cursor, when it last said. */
@@ -208,8 +215,7 @@ final class Cursor implements AutoCloseable {
     if (record.value() != null) {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
-    ShardFeed feed = feedOf(row.entityHash());
-    if (feed == null || !feed.lacks(record.partition(), record.offset())) {
+    ShardFeed feed = feedOf(row.entityHash(), record); if (feed == null) {
       return false;
     }
     Table table = context.assignment().table();
@@ -231,8 +237,7 @@ final class Cursor implements AutoCloseable {
     fields.settle();
     bad.file();
     boolean sameTopic = context.watch().isSameTopic();
-    for (int partition : topic.own()) {
-      watermarks[partition] =
+    for (int partition : place.partitions()) { watermarks[partition] =
           sameTopic && place.isSound(partition)
               ? clocks.watermark(partition, place.offsets()[partition])
               : Times.BEGINNING;
@@ -324,7 +329,7 @@ final class Cursor implements AutoCloseable {
     if (otherKeys.get(partition) && record.key() != null && !context.destination().hasOtherKeys()) {
       context.destination().noteOtherKey();
     }
-    if (Watermarks.partitionOf(row.entityKey(), topic.partitionCount()) != partition) {
+    if (!context.assignment().kafka().hasRanges() && Watermarks.partitionOf(row.entityKey(), topic.partitionCount()) != partition) {
       context.status().noteMisKeying();
     }
   }

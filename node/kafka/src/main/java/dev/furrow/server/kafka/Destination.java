@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /** Where a reader puts what it reads. */
 interface Destination {
   /** Waits, and throws while the shard cannot take writes. Any thread may call it. */
-  ShardFeed open(int shard);
+  ShardFeed open(ShardFeed.Part part);
 
   /** Completes once the bad records are durable, and gaps cover those that marked no entity. */
   CompletableFuture<?> quarantine(List<Reject> rejects, List<RejectGap.Untraced> untraced);
@@ -18,6 +18,9 @@ interface Destination {
 
   /** Returns once the loss is a gap in the catalog. */
   void lose(Loss loss);
+
+  /** Hears of a record outside its partition's range. It throws if no offset may pass that. */
+  default void noteStray() {}
 
   /** Notes that so many new rows went to the feeds. */
   void count(int rows);

@@ -1,5 +1,8 @@
 package dev.furrow.server.kafka;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.furrow.core.ShardMap;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -46,8 +49,9 @@ final class FeedOpener {
   }
 
   /** Waits, and throws {@link FurrowException} while the shard cannot take writes. */
-  ShardFeed open(int shard, TableSchema schema, TopicWatch watch, LossRecorder losses) {
-    Topic topic = watch.topic();
+  ShardFeed open(ShardFeed.Part part, TableSchema schema, TopicWatch watch, LossRecorder losses) {
+    Topic topic = part.topic();
+    int shard = part.shard();
     long time = Futures.await(knock(shard, schema.id())).acceptedAt();
     Stored stored =
         Futures.await(storedLanes.on(shard, time, new Lanes(schema.id(), topic.partitionCount())));
@@ -71,13 +75,32 @@ final class FeedOpener {
       }
       lanes.set(partition, offset, position, stored.watermarks()[partition]);
     }
-    return new ShardFeed(
-        write -> pool.write(shard, write),
-        shard,
-        schema,
-        topic,
-        lanes,
-        timeline.shardMap().count());
+    if (allResume
+        && topic.own().stream()
+            .allMatch(p -> Topic.clearedAmong(stored.lineages()[p]) == topic.partitionCount())) {
+      lanes.noteCleared();
+    }
+    return new ShardFeed(write -> pool.write(shard, write), part, schema, lanes);
+  }
+
+  /** Stores a {@link Widening}. Waits, and throws unless every shard has it. */
+  void widen(int tableId, Topic topic) {
+    long time = Futures.await(timeline.barrier());
+    ShardMap map = timeline.shardMap();
+    Lanes lanes = new Lanes(tableId, topic.partitionCount());
+    Map<Integer, Stored> stored = new ConcurrentHashMap<>();
+    Futures.awaitAll(
+        map.ids().stream()
+            .map(shard -> storedLanes.on(shard, time, lanes).thenAccept(its -> stored.put(shard, its)))
+            .toList());
+    List<CompletableFuture<Receipt>> writes = new ArrayList<>();
+    Widening.marks(topic, map, stored)
+        .forEach(
+            (shard, marks) ->
+                writes.add(shards.write(shard, ShardWrite.streamed(tableId, RowBatch.EMPTY, marks))));
+    if (!writes.stream().allMatch(write -> Futures.await(write).applied())) {
+      throw FurrowException.unavailable("another node is still reading these partitions");
+    }
   }
 
   /** An empty write proves that the shard is up, and lands after this node's earlier writes. */

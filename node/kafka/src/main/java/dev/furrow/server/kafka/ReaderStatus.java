@@ -53,6 +53,12 @@ final class ReaderStatus {
         "keyed_by_entity is set, but records are not where Kafka's default partitioner puts their entity; they are stored, and every partition's lag now counts for every entity");
   }
 
+  void noteStrays() {
+    problem(
+        "ranges",
+        "`partitioner: furrow` is set, but a record was in another partition, or partitions were added; all records are stored, and each reader now writes to every shard. Once all producers are right, apply the definition without that line, and then with it");
+  }
+
   boolean sawMisKeying() {
     return problems.containsKey(KEYING);
   }

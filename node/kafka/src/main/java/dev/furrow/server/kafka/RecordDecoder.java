@@ -94,7 +94,7 @@ final class RecordDecoder implements AutoCloseable {
       throw FurrowException.refused(table.name() + " has no Kafka topic, so it has no rejects");
     }
     return new RecordDecoder(
-        new Assignment(table, stream.kafka(), stream.watermark(), List.of(), false),
+        new Assignment(table, stream.kafka(), stream.watermark(), List.of(), false, false),
         Secrets.ofNode(dataFolder).resolve(table.team(), stream.kafka().properties()),
         timeline::now);
   }

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
@@ -21,7 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 /**
  * Reads one assignment, round after round, on one thread.
  *
- * <p>Usually one cursor feeds every shard. A shard that stops taking writes is left behind, so it
+ * <p>Usually one cursor feeds all its shards. A shard that stops taking writes is left behind, so it
  * delays no other. When it returns, it gets a cursor of its own until that has nearly caught up.
  */
 final class Session implements AutoCloseable {
@@ -60,7 +61,10 @@ final class Session implements AutoCloseable {
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
-  private volatile ShardMap map;
+  private final Recipients recipients;
+ private volatile ShardMap map;
+ private List<Integer> fed;
+ private @Nullable Recipients next;
 
   private long dueAt = System.nanoTime();
 
@@ -73,21 +77,31 @@ final class Session implements AutoCloseable {
   /** When it last took a record, or had trouble with a shard. */
   private long stirredAt = dueAt;
 
-  Session(Timeline timeline, Shards shards, Cursor.Context context, Clients clients) {
+  Session(Timeline timeline, Shards shards, Cursor.Context context, Clients clients, Recipients recipients) {
     this.timeline = timeline;
     this.shards = shards;
     this.context = context;
     this.clients = clients;
 
+    this.recipients = recipients;
     map = timeline.shardMap();
-    if (!context.topic().own().isEmpty()) {
-      map.ids().forEach(this::open);
-    }
+    fed = recipients.shards(context.topic(), map);
+    fed.forEach(this::open);
   }
 
-  /** Returns false, having stored nothing further, once the table's definition has changed. */
-  boolean round() {
-    regroup();
+  /** Those of the session that should take this one's place, if any. */
+  @Nullable Recipients next() {
+    return next;
+  }
+
+  /** Returns false, having stored nothing further, once the table's definition has changed or there is a {@link #next}. */
+  boolean round() { regroup();
+    if (recipients == Recipients.CLEARING) {
+      clearOnceLevel();
+    }
+    if (next != null) {
+      return false;
+    }
     for (Cursor cursor : cursors) {
       if (cursor.hasRoom()) {
         boolean isSilent = taken + takenBefore == 0 && isSteady();
@@ -201,7 +215,7 @@ final class Session implements AutoCloseable {
             .flatMap(cursor -> cursor.feeds().stream())
             .filter(feed -> feed.isPrompt(nanos))
             .count();
-    return context.topic().own().isEmpty() || 2 * prompt >= map.count();
+    return 2 * prompt >= fed.size();
   }
 
   /** Whether even the foremost cursor has much left to read. */
@@ -228,9 +242,9 @@ final class Session implements AutoCloseable {
   private void followSplits() {
     ShardMap before = map;
     map = timeline.shardMap();
-    if (!map.equals(before) && !context.topic().own().isEmpty()) {
+    if (!map.equals(before)) { fed = recipients.shards(context.topic(), map);
       cursors.forEach(cursor -> cursor.follow(map));
-      map.ids().stream().filter(shard -> !before.has(shard)).forEach(this::open);
+      fed.stream().filter(shard -> !before.has(shard)).forEach(this::open);
     }
   }
 
@@ -256,18 +270,33 @@ final class Session implements AutoCloseable {
       }
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
-      if (map.has(feed.shard())) {
-        cursorFor(feed.nextOffsets()).add(feed, now);
+      if (recipients == Recipients.HOMES) {
+        if (!feed.wasCleared()) {
+          next = Recipients.CLEARING;
+          return;
+        }
+        feed.clear();
+      }
+      if (map.has(feed.shard())) { cursorFor(feed).add(feed, now); } } }
+
+  /** Each shard has what came before its feed's start, and the cursor has checked the rest. */
+  private void clearOnceLevel() {
+    if (cursors.size() == 1 && cursors.getFirst().feeds().size() == fed.size()) {
+      Cursor cursor = cursors.getFirst();
+      if (cursor.feeds().stream().allMatch(ShardFeed::isCleared)) {
+        next = Recipients.HOMES;
+      } else if (cursor.feeds().stream().allMatch(feed -> cursor.distanceTo(feed) == 0)) {
+        cursor.feeds().forEach(ShardFeed::clear);
       }
     }
   }
 
-  private Cursor cursorFor(long[] offsets) {
+  private Cursor cursorFor(ShardFeed feed) {
     Cursor nearest =
         cursors.stream()
-            .min(Comparator.comparingLong(cursor -> cursor.distanceTo(offsets)))
+            .min(Comparator.comparingLong(cursor -> cursor.distanceTo(feed)))
             .orElse(null);
-    if (nearest != null && (nearest.distanceTo(offsets) < NEAR || cursors.size() == MOST_CURSORS)) {
+    if (nearest != null && (nearest.distanceTo(feed) < NEAR || cursors.size() == MOST_CURSORS)) {
       return nearest;
     }
     cursors.add(new Cursor(context, clients.consumer(context.topic()), map));
@@ -276,11 +305,12 @@ final class Session implements AutoCloseable {
 
   private void open(int shard) {
     String subject = "shard " + shard;
+ var part = new ShardFeed.Part(shard, recipients.partOf(context.topic(), map, shard), fed.size());
     Thread.startVirtualThread(
         () -> {
           while (!closed && map.has(shard)) {
             try {
-              opened.add(context.destination().open(shard));
+              opened.add(context.destination().open(part));
               break;
             } catch (RuntimeException e) {
               if (!closed && timeline.shardMap().has(shard)) {

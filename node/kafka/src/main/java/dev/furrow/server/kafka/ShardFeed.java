@@ -46,6 +46,14 @@ final class ShardFeed {
   private record Sent(
       CompletableFuture<Receipt> receipt, boolean hasMarks, long bytes, long since) {}
 
+  /**
+   * What a feed is for.
+   *
+   * @param topic with the partitions that go to this shard
+   * @param among how many feeds its session has
+   */
+  record Part(int shard, Topic topic, int among) {}
+
   /** Where a feed stands, by partition. */
   static final class Lanes {
     /** The tagged offset that the shard will hold after the writes made so far. */
@@ -58,6 +66,8 @@ final class ShardFeed {
 
     private final int[] epochs;
     private final BitSet foundByTime = new BitSet();
+ private final BitSet taken = new BitSet();
+ private boolean wereCleared;
 
     Lanes(int count) {
       marked = new long[count];
@@ -71,7 +81,12 @@ final class ShardFeed {
       foundByTime.set(partition);
     }
 
+    void noteCleared() {
+      wereCleared = true;
+    }
+
     void set(int partition, long stored, Position start, long watermark) {
+      taken.set(partition);
       marked[partition] = stored;
       markedWatermark[partition] = watermark;
       next[partition] = start.offset();
@@ -89,7 +104,10 @@ final class ShardFeed {
   private final Lanes lanes;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Deque<Sent> sent = new ArrayDeque<>();
-  private final BitSet rewound = new BitSet();
+  
+/** The lanes that need a mark even if their offsets stay the same. */
+private final BitSet altered = new BitSet();
+
   private final FreshMarks rejectMarks = new FreshMarks();
 
   private final long openedAt = System.nanoTime();
@@ -97,28 +115,27 @@ final class ShardFeed {
   private long unconfirmedBytes;
   private long writtenAt;
   private boolean broken;
+ private boolean clears;
+ private long clearsSince;
+ private boolean isCleared;
 
   ShardFeed(
       Function<ShardWrite, CompletableFuture<Receipt>> writer,
-      int shard,
-      TableSchema schema,
-      Topic topic,
-      Lanes lanes,
-      int shardCount) {
+      Part part, TableSchema schema, Lanes lanes) {
     this.writer = writer;
-    this.shard = shard;
+    this.shard = part.shard();
     this.schema = schema;
-    this.topic = topic;
+    this.topic = part.topic();
     this.lanes = lanes;
-    mostBytes = Math.max(LEAST_SHARE, PIPELINE_BYTES / shardCount);
-    markNanos = markInterval(shardCount).toNanos();
+    mostBytes = Math.max(LEAST_SHARE, PIPELINE_BYTES / part.among());
+    markNanos = markInterval(part.among()).toNanos();
     writtenAt = System.nanoTime() - markNanos;
     rows = RowBatch.builder(schema);
   }
 
   /**
-   * How often a shard that gets no rows still hears of progress. Each reader tells each shard, so a
-   * large cluster tells less often, though still well within the lag that scoring allows.
+   * How often a shard that gets no rows still hears of progress. A reader that has many
+ * shards tells them less often, though still well within the lag that scoring allows.
    */
   private static Duration markInterval(int shardCount) {
     return Duration.ofMillis(Math.clamp(shardCount, 200, 1_000));
@@ -126,6 +143,33 @@ final class ShardFeed {
 
   int shard() {
     return shard;
+  }
+
+  List<Integer> partitions() {
+    return topic.own();
+  }
+
+  boolean takes(int partition) {
+    return lanes.taken.get(partition);
+  }
+
+  /** Whether the shard's lanes were {@linkplain Recipients cleared} when the feed was opened. */
+  boolean wasCleared() {
+    return lanes.wereCleared;
+  }
+
+  /** Has every write from now on say that they are. */
+  void clear() {
+    if (!clears) {
+      clears = true;
+      clearsSince = System.nanoTime();
+      topic.own().forEach(altered::set);
+    }
+  }
+
+  /** Whether the shard has stored such a write. */
+  boolean isCleared() {
+    return isCleared;
   }
 
   long[] nextOffsets() {
@@ -152,7 +196,7 @@ final class ShardFeed {
     if (fork.offset() <= lanes.next[partition]) {
       lanes.next[partition] = fork.offset();
       lanes.epochs[partition] = fork.epoch();
-      rewound.set(partition);
+      altered.set(partition);
     }
   }
 
@@ -202,15 +246,16 @@ final class ShardFeed {
       long from = lanes.marked[partition];
       long to = topic.tagged(lanes.next[partition]);
       long watermark = Math.max(watermarks[partition], watermark(partition));
-      // After a rewind, rows may bring the offset back to where it was marked.
-      if (to != from || watermark > watermark(partition) || rewound.get(partition)) {
-        long lineage = topic.lineage(epoch(partition));
+      
+      if (to != from || watermark > watermark(partition) || altered.get(partition)) {
+        int epoch = epoch(partition);
+ long lineage = clears ? topic.clearedLineage(epoch) : topic.lineage(epoch);
         marks.add(new Mark(partition, topic.partitionCount(), from, to, watermark, lineage));
         lanes.marked[partition] = to;
         lanes.markedWatermark[partition] = watermark;
       }
     }
-    rewound.clear();
+    altered.clear();
     if (!marks.isEmpty()) {
       ShardWrite write =
           ShardWrite.streamed(schema.id(), rows.size() == 0 ? RowBatch.EMPTY : rows.build(), marks)
@@ -241,6 +286,7 @@ final class ShardFeed {
       Sent first = sent.removeFirst();
       broken = first.receipt().isCompletedExceptionally() || !first.receipt().join().applied();
       unconfirmedBytes -= first.bytes();
+ isCleared = clears && !broken && first.since() - clearsSince >= 0;
       if (first.hasMarks()) {
         rejectMarks.confirmOldest();
       }

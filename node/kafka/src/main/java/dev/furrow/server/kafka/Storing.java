@@ -17,6 +17,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The destination of a partition's owner: the shards, the quarantine and the table's gaps. */
 final class Storing implements Destination {
+  /** Ends a session whose assignment is no longer ranged. */
+  static final class StrayException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Timeline timeline;
   private final Table table;
   private final TopicWatch watch;
@@ -47,8 +52,7 @@ final class Storing implements Destination {
   }
 
   @Override
-  public ShardFeed open(int shard) {
-    return opener.open(shard, table.schema(), watch, losses);
+  public ShardFeed open(ShardFeed.Part part) { return opener.open(part, table.schema(), watch, losses);
   }
 
   @Override
@@ -92,7 +96,12 @@ final class Storing implements Destination {
   }
 
   @Override
-  public void count(int rows) {
+  public void noteStray() {
+    Futures.await(timeline.submit(Actor.CLUSTER, null, new Command.ReportMisKeying(table.id())));
+    throw new StrayException();
+  }
+
+  @Override public void count(int rows) {
     rowsRead.increment(rows);
   }
 }

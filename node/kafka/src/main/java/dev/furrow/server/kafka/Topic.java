@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.FurrowException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
@@ -23,6 +24,11 @@ record Topic(Uuid id, long tag, int identity, int partitionCount, List<Integer> 
 
   private static final int IDENTITY_BITS = 24;
   private static final int IDENTITY_MASK = (1 << IDENTITY_BITS) - 1;
+
+  /** A lineage with this bit is {@linkplain Recipients cleared}, and has the count of partitions. */
+  private static final long CLEARED = 1L << 62;
+
+  private static final int COUNT_SHIFT = 48;
 
   /** What release 0.2.0 stored in place of an offset, for a partition that it saw truncated. */
   static final long TRUNCATED = OFFSET_MASK;
@@ -54,12 +60,33 @@ record Topic(Uuid id, long tag, int identity, int partitionCount, List<Integer> 
     return (epoch + 1L) << IDENTITY_BITS | identity;
   }
 
+  long clearedLineage(int epoch) {
+    if (lineage(epoch) >>> COUNT_SHIFT != 0) {
+      throw FurrowException.refused("leader epoch " + epoch + " is too high; remove `partitioner`");
+    }
+    return CLEARED | (long) partitionCount << COUNT_SHIFT | lineage(epoch);
+  }
+
+  /** Among how many partitions a lane was cleared, or 0 if it is not. */
+  static int clearedAmong(long lineage) {
+    return lineage < CLEARED ? 0 : (int) ((lineage - CLEARED) >>> COUNT_SHIFT);
+  }
+
+  Topic withOnly(List<Integer> partitions) {
+    return new Topic(id, tag, identity, partitionCount, partitions);
+  }
+
+  static boolean areOfOneTopic(long lineage, long other) {
+    return ((lineage ^ other) & IDENTITY_MASK) == 0;
+  }
+
   boolean isNamedBy(long lineage) {
-    return (lineage & IDENTITY_MASK) == identity;
+    return areOfOneTopic(lineage, identity);
   }
 
   static int epochOf(long lineage) {
-    return (int) ((lineage >>> IDENTITY_BITS) - 1);
+    long plain = lineage < CLEARED ? lineage : lineage & ((1L << COUNT_SHIFT) - 1);
+ return (int) ((plain >>> IDENTITY_BITS) - 1);
   }
 
   static long offsetOf(long stored) {

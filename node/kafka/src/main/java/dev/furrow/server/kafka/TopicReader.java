@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
@@ -135,15 +136,36 @@ final class TopicReader {
       LogSampler sampler) {
     reportPartitions(watch.topic());
     status.restart();
+    if (assignment.kafka().hasRanges() && !timeline.catalog().isRanged(assignment.table())) {
+      status.noteStrays();
+    }
+    Recipients recipients = assignment.isRanged() ? Recipients.HOMES : Recipients.ALL;
     Destination destination =
         assignment.onTrial()
-            ? new Trial(timeline, shards, assignment, watch, opener, reach)
+            ? new Trial(timeline, shards, assignment, watch, opener, recipients, reach)
             : new Storing(timeline, metrics, assignment, watch, opener, quarantine);
     Cursor.Context context =
         new Cursor.Context(
             assignment, watch, decoder, sampler, new Holes(watch, sampler), destination, status);
+    try {
+      while (recipients != null) {
+        recipients = runSession(context, clients, recipients);
+      }
+    } catch (Storing.StrayException _) {
+      // The next assignment reads that record again.
+    }
+  }
+
+  /** Returns {@link Session#next}. */
+  private @Nullable Recipients runSession(Cursor.Context context, Clients clients, Recipients recipients) {
+    Assignment assignment = context.assignment();
+    TopicWatch watch = context.watch();
+    Destination destination = context.destination();
+    if (recipients != Recipients.HOMES && !assignment.onTrial() && assignment.table().everHadRanges()) {
+      opener.widen(tableId, context.topic());
+    }
     LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
-    try (Session session = new Session(timeline, shards, context, clients)) {
+    try (Session session = new Session(timeline, shards, context, clients, recipients)) {
       while (session.rest()
           && !stopped
           && assignment.equals(Assignment.of(localNode, timeline, tableId))
@@ -159,8 +181,7 @@ final class TopicReader {
           reach.noteTrialPassed();
         }
       }
-    } finally {
-      if (destination instanceof Trial trial) {
+    return session.next(); } finally { if (destination instanceof Trial trial) {
         trial.stopSending();
       }
     }

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A node's proof that it could take over some partitions, while their owner reads on. It connects
- * to every shard, and then does all of a reader's work but throws the writes away. It starts some
+ * to their shards, and then does all of a reader's work but throws the writes away. It starts some
  * way back, so that to pass it must read faster than the topic grows, by when its code is compiled.
  *
  * <p>A node that was cut off must then prove its link too. It sends the rows as an owner would, but
@@ -54,8 +54,7 @@ final class Trial implements Destination {
       Shards shards,
       Assignment assignment,
       TopicWatch watch,
-      FeedOpener opener,
-      Reach reach) {
+      FeedOpener opener, Recipients recipients, Reach reach) {
     this.timeline = timeline;
     this.shards = shards;
     this.reach = reach;
@@ -63,7 +62,7 @@ final class Trial implements Destination {
     topic = watch.topic();
     // A shard that is down is just as down for the owner.
     Futures.awaitAll(
-        timeline.shardMap().ids().stream()
+        recipients.shards(topic, timeline.shardMap()).stream()
             .map(shard -> opener.knock(shard, schema.id()).handle((_, _) -> shard))
             .toList());
     start = watch.nearEnds(RECORDS_BEHIND / Math.max(1, topic.own().size()));
@@ -94,14 +93,15 @@ final class Trial implements Destination {
   }
 
   @Override
-  public ShardFeed open(int shard) {
+  public ShardFeed open(ShardFeed.Part part) {
     ShardFeed.Lanes lanes = new ShardFeed.Lanes(start.length);
-    for (int partition : topic.own()) {
+    for (int partition : part.topic().own()) {
       Position position = new Position(start[partition], Position.NO_EPOCH);
       lanes.set(partition, Mark.NO_OFFSET, position, Times.BEGINNING);
     }
-    return new ShardFeed(
-        write -> discard(shard, write), shard, schema, topic, lanes, timeline.shardMap().count());
+    lanes.noteCleared();
+ return new ShardFeed(
+        write -> discard(part.shard(), write), part, schema, lanes);
   }
 
   private CompletableFuture<Receipt> discard(int shard, ShardWrite write) {

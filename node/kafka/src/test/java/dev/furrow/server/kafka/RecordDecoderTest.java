@@ -66,6 +66,5 @@ class RecordDecoderTest {
             stream,
             null);
     return new Assignment(
-        table, requireNonNull(stream.kafka()), stream.watermark(), List.of(0), false);
-  }
+        table, requireNonNull(stream.kafka()), stream.watermark(), List.of(0), false, false); }
 }

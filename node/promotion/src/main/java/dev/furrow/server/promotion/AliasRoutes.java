@@ -159,7 +159,7 @@ public final class AliasRoutes implements RouteGroup {
                 Arrays.stream(tableIds)
                     .mapToLong(
                         id ->
-                            Watermarks.of(timeline.catalog().table(id), store, store.readableAt()))
+                            Watermarks.of(timeline.catalog(), id, store, store.readableAt()))
                     .toArray());
   }
 

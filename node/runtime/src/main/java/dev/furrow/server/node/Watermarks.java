@@ -1,5 +1,6 @@
 package dev.furrow.server.node;
 
+import dev.furrow.core.ShardMap;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.LagRules;
@@ -17,31 +18,42 @@ public final class Watermarks {
   /** How far a writer's clock may run ahead before its times count as future-dated. */
   public static final long CLOCK_SKEW = 2 * Times.SECOND;
 
+  /** Once a topic's ranges are given up, readers get this long to reach every shard. */
+  private static final long WIDENING = 2 * Times.SECOND;
+
   private Watermarks() {}
 
   /**
    * How far a shard's copy of a stream was complete at {@code asOf}; {@link TableHistory#lag} adds
-   * loads to that. Allocates nothing.
+   * loads to that.
    */
-  public static long of(Table table, WatermarkHistory store, long asOf) {
-    List<Integer> lanes =
-        table.stream() instanceof StreamSettings stream ? stream.lanesAt(asOf) : List.of();
-    long least = lanes.isEmpty() ? store.watermark(table.id(), asOf) : Times.NEVER;
-    for (int i = 0; i < lanes.size(); i++) {
-      least = Math.min(least, store.watermark(table.id(), lanes.get(i), asOf));
+  public static long of(Catalog catalog, int tableId, WatermarkHistory store, long asOf) {
+    Table table = catalog.table(tableId);
+    int ranges = ranges(catalog, table, asOf);
+    if (ranges == 0) {
+      return ofAllLanes(table, store, asOf);
+    }
+    long least = Times.NEVER;
+    for (int partition : ShardMap.of(ranges).overlapping(store.hashes())) {
+      least = Math.min(least, store.watermark(tableId, partition, asOf));
     }
     return unlessVoid(table, least, asOf);
   }
 
   /** The same for one entity, which needs only its own partition if the topic was keyed then. */
   public static long of(
-      Catalog catalog, Table table, WatermarkHistory store, @Nullable EntityKey entity, long asOf) {
+      Catalog catalog, Table table, WatermarkHistory store, EntityKey entity, long asOf) {
+    int ranges = ranges(catalog, table, asOf);
+    if (ranges > 0) {
+      int partition = EntityKey.shardOf(entity.hash(), ranges);
+      return unlessVoid(table, store.watermark(table.id(), partition, asOf), asOf);
+    }
     int partitions = catalog.keyedPartitions(table, asOf);
     long own =
-        entity == null || partitions == 0
+        partitions == 0
             ? ShardStore.NO_WATERMARK
             : ofOwnPartitions(table, store, entity, partitions, asOf);
-    return own == ShardStore.NO_WATERMARK ? of(table, store, asOf) : unlessVoid(table, own, asOf);
+    return own == ShardStore.NO_WATERMARK ? ofAllLanes(table, store, asOf) : unlessVoid(table, own, asOf);
   }
 
   /**
@@ -51,6 +63,21 @@ public final class Watermarks {
     StreamSettings stream = table.stream();
     long kept = Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG);
     return stream == null || kept > stream.voidThrough(asOf) ? watermark : ShardStore.NO_WATERMARK;
+  }
+
+    private static long ofAllLanes(Table table, WatermarkHistory store, long asOf) {
+    List<Integer> lanes =
+        table.stream() instanceof StreamSettings stream ? stream.lanesAt(asOf) : List.of();
+    long least = lanes.isEmpty() ? store.watermark(table.id(), asOf) : Times.NEVER;
+    for (int i = 0; i < lanes.size(); i++) {
+      least = Math.min(least, store.watermark(table.id(), lanes.get(i), asOf));
+    }
+    return unlessVoid(table, least, asOf);
+  }
+
+private static int ranges(Catalog catalog, Table table, long asOf) {
+    int ranges = catalog.rangedPartitions(table, asOf);
+    return ranges > 0 ? ranges : catalog.rangedPartitions(table, asOf - WIDENING);
   }
 
   /** An entity's partitions from before the topic grew count while they may hold its records. */

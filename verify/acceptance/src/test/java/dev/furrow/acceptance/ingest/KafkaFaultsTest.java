@@ -1,5 +1,7 @@
 package dev.furrow.acceptance.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.acceptance.TestCluster;
@@ -27,12 +29,15 @@ class KafkaFaultsTest {
   private int badRecords;
   private volatile boolean done;
 
-  @Test
-  void nothingIsLostOrStoredTwiceAcrossCrashesAndRedelivery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsLostOrStoredTwiceAcrossCrashesAndRedelivery(boolean ranged) {
+    String name = ranged ? "ranged" : "events";
+    String more = ranged ? TestTopic.RANGED : "";
     LocalCluster nodes = CLUSTER.nodes();
-    try (KafkaBroker broker = KafkaBroker.start(CLUSTER.dir().resolve("broker"));
-        TestTopic topic = new TestTopic(broker, "events", 6);
-        Accounts accounts = new Accounts(CLUSTER, "events", topic.stream("caught_up", ""))) {
+    try (KafkaBroker broker = KafkaBroker.start(CLUSTER.dir().resolve(name));
+        TestTopic topic = new TestTopic(broker, name, 6, ranged);
+        Accounts accounts = new Accounts(CLUSTER, name, topic.stream("caught_up", more))) {
       CompletableFuture<?> producing =
           CompletableFuture.runAsync(() -> produce(topic), Thread::startVirtualThread);
       try {
@@ -59,12 +64,12 @@ class KafkaFaultsTest {
       awaitCaughtUp(accounts);
 
       assertThat(accounts.totalsOfAll(BORROWERS)).isEqualTo(Accounts.Totals.of(sent));
-      assertThat(accounts.client.get("/v1/rejects?target=events&limit=10000").path("rejects"))
+      assertThat(accounts.client.get("/v1/rejects?limit=10000&target=" + name).path("rejects"))
           .hasSize(badRecords);
       // Identities hide a second copy from a count, but not from the history.
       for (int borrower = REDELIVERED_BORROWER + 1; borrower < BORROWERS; borrower += 5) {
         int chosen = borrower;
-        Map<String, ?> question = Map.of("entity", borrower, "target", "events", "limit", 10_000);
+        Map<String, ?> question = Map.of("entity", borrower, "target", name, "limit", 10_000);
         assertThat(accounts.client.post("/v1/history", question).path("rows").size())
             .isEqualTo(sent.stream().filter(event -> event.borrower() == chosen).count());
       }

@@ -1,5 +1,10 @@
 package dev.furrow.acceptance.ingest;
 
+import dev.furrow.core.EntityKey;
+import dev.furrow.client.FurrowPartitioner;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,7 +42,9 @@ class KafkaStreamingTest {
 
   private static final int IN_PARTITION_1 = 1;
 
-  private final long hourAgo = Times.wallClock() - Times.HOUR;
+  private static final int BORROWERS = 60;
+
+private final long hourAgo = Times.wallClock() - Times.HOUR;
 
   private Event event(long id) {
     return new Event(0, id, hourAgo + id, 100);
@@ -100,8 +107,93 @@ class KafkaStreamingTest {
     }
   }
 
+  private List<Event> eventsOfAll(long id) {
+    return IntStream.range(0, BORROWERS).mapToObj(one -> new Event(one, id, hourAgo + id, 1)).toList();
+  }
+
+  private static int rangeOf(int borrower, int partitions) {
+    return FurrowPartitioner.partitionOf(EntityKey.of(borrower), partitions);
+  }
+
+  private static void awaitSeconds(Accounts accounts, int seconds) {
+    long until = accounts.now() + seconds * Times.SECOND;
+    eventually().until(() -> accounts.now() > until);
+  }
+
+  /** The shards that were left out must neither miss a record, nor look for those that are gone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"stray", "reject", "growth", "undeclared"})
+  void aTopicThatGivesUpItsRangesLosesNothing(String cause) {
+    try (TestTopic topic = new TestTopic(KAFKA.broker(), "ranged_" + cause, 5, true);
+        Accounts accounts = KAFKA.reading(topic, "caught_up", TestTopic.RANGED);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", KAFKA.broker().address()))) {
+      accounts.awaitCaughtUp();
+      awaitSeconds(accounts, 1);
+      List<Event> sent = new ArrayList<>(eventsOfAll(1));
+      topic.send(sent);
+      accounts.awaitCaughtUp();
+      for (int partition = 0; partition < 5; partition++) {
+        var all = Map.of(new TopicPartition(topic.name, partition), RecordsToDelete.beforeOffset(-1));
+        Futures.await(admin.deleteRecords(all).all());
+      }
+      assertThat(accounts.table().at("/kafka/problems")).isEmpty();
+
+      int elsewhere = (rangeOf(0, 5) + 2) % 5;
+      switch (cause) {
+        case "stray" -> {
+          sent.add(event(2));
+          topic.send(elsewhere, event(2).json());
+        }
+        case "reject" -> topic.send(elsewhere, event(2).json().replace("1.00}", "\"x\"}"));
+        case "growth" -> Futures.await(admin.createPartitions(Map.of(topic.name, NewPartitions.increaseTo(7))).all());
+        default -> accounts.define(topic.stream("caught_up", ""));
+      }
+      if (!cause.equals("undeclared")) {
+        accounts.awaitProblem(TestTopic.RANGED);
+      }
+      topic.send(eventsOfAll(3));
+      sent.addAll(eventsOfAll(3));
+      awaitSeconds(accounts, 2);
+      accounts.awaitCaughtUp();
+
+      assertThat(accounts.gaps()).isEmpty();
+      assertThat(accounts.totalsOfAll(BORROWERS)).isEqualTo(Totals.of(sent));
+      assertThat(accounts.marked(BORROWERS)).hasSize(cause.equals("reject") ? 1 : 0);
+      assertThat(accounts.client.post("/v1/history", Map.of("entity", 0, "target", topic.name)).path("rows"))
+          .hasSize(cause.equals("stray") ? 3 : 2);
+    }
+  }
+
   @Test
-  void aKeyedTopicRefusesOnlyTheLaggingPartitionsBorrowers() {
+  void aRangedTopicsLagIsThatOfTheEntitysRangeUntilARecordStrays() {
+    int other = IntStream.range(1, 99).filter(one -> rangeOf(one, 2) != rangeOf(0, 2)).min().orElseThrow();
+    try (TestTopic topic = new TestTopic(KAFKA.broker(), "ranged_lag", 2, true);
+        Accounts accounts = KAFKA.reading(topic, "event_time", TestTopic.RANGED)) {
+      accounts.register("strict");
+      topic.send(List.of(event(1), new Event(other, 1, hourAgo, 1)));
+      eventually()
+          .untilAsserted(
+              () -> {
+                topic.heartbeatEverywhere(Times.wallClock(), "any");
+                accounts.promote("strict");
+              });
+      eventually()
+          .untilAsserted(
+              () -> {
+                topic.heartbeat(rangeOf(0, 2), Times.wallClock(), "any");
+                assertThatThrownBy(() -> accounts.score("strict", other)).hasMessageContaining("behind");
+                assertThat(accounts.score("strict", 0).degraded()).isFalse();
+              });
+
+      topic.send(rangeOf(other, 2), event(2).json());
+      accounts.awaitProblem(TestTopic.RANGED);
+      topic.heartbeat(rangeOf(0, 2), Times.wallClock(), "any");
+      awaitSeconds(accounts, 3);
+      assertThatThrownBy(() -> accounts.score("strict", 0)).hasMessageContaining("behind");
+    }
+  }
+
+  @Test void aKeyedTopicRefusesOnlyTheLaggingPartitionsBorrowers() {
     try (TestTopic topic = KAFKA.topic("keyed", 2);
         Accounts accounts = KAFKA.reading(topic, "event_time", "keyed_by_entity: true")) {
       accounts.register("strict");

@@ -1,5 +1,7 @@
 package dev.furrow.acceptance.ingest;
 
+import dev.furrow.client.FurrowPartitioner;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
@@ -14,17 +16,23 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** A new topic, and a producer for it whose calls return once the broker has the records. */
 final class TestTopic implements AutoCloseable {
-  final String name;
+  static final String RANGED = "partitioner: furrow";
+
+final String name;
   private final KafkaBroker broker;
   private final int partitions;
   private final KafkaProducer<byte[], byte[]> producer;
 
-  TestTopic(KafkaBroker broker, String name, int partitions) {
+  TestTopic(KafkaBroker broker, String name, int partitions) { this(broker, name, partitions, false); }
+
+TestTopic(KafkaBroker broker, String name, int partitions, boolean ranged) {
     this.broker = broker;
     this.name = name;
     this.partitions = partitions;
     broker.createTopic(name, partitions);
-    producer = broker.producer(Map.of("metadata.max.age.ms", 500, "compression.type", "zstd"));
+    Map<String, Object> settings = new HashMap<>(Map.of("metadata.max.age.ms", 500, "compression.type", "zstd"));
+ if (ranged) { settings.put("partitioner.class", FurrowPartitioner.class.getName()); }
+ producer = broker.producer(settings);
   }
 
   /** The YAML of a source that reads this topic; {@code more} goes inside {@code kafka}. */

@@ -1,5 +1,6 @@
 package dev.furrow.bench.workload;
 
+import dev.furrow.client.FurrowPartitioner;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.Micros;
@@ -28,7 +29,7 @@ public record Dataset(
     long events,
     int partitions,
     @Micros long historyEnd,
-    @Nullable Harrow harrow) {
+    @Nullable Harrow harrow, boolean ranged) {
 
   public static final int HOT_BORROWER = 0;
 
@@ -51,6 +52,10 @@ public record Dataset(
   public Dataset(
       Shape shape, long seed, int borrowers, long events, int partitions, long historyEnd) {
     this(shape, seed, borrowers, events, partitions, historyEnd, null);
+  }
+
+  public Dataset(Shape shape, long seed, int borrowers, long events, int partitions, long historyEnd, @Nullable Harrow harrow) {
+    this(shape, seed, borrowers, events, partitions, historyEnd, harrow, false);
   }
 
   public Harrow requireHarrow() {
@@ -103,7 +108,7 @@ public record Dataset(
   }
 
   public int partition(int borrower) {
-    return borrower % partitions;
+    return ranged ? FurrowPartitioner.partitionOf(key(borrower), partitions) : borrower % partitions;
   }
 
   public long eventCount(int borrower) {

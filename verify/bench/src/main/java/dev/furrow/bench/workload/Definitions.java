@@ -1,5 +1,6 @@
 package dev.furrow.bench.workload;
 
+import java.util.HashMap;
 import dev.furrow.bench.workload.Feature.Aggregate;
 import dev.furrow.core.Field;
 import dev.furrow.core.Times;
@@ -203,12 +204,14 @@ public final class Definitions {
 
   /** The source alone, so that its history can be imported before any view needs it. */
   public Map<String, Object> source(String brokers) {
-    return sourceWith(fedBy(brokers, TOPIC));
+    return sourceWith(fedBy(brokers, TOPIC, data.ranged()));
   }
 
-  static Map<String, ?> fedBy(String brokers, String topic) {
-    Map<String, ?> kafka =
-        Map.of("brokers", brokers, "topic", topic, "optional", List.of("days_past_due"));
+  static Map<String, ?> fedBy(String brokers, String topic, boolean ranged) {
+    Map<String, Object> kafka = new HashMap<>(Map.of("brokers", brokers, "topic", topic, "optional", List.of("days_past_due")));
+    if (ranged) {
+      kafka.put("partitioner", "furrow");
+    }
     return Map.of("kafka", kafka, "watermark", "event_time");
   }
 

@@ -105,7 +105,7 @@ public final class FraudModel {
               party.source(),
               party.column(),
               Event.FIELDS,
-              Definitions.fedBy(brokers, TOPIC)));
+              Definitions.fedBy(brokers, TOPIC, /* ranged= */ false)));
       views.add(Definitions.viewOver(party.source(), aggregates(party)));
     }
     views.add(

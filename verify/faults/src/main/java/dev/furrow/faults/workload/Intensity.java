@@ -6,9 +6,10 @@ package dev.furrow.faults.workload;
  * @param ease how many times longer than usual the busiest clients pause, for a small machine
  * @param ballast unchecked rows a second
  * @param wide whether to add the clients and features of docs/testing.md's wide workload
+ * @param ranged whether topics have {@code partitioner: furrow}
  */
-public record Intensity(int ease, int ballast, boolean wide) {
+public record Intensity(int ease, int ballast, boolean wide, boolean ranged) {
   public Intensity(int ease, int ballast) {
-    this(ease, ballast, false);
+    this(ease, ballast, false, false);
   }
 }

@@ -1,5 +1,7 @@
 package dev.furrow.faults.workload;
 
+import dev.furrow.client.FurrowPartitioner;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -37,13 +39,19 @@ final class LossyTopic implements AutoCloseable {
   private final KafkaProducer<byte[], byte[]> producer;
   private final Admin admin;
 
-  LossyTopic(Session session, String brokers) {
+  private final boolean ranged;
+
+LossyTopic(Session session, String brokers, boolean ranged) { this.ranged = ranged;
     this.session = session;
     this.brokers = brokers;
     name = Table.LOSSY.nameIn(session.run);
     Topic.create(brokers, name, PARTITIONS);
     producer = Topic.producer(Map.of("bootstrap.servers", brokers));
     admin = Admin.create(Map.of("bootstrap.servers", brokers));
+  }
+
+  int partitionOf(int entity) {
+    return ranged ? FurrowPartitioner.partitionOf(EntityKey.of(entity), PARTITIONS) : entity % PARTITIONS;
   }
 
   /** Sends the rows together, with their times in the given pattern or else in RFC 3339. */
@@ -73,7 +81,7 @@ final class LossyTopic implements AutoCloseable {
       json.put("event_time", formatter.format(Times.instant(row.time())));
     }
     return producer.send(
-        new ProducerRecord<>(name, row.entity() % PARTITIONS, null, Json.bytes(json)));
+        new ProducerRecord<>(name, partitionOf(row.entity()), null, Json.bytes(json)));
   }
 
   /** Deletes all that a partition holds, as retention would. */

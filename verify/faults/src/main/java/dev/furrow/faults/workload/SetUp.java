@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class SetUp {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  private static final String WIDE =
+  private static final String PARTITIONER = ", partitioner: furrow";
+
+private static final String WIDE =
       """
       sources:
         - {name: RUN_beating, SOURCE, WHOLE, watermark: {producers: [p0, p1, p2]}}
@@ -78,7 +80,7 @@ final class SetUp {
       """
       sources:
         - {name: RUN_lossy, SOURCE, WHOLE, watermark: caught_up, time_format: "%s", time_zone: UTC,
-           kafka: {brokers: '%s', topic: RUN_lossy, max_lateness: 90s}}
+           kafka: {brokers: '%s', topic: RUN_lossy, max_lateness: 90s RANGES}}
       """;
 
   private static final String LOSSY_MODELS =
@@ -97,7 +99,9 @@ final class SetUp {
   /** Every table is complete from here. */
   final long origin;
 
-  SetUp(Session session, @Nullable String brokers) {
+  final boolean ranged;
+
+SetUp(Session session, @Nullable String brokers, boolean ranged) { this.ranged = ranged;
     this.session = session;
     this.run = session.run;
     this.brokers = brokers;
@@ -113,7 +117,7 @@ final class SetUp {
         """
         sources:
           - {name: RUN_events, COLUMNS, id: id, fields: {amount: longNUMBERS}, WHOLE, watermark: caught_up}
-          - {name: RUN_topic, SOURCE, WHOLE, watermark: caught_up TOPIC}
+          - MAIN_STREAM
           - {name: RUN_young, SOURCE, watermark: caught_up}
           - {name: RUN_silent, SOURCE, WHOLE, watermark: {producers: [nobody]}}
           - {name: RUN_ballast, COLUMNS, id: id, fields: {text: string}, watermark: caught_up}
@@ -143,8 +147,16 @@ final class SetUp {
     return expand(LOSSY_SOURCE).formatted(timeFormat, brokers);
   }
 
+  /** Has the cluster trust the main topic's ranges again. */
+  void declareRangesAnew() {
+    String declared = expand("sources: [MAIN_STREAM]");
+    for (String text : List.of(declared.replace(PARTITIONER, ""), declared)) {
+      session.client.apply(Map.of("topic.yaml", text));
+    }
+  }
+
   private String expand(String text) {
-    return text.replace("NUMBERS", session.wide ? ", price: decimal(2), ratio: double" : "")
+    return text.replace("MAIN_STREAM", "{name: RUN_topic, SOURCE, WHOLE, watermark: caught_up TOPIC}").replace("NUMBERS", session.wide ? ", price: decimal(2), ratio: double" : "")
         .replace("SOURCE", "COLUMNS, id: id, fields: {amount: long}")
         .replace("STORED", "COLUMNS, version: 1, features: {amount: long}")
         .replace("COLUMNS", "team: faults, entity: entity, time: event_time")
@@ -157,7 +169,8 @@ final class SetUp {
         .replace("EARLIER", Durations.formatMicros(Feature.AGO))
         .replace("RUN", run)
         .replace("VIEWS", aggregatedViews())
-        .replace(" TOPIC", kafka(Table.TOPIC))
+        .replace(" TOPIC", kafka(Table.TOPIC).replace("}", " RANGES}"))
+.replace(" RANGES", ranged ? PARTITIONER : "")
         .replace(" LEDGER", kafka(Table.LEDGER));
   }
 

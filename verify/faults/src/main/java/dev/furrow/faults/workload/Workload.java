@@ -66,9 +66,10 @@ public final class Workload implements AutoCloseable {
     this.intensity = intensity;
     session = new Session(run, intensity.wide(), config, recorder);
     random = new SplittableRandom(seed);
-    topic = brokers == null ? null : new Topic(session, brokers);
+    SetUp setUp = new SetUp(session, brokers, intensity.ranged());
+topic = brokers == null ? null : new Topic(session, brokers, setUp);
     ledger = brokers == null || !session.wide ? null : new Ledger(session, brokers);
-    SetUp setUp = new SetUp(session, brokers);
+    
     streams = new Streams(session);
     batches = new Batches(session, streams, setUp.origin);
     aliases = new Aliases(session, Model.MOVING);
@@ -81,7 +82,7 @@ public final class Workload implements AutoCloseable {
     losses =
         brokers == null || !session.wide
             ? null
-            : new Losses(session, new LossyTopic(session, brokers), setUp, batches);
+            : new Losses(session, new LossyTopic(session, brokers, setUp.ranged), setUp, batches);
     setUp.define();
     batches.first(random);
     setUp.registerModels();
