@@ -66,8 +66,10 @@ public final class Lanes {
     for (Mark mark : marks) {
       Lane lane = ensure(Math.max(mark.laneCount(), mark.lane() + 1))[mark.lane()];
       laneCount = mark.laneCount();
-      if (mark.hasOffsets()) {
-        lane.position = new LanePosition(mark.toOffset(), mark.lineage());
+      LanePosition next = new LanePosition(mark.toOffset(), mark.lineage());
+      // A silent topic's marks are many, and the collector would have to trace a new object for each.
+      if (mark.hasOffsets() && !next.equals(lane.position)) {
+        lane.position = next;
       }
       if (mark.watermark() > lane.watermark.value()) {
         lane.watermark.set(mark.watermark(), acceptedAt, appender);

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import java.util.Optional;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.kafka.TopicView.Partition;
 import java.net.InetSocketAddress;
@@ -35,7 +36,8 @@ final class Brokers implements AutoCloseable {
   /** A broker that reaches its controller again has yet to hear what it missed. */
   private static final long CATCH_UP_NANOS = Duration.ofSeconds(4).toNanos();
 
-  private final Clients clients;
+  private final SharedBroker.Pool pool;
+private final Clients clients;
   private final String topic;
   private final List<InetSocketAddress> named;
   private final Map<InetSocketAddress, BrokerContact> contacts = new HashMap<>();
@@ -48,7 +50,7 @@ final class Brokers implements AutoCloseable {
   private long reviewedAt;
   private volatile long proofWantedAt = System.nanoTime();
 
-  Brokers(Clients clients, String topic) {
+  Brokers(SharedBroker.Pool pool, Clients clients, String topic) { this.pool = pool;
     this.clients = clients;
     this.topic = topic;
     named = clients.namedBrokers();
@@ -101,6 +103,19 @@ final class Brokers implements AutoCloseable {
                 known ->
                     known.getValue().leader() instanceof InetSocketAddress leader
                         && !leader.equals(followed.get(known.getKey())));
+  }
+
+  /** Null while the partition has no known leader. */
+  @Nullable EndProbes leaderOf(int partition) {
+    return newest.get(partition) instanceof Partition known
+            && contacts.get(known.leader()) instanceof BrokerContact contact
+        ? contact.probes()
+        : null;
+  }
+
+  /** The one that was asked for last. */
+  Optional<TopicView> lastView() {
+    return views.values().stream().min(Comparator.comparingLong(view -> reviewedAt - view.askedAt()));
   }
 
   /** Whether a leader of this epoch has been replaced. */
@@ -216,7 +231,7 @@ final class Brokers implements AutoCloseable {
     }
     for (InetSocketAddress address : wanted) {
       contacts.computeIfAbsent(
-          address, _ -> new BrokerContact(clients, address, topic, this::wantsProof).start());
+          address, _ -> pool.contact(clients, address, topic, this::wantsProof));
     }
   }
 

@@ -34,11 +34,13 @@ final class Clients {
   static final int CALL_TIMEOUT_MS = 3_000;
 
   private final Map<String, Object> settings = new HashMap<>();
-  private List<String> bootstrap = List.of();
+  private final Map<String, String> account;
+private List<String> bootstrap = List.of();
 
   /** {@code properties} are the table's, with their secrets resolved. */
   Clients(KafkaSettings kafka, Map<String, String> properties) {
-    settings.put("bootstrap.servers", kafka.brokers());
+    account = Map.copyOf(properties);
+settings.put("bootstrap.servers", kafka.brokers());
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     settings.put("reconnect.backoff.max.ms", 500);
@@ -70,7 +72,10 @@ final class Clients {
     }
   }
 
-  /** Throws if none of the definition's addresses is valid. */
+  /** Tables for which this is equal may share a {@link #line}. */
+Map<String, String> account() { return account; }
+
+/** Throws if none of the definition's addresses is valid. */
   List<InetSocketAddress> namedBrokers() {
     AdminClientConfig config = new AdminClientConfig(settings);
     return ClientUtils.parseAndValidateAddresses(

@@ -53,6 +53,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
   private final Shards shards;
   private final MeterRegistry metrics;
   private final FeedOpener opener;
+private final SharedBroker.Pool brokers = new SharedBroker.Pool();
   private final Quarantine quarantine;
   private final RejectMarks marks;
   private final OldRejects oldRejects;
@@ -205,7 +206,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
         readers.put(
             table.id(),
             new TopicReader(
-                    self, dataFolder, timeline, shards, metrics, table, opener, quarantine, reach)
+                    self, dataFolder, timeline, shards, metrics, table, opener, brokers, quarantine, reach)
                 .start());
       }
     }

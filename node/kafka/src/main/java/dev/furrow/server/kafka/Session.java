@@ -40,8 +40,7 @@ final class Session implements AutoCloseable {
 
   private static final long SLEEP_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** How often a sleeping reader looks for a change of the catalog. */
-  private static final long NAP_NANOS = Duration.ofMillis(200).toNanos();
+  
 
   /** After a round with so many records, the next is likely to have some. */
   private static final int STEADY_RECORDS = 16;
@@ -122,7 +121,7 @@ final class Session implements AutoCloseable {
     } else if (!isSteady() && !context.topic().own().isEmpty()) {
       dueAt = now + SHORT_REST_NANOS;
     } else if (isAsleep() && context.watch().isSettled()) {
-      dueAt = context.watch().probeTimeAfter(now);
+      dueAt = context.watch().answerTimeAfter(now);
     } else {
       dueAt = rounds.next(dueAt, now);
     }
@@ -144,24 +143,20 @@ final class Session implements AutoCloseable {
    * Waits until a round is due, and returns as that does. A silent topic's reader rests in its
    * poll, to wake only once.
    */
-  @SuppressWarnings("ReferenceEquality") // An unchanged catalog stays the same object.
+  
   boolean rest() {
     takenBefore = taken;
     taken = 0;
     if (takenBefore == 0 && isSteady()) {
       Cursor cursor = cursors.getFirst();
-      Catalog catalog = timeline.catalog();
       cursor.fetches().beginRound(/* limited= */ false);
       do {
-        if (!take(cursor, cursor.poll(timeUntil(Math.min(dueAt, System.nanoTime() + NAP_NANOS))))) {
+        if (!take(cursor, cursor.poll(timeUntil(dueAt)))) {
           return false;
         }
-        if (taken > 0 || timeline.catalog() != catalog) {
-          dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime()));
-        }
+        
       } while (taken == 0 && dueAt - System.nanoTime() > 0);
-      if (taken > 0) {
-        cursor.endRound();
+      if (taken > 0) { dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime())); cursor.endRound();
       }
     }
     for (long left; (left = dueAt - System.nanoTime()) > 0; ) {

@@ -1,5 +1,8 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.definitions.Watermark;
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
@@ -36,7 +39,8 @@ final class TopicReader {
   private final String self;
   private final int tableId;
   private final FeedOpener opener;
-  private final Quarantine quarantine;
+  private final SharedBroker.Pool brokerPool;
+private final Quarantine quarantine;
   private final ReaderStatus status;
   private final Reach reach;
 
@@ -53,8 +57,7 @@ final class TopicReader {
       Shards shards,
       MeterRegistry metrics,
       Table table,
-      FeedOpener opener,
-      Quarantine quarantine,
+      FeedOpener opener, SharedBroker.Pool brokerPool, Quarantine quarantine,
       Reach reach) {
     this.localNode = localNode;
     this.dataFolder = dataFolder;
@@ -63,7 +66,7 @@ final class TopicReader {
     this.metrics = metrics;
     this.self = localNode.name();
     this.tableId = table.id();
-    this.opener = opener;
+    this.opener = opener; this.brokerPool = brokerPool;
     this.quarantine = quarantine;
     status = new ReaderStatus(table.name());
     this.reach = reach;
@@ -114,11 +117,11 @@ final class TopicReader {
         Secrets.ofNode(dataFolder).resolve(first.table().team(), first.kafka().properties());
     status.conceal(first.kafka().properties(), properties);
     Clients clients = new Clients(first.kafka(), properties);
-    try (Brokers brokers = new Brokers(clients, first.kafka().topic())) {
+    try (Brokers brokers = new Brokers(brokerPool, clients, first.kafka().topic())) {
       for (Assignment next = first;
           !stopped && next != null && next.table().equals(first.table());
           next = Assignment.of(localNode, timeline, tableId)) {
-        try (TopicWatch watch = new TopicWatch(next, clients, brokers, timeline, status);
+        try (TopicWatch watch = new TopicWatch(next, clients, brokers, timeline, status, relayedUnder(next.rule()));
             RecordDecoder decoder =
                 new RecordDecoder(next, properties, () -> Present.confirmed(timeline));
             LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
@@ -169,8 +172,7 @@ final class TopicReader {
       while (session.rest()
           && !stopped
           && assignment.equals(Assignment.of(localNode, timeline, tableId))
-          && advance(assignment, watch, session)
-          && session.round()) {
+          && advance(watch, session) && session.round()) {
         reach.note(watch.reachesLeaders(), session.reachesShards());
 
         if (destination instanceof Storing) {
@@ -187,11 +189,14 @@ final class TopicReader {
     }
   }
 
-  private boolean advance(Assignment assignment, TopicWatch watch, Session session) {
-    for (int slot = 0; slot < assignment.rule().slots(); slot++) {
-      String producer = Heartbeat.producer(assignment.rule(), slot);
-      watch.relay(new Heartbeat(slot, relayed.getOrDefault(producer, Times.BEGINNING)));
-    }
+  private Supplier<long[]> relayedUnder(Watermark rule) {
+    return () ->
+        IntStream.range(0, rule.slots())
+            .mapToLong(slot -> relayed.getOrDefault(Heartbeat.producer(rule, slot), Times.BEGINNING))
+            .toArray();
+  }
+
+  private static boolean advance(TopicWatch watch, Session session) {
     return session.isAsleep()
         ? watch.advanceUntil(System.nanoTime() + StreamBeat.PERIOD_NANOS / 2)
         : watch.advance();

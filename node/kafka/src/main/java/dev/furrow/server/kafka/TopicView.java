@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import java.util.function.Function;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -30,13 +31,19 @@ record TopicView(long askedAt, Uuid id, Map<Integer, Partition> partitions) {
     }
   }
 
-  static TopicView of(MetadataResponse answer, long askedAt) {
+  /** By the topic's name. */
+static Function<String, TopicView> of(MetadataResponse answer, long askedAt) {
     Map<Integer, InetSocketAddress> brokers = new HashMap<>();
     answer
         .brokers()
         .forEach(
             at -> brokers.put(at.id(), InetSocketAddress.createUnresolved(at.host(), at.port())));
-    MetadataResponse.TopicMetadata topic = answer.topicMetadata().iterator().next();
+    Map<String, TopicView> views = new HashMap<>();
+    answer.topicMetadata().forEach(topic -> views.put(topic.topic(), of(topic, brokers, askedAt)));
+    return name -> views.getOrDefault(name, new TopicView(askedAt, Uuid.ZERO_UUID, Map.of()));
+  }
+
+  private static TopicView of(MetadataResponse.TopicMetadata topic, Map<Integer, InetSocketAddress> brokers, long askedAt) {
     Map<Integer, Partition> partitions = new HashMap<>();
     for (MetadataResponse.PartitionMetadata told : topic.partitionMetadata()) {
       partitions.put(

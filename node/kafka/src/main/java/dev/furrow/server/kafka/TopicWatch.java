@@ -1,5 +1,9 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.server.kafka.EndProbes.Answer;
+import dev.furrow.server.kafka.EndProbes.Probe;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -37,7 +41,13 @@ import org.jspecify.annotations.Nullable;
  * end. A consumer's own lag figure will not do, since it stays at zero when the broker is cut off.
  */
 final class TopicWatch implements AutoCloseable {
+  /** The admin client says what is wrong, once the brokers have not named the topic for so long. */
+  private static final long DOUBT_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private static final long DESCRIBE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Otherwise it is asked only to see that it still works. */
+  private static final long CHECK_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** All topics probe on the same beats, so that their marks can share writes. */
   private static final int BEATS_PER_PROBE = 6;
@@ -56,19 +66,21 @@ final class TopicWatch implements AutoCloseable {
   private final ReaderStatus status;
   private final Confirmations confirmations = new Confirmations();
   private final Topic topic;
-  private final long[] relayed;
+  private final Supplier<long[]> promises;
   private final Map<Integer, Probe> probes = new HashMap<>();
 
   /** Answers that show no new record, and so no sign that their leader still leads. */
-  private final Map<Integer, Probe> unproven = new HashMap<>();
+  private final Map<Integer, Answer> unproven = new HashMap<>();
 
-  private final Map<Integer, Probe> lastAnswered = new HashMap<>();
+  private final Map<Integer, Answer> lastAnswered = new HashMap<>();
   private final Sightings sightings = new Sightings();
-  private final List<Description> descriptions = new ArrayList<>();
+  
   private final Admin admin;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
   private long describedAt = System.nanoTime();
-  private long probeAt = describedAt;
+  private long probedAt = describedAt - IDENTITY_NANOS;
+private @Nullable Future<TopicDescription> description;
+private int failedDescriptions;
 
   /** When the last description that named this same topic was asked for. */
   private long identifiedAt = describedAt;
@@ -86,28 +98,18 @@ final class TopicWatch implements AutoCloseable {
     UNKNOWN
   }
 
-  private record Probe(long askedAt, long[] promised, Future<ListOffsetsResultInfo> answer) {
-    Position end() {
-      return Position.of(answer.resultNow());
-    }
-  }
+  
 
-  /**
-   * Ends are asked for by the topic's name, so they count only once a later description shows that
-   * the name still means this topic.
-   *
-   * @param probes those that had their answers before it was asked for, by partition
-   */
-  private record Description(
-      long askedAt, Future<TopicDescription> topic, Map<Integer, Probe> probes) {}
-
-  /** Waits for the broker's first description of the topic. */
+  /** Waits for the broker's first description of the topic.
+ *
+ * @param relayed gives, by slot, the heartbeats that came over HTTP. They count once all that was in the topic is read.
+ */
   TopicWatch(
       Assignment assignment,
       Clients clients,
       Brokers brokers,
       Timeline timeline,
-      ReaderStatus status) {
+      ReaderStatus status, Supplier<long[]> relayed) {
     this.assignment = assignment;
     this.brokers = brokers;
     this.timeline = timeline;
@@ -120,8 +122,8 @@ final class TopicWatch implements AutoCloseable {
       admin.close(Duration.ZERO);
       throw e;
     }
-    relayed = new long[assignment.rule().slots()];
-    Arrays.fill(relayed, Times.BEGINNING);
+    status.connected();
+ promises = isCaughtUp() ? () -> new long[] {timeline.time()} : relayed;
   }
 
   Topic topic() {
@@ -197,12 +199,7 @@ final class TopicWatch implements AutoCloseable {
     return seenAt < createdAt + LossRecorder.MOMENT ? Math.min(seenAt, createdAt) : seenAt;
   }
 
-  /** Takes a heartbeat that came over HTTP. It counts once all that was in the topic is read. */
-  void relay(Heartbeat beat) {
-    if (beat.slot() < relayed.length) {
-      relayed[beat.slot()] = Math.max(relayed[beat.slot()], beat.time());
-    }
-  }
+  
 
   /**
    * Never waits. Returns false once the topic or its leaders have changed, or its clients are
@@ -214,13 +211,7 @@ final class TopicWatch implements AutoCloseable {
       return false;
     }
     reportSilentLeader();
-    Map<Integer, Probe> answered = takeAnswered();
-    if (!answered.isEmpty() || now - describedAt >= DESCRIBE_NANOS) {
-      descriptions.add(new Description(now, describe(), answered));
-      describedAt = now;
-    }
-    Description newest = takeDescribed();
-    if (newest != null && !confirmsTopic(newest, now)) {
+    if (!followIdentity(now) || !settleAnswered(now)) {
       return false;
     }
     confirmUnproven(now);
@@ -245,16 +236,18 @@ final class TopicWatch implements AutoCloseable {
   }
 
   private @Nullable Future<?> unanswered() {
-    if (!probes.isEmpty()) {
-      return probes.values().iterator().next().answer();
+    long now = System.nanoTime();
+    for (Probe probe : probes.values()) {
+      if (now - probe.dueAt() >= 0) {
+        return probe.answer();
+      }
     }
-    return descriptions.isEmpty() ? null : descriptions.getLast().topic();
-  }
+    return description; }
 
   private static boolean isDoneBy(Future<?> answer, long deadline) {
     try {
       var _ = answer.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException _) {
+    } catch (ExecutionException | CancellationException | TimeoutException _) {
       // Whoever takes the answer sees how it ended.
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -273,39 +266,39 @@ final class TopicWatch implements AutoCloseable {
     }
   }
 
-  /** The newest that is done stands for all before it, so a broker that hangs delays nothing. */
-  private @Nullable Description takeDescribed() {
-    for (int i = descriptions.size() - 1; i >= 0; i--) {
-      Description newest = descriptions.get(i);
-      if (newest.topic().isDone()) {
-        List<Description> earlier = descriptions.subList(0, i + 1);
-        earlier.reversed().forEach(other -> other.probes().forEach(newest.probes()::putIfAbsent));
-        earlier.clear();
-        return newest;
-      }
+  /** Returns false if the topic has changed, or the admin client is stuck. */
+  private boolean followIdentity(long now) {
+    brokers
+        .lastView()
+        .filter(view -> view.id().equals(topic.id()) && view.partitions().size() == topic.partitionCount())
+        .filter(view -> view.askedAt() - identifiedAt > 0)
+        .ifPresent(view -> identifiedAt = view.askedAt());
+    Future<TopicDescription> asked = description;
+    boolean doubts = failedDescriptions > 0 || now - identifiedAt > DOUBT_NANOS;
+    if (asked == null && now - describedAt >= (doubts ? DESCRIBE_NANOS : CHECK_NANOS)) {
+      description = describe();
+      describedAt = now;
     }
-    return null;
-  }
-
-  private boolean confirmsTopic(Description description, long now) {
+    if (asked == null || !asked.isDone()) {
+      return true;
+    }
+    description = null;
     try {
-      TopicDescription found = Futures.await(description.topic());
+      TopicDescription found = Futures.await(asked);
       status.connected();
-      if (!topicOf(found).equals(topic)) {
-        return false;
-      }
-      identifiedAt = description.askedAt();
-      description.probes().forEach((partition, probe) -> settle(partition, probe, now));
+      failedDescriptions = 0;
+      identifiedAt = describedAt;
+      return topicOf(found).equals(topic);
     } catch (FurrowException e) {
       status.failed(e);
-      if (description.topic().exceptionNow() instanceof UnknownTopicOrPartitionException) {
+      failedDescriptions++;
+      if (asked.exceptionNow() instanceof UnknownTopicOrPartitionException) {
         identifiedAt = now - IDENTITY_NANOS;
-      } else if (!isSameTopic() && brokers.haveAnsweredSince(description.askedAt())) {
-        // The admin client waits for an hour at a broker that took its connection and then hung.
-        return false;
+        return true;
       }
+      // The admin client waits for an hour at a broker that took its connection and then hung.
+      return failedDescriptions == 1 || !brokers.haveAnsweredSince(describedAt);
     }
-    return true;
   }
 
   /** Where each of the node's partitions starts under {@code start_from}; waits for the broker. */
@@ -372,54 +365,61 @@ final class TopicWatch implements AutoCloseable {
     return OffsetSpec.forTimestamp(Math.max(0, micros / Times.MILLISECOND));
   }
 
-  /** The next moment for probes. Their marks are then in time for a beat. */
-  long probeTimeAfter(long now) {
-    if (probeAt - now > 0) {
-      return probeAt;
-    }
-    long lead = StreamBeat.PERIOD_NANOS * 3 / 4;
+  /** When the next probes should have their answers. Their marks are then in time for a beat. */
+  long answerTimeAfter(long now) {
+    return beforeProbedBeat(now, StreamBeat.PERIOD_NANOS / 2);
+  }
+
+  private static long beforeProbedBeat(long now, long lead) {
     return StreamBeat.beatAfter(now + 2 * lead, BEATS_PER_PROBE) - lead;
+  }
+
+  private boolean isCaughtUp() {
+    return assignment.rule().kind() == Watermark.Kind.CAUGHT_UP;
   }
 
   /** Each partition goes at its own pace, so one without a leader holds back no other. */
   private void probe(long now) {
-    if (now - probeAt < 0) {
-      return;
-    }
-    long[] promised =
-        assignment.rule().kind() == Watermark.Kind.CAUGHT_UP
-            ? new long[] {timeline.time()}
-            : relayed.clone();
-    List<Integer> due =
-        topic.own().stream()
-            .filter(at -> !probes.containsKey(at) && !confirmations.isNewest(at, promised))
-            .toList();
-    if (!due.isEmpty()) {
-      ListOffsetsResult ends = listOffsets(due, OffsetSpec.latest());
-      due.forEach(
-          at ->
-              probes.put(
-                  at,
-                  new Probe(now, promised, ends.partitionResult(assignment.topicPartition(at)))));
-      probeAt = probeTimeAfter(now);
+    boolean isOverdue = now - probedAt > BEATS_PER_PROBE * StreamBeat.PERIOD_NANOS;
+    long dueAt = isOverdue ? now : beforeProbedBeat(now, StreamBeat.PERIOD_NANOS * 3 / 4);
+    long[] promised = promises.get();
+    for (int at : topic.own()) {
+      if (!probes.containsKey(at)
+          && (isCaughtUp() || !confirmations.isNewest(at, promised))
+          && brokers.leaderOf(at) instanceof EndProbes leader) {
+        Probe probe = new Probe(assignment.topicPartition(at), dueAt, promises, new CompletableFuture<>());
+        probes.put(at, probe);
+        leader.add(probe);
+        probedAt = dueAt;
+      }
     }
   }
 
-  /** Removes the probes that are done, and returns those that have an answer. */
-  private Map<Integer, Probe> takeAnswered() {
-    Map<Integer, Probe> done = new HashMap<>(probes);
-    done.values().removeIf(probe -> !probe.answer().isDone());
-    probes.keySet().removeAll(done.keySet());
-    done.values().removeIf(probe -> probe.answer().state() != Future.State.SUCCESS);
-    return done;
+  /** Ends are asked for by the topic's name. Returns false if that now means another topic. */
+  private boolean settleAnswered(long now) {
+    for (Probe probe : List.copyOf(probes.values())) {
+      int partition = probe.partition().partition();
+      if (probe.answer().isDone()) {
+        probes.remove(partition);
+        if (probe.answer().isCancelled()) {
+          continue;
+        }
+        Answer answer = probe.answer().resultNow();
+        if (!answer.topicId().equals(topic.id())) {
+          return false;
+        }
+        settle(partition, answer, now);
+      }
+    }
+    return true;
   }
 
-  private void settle(int partition, Probe probe, long now) {
+  private void settle(int partition, Answer probe, long now) {
     if (brokers.isDeposed(partition, probe.end())) {
       return;
     }
     sightings.note(partition, probe.end(), timeline.now());
-    Probe before = lastAnswered.put(partition, probe);
+    Answer before = lastAnswered.put(partition, probe);
     // A deposed leader has no followers, so its end can't grow.
     boolean grows =
         before != null
@@ -437,7 +437,7 @@ final class TopicWatch implements AutoCloseable {
     unproven.entrySet().removeIf(at -> brokers.isDeposed(at.getKey(), at.getValue().end()));
     for (int partition : List.copyOf(unproven.keySet())) {
       if (brokers.vouchFor(partition, now)) {
-        Probe probe = Objects.requireNonNull(unproven.remove(partition));
+        Answer probe = Objects.requireNonNull(unproven.remove(partition));
         confirmations.add(partition, probe.end(), probe.promised());
       }
     }

@@ -53,7 +53,7 @@ class WebServerAsBrokerTest {
       clients.startFrom(clients.namedBrokers());
       assertThat(bytesThatAConsumerTakes(clients)).isLessThan(256 << 20);
 
-      try (Brokers brokers = new Brokers(clients, "events")) {
+      try (Brokers brokers = new Brokers(new SharedBroker.Pool(), clients, "events")) {
         await()
             .atMost(Duration.ofMinutes(1))
             .untilAsserted(
