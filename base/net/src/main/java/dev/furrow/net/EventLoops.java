@@ -1,5 +1,6 @@
 package dev.furrow.net;
 
+import io.netty.util.internal.ThreadExecutorMap;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -60,6 +61,15 @@ public final class EventLoops implements AutoCloseable {
 
   private static IoHandlerFactory handlers() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** On an event loop, runs the task once all that has arrived is read. Elsewhere, runs it now. */
+  public static void afterArrivals(Runnable task) {
+    if (ThreadExecutorMap.currentExecutor() instanceof EventLoop loop && !loop.isShuttingDown()) {
+      loop.execute(task);
+    } else {
+      task.run();
+    }
   }
 
   public EventLoopGroup group() {

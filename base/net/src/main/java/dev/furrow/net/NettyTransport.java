@@ -43,7 +43,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** One thread for the listener and the control lane, which no other lane's work holds up. */
   private final EventLoops control;
 
-  private final EventLoops loops;
+  /** Few, so that a write's arrival and its way on to the copies seldom take two threads. */
+  private final EventLoops data;
+
+  private final EventLoops bulk;
   private final Map<Lane, EventLoop> selfLoops = new EnumMap<>(Lane.class);
   private final @Nullable SslContext listenerTls;
   private final @Nullable SslContext callerTls;
@@ -85,8 +88,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .trustManager(keys.trusted())
                 .build();
     control = new EventLoops("peer-control", 1);
-    loops =
-        new EventLoops("peer", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+    int cores = Runtime.getRuntime().availableProcessors();
+    data = new EventLoops("peer", Math.clamp(cores / 8, 1, 4));
+    bulk = new EventLoops("peer-bulk", Math.clamp(cores / 2, 1, 4));
     for (Lane lane : Lane.values()) {
       selfLoops.put(lane, loopFor(new Track(lane, 0)));
     }
@@ -105,7 +109,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return loop;
       }
     }
-    return (track.lane() == Lane.CONTROL ? control : loops).group().next();
+    EventLoops loops =
+        switch (track.lane()) {
+          case CONTROL -> control;
+          case DATA, REQUESTS -> data;
+          case BULK -> bulk;
+        };
+    return loops.group().next();
   }
 
   private EventLoop selfLoop(MessageType type) {
@@ -185,7 +195,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private void connect(Route route, EventLoop loop, Link link) {
     NodeAddress to = route.to();
-    loops.connect(
+    data.connect(
         loop,
         to.host(),
         to.peerPort(),
@@ -293,7 +303,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     closed = true;
     hangUps = _ -> {};
     control.close();
-    loops.close();
+    data.close(); bulk.close();
     handshakes.shutdown();
     unanswered.forEach(NettyTransport::abandon);
   }

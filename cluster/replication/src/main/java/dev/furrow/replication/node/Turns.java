@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.net.EventLoops;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Queue;
@@ -25,6 +26,8 @@ final class Turns implements Executor {
   private final Runnable tick;
   private final Runnable endOfTurn;
   private volatile boolean stopped;
+
+
   private long tickAt = System.nanoTime();
 
   /** The tick rides on other turns, of which the timeline brings ten or more a second. */
@@ -41,16 +44,17 @@ final class Turns implements Executor {
     return stopped;
   }
 
-  /** May run the task, and others that wait, before it returns. */
+  /** May run the task, and others that wait, before it returns. Messages that arrive together share a turn, and so the frames that it sends. */
   @Override
   public void execute(Runnable task) {
     if (!stopped) {
       tasks.add(task);
-      if (tryTurn() && !tasks.isEmpty()) {
-        LockSupport.unpark(own);
-      }
+      EventLoops.afterArrivals(this::runWaiting);
     }
   }
+
+  private void runWaiting() {
+    if (!tasks.isEmpty() && tryTurn() && !tasks.isEmpty()) { LockSupport.unpark(own); } }
 
   /**
    * Never runs the task on the caller's thread, so a burst of them shares a turn and its frames.
