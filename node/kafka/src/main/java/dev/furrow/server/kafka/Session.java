@@ -45,6 +45,9 @@ final class Session implements AutoCloseable {
   /** After a round with so many records, the next is likely to have some. */
   private static final int STEADY_RECORDS = 16;
 
+  /** A partition that joined a fetch under way would wait as long as the broker holds that. */
+  private static final long OPENING_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   /** Reading this many records again takes about a tenth of a second. */
@@ -65,7 +68,8 @@ final class Session implements AutoCloseable {
  private List<Integer> fed;
  private @Nullable Recipients next;
 
-  private long dueAt = System.nanoTime();
+  private final long beganAt = System.nanoTime();
+private long dueAt = beganAt;
 
   /** How many records the current round has taken, and the one before. */
   private long taken;
@@ -263,6 +267,9 @@ final class Session implements AutoCloseable {
       if (near != null || cursor.feeds().isEmpty()) {
         cursors.remove(i).close();
       }
+    }
+    if (cursors.isEmpty() && opened.size() < fed.size() && System.nanoTime() - beganAt < OPENING_NANOS) {
+      return;
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
       if (recipients == Recipients.HOMES) {

@@ -125,7 +125,10 @@ private final Quarantine quarantine;
             RecordDecoder decoder =
                 new RecordDecoder(next, properties, () -> Present.confirmed(timeline));
             LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
-          read(next, clients, watch, decoder, sampler);
+          read(next, clients, watch, decoder, sampler); }
+        // New feeds have yet to prove prompt, so a run of moves would pass for a slow link.
+        if (Assignment.of(localNode, timeline, tableId) instanceof Assignment now && !now.equals(next) && !now.onTrial()) {
+          reach.begin();
         }
       }
     }
