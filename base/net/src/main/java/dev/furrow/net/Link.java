@@ -41,6 +41,8 @@ final class Link {
 
   private long alarmAt;
   private boolean connecting;
+private boolean wasUsed;
+private boolean isHangingUp;
   private @Nullable Channel channel;
 
   Link(NodeAddress to, EventLoop loop, Consumer<Link> connector) {
@@ -111,7 +113,20 @@ final class Link {
     }
   }
 
-  private void write(Frame frame) {
+  /** Hangs up if nothing was sent since the last call of this. The next message connects again. */
+  void closeIfIdle() {
+    loop.execute(
+        () -> {
+          if (!wasUsed && calls.isEmpty() && channel instanceof Channel idle) {
+            channel = null;
+            connecting = isHangingUp = true;
+            idle.close();
+          }
+          wasUsed = false;
+        });
+  }
+
+  private void write(Frame frame) { wasUsed = true;
     if (channel != null ? !channel.isWritable() : unsentBytes > MAX_QUEUED_BYTES) {
       fail(frame.call(), ErrorCode.OVERLOADED, "is not keeping up");
     } else if (channel != null) {
@@ -121,15 +136,11 @@ final class Link {
     } else {
       unsent.add(frame);
       unsentBytes += frame.body().length;
-      if (!connecting) {
-        connecting = true;
-        connector.accept(this);
-      }
-    }
-  }
+      connectIfNeeded(); } }
 
-  void onClosed() {
-    connecting = false;
+private void connectIfNeeded() { if (!connecting && !unsent.isEmpty()) { connecting = true; connector.accept(this); } }
+
+  void onClosed() { connecting = false; if (isHangingUp) { isHangingUp = false; connectIfNeeded(); return; }
     if (channel == null) {
       // The end of a connection that worked says nothing of the next, so only this one pauses.
       failedAt = System.nanoTime();

@@ -36,6 +36,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
   private static final AttributeKey<String> PEER = AttributeKey.valueOf("peer");
 
+  /** A small cluster keeps its idle links, which spares it handshakes as a node fails. */
+  static final int LINKS_KEPT = 16;
+
+  private static final Duration IDLE_AFTER = Duration.ofSeconds(30);
+
   private record Route(NodeAddress to, Track track) {}
 
   private final LocalNode self;
@@ -70,7 +75,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private volatile boolean closed;
 
   /** Starts listening. Until a type has its handler, calls of that type are UNAVAILABLE. */
-  public NettyTransport(LocalNode self) throws IOException {
+  public NettyTransport(LocalNode self) throws IOException { this(self, IDLE_AFTER); }
+
+NettyTransport(LocalNode self, Duration idleAfter) throws IOException {
     this.self = self;
     Authority.Credentials keys = self.credentials();
     listenerTls =
@@ -95,6 +102,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
       selfLoops.put(lane, loopFor(new Track(lane, 0)));
     }
     control.listen(self.listenHost(), self.address().peerPort(), this::accept);
+    long idle = idleAfter.toNanos();
+    control.group().scheduleWithFixedDelay(this::closeIdleLinks, idle, idle, TimeUnit.NANOSECONDS);
+  }
+
+  private void closeIdleLinks() {
+    if (links.size() > LINKS_KEPT) {
+      links.values().forEach(Link::closeIfIdle);
+    }
   }
 
   /** Names the loops that serve clients, for {@link Lane#REQUESTS}. */

@@ -68,8 +68,29 @@ class NettyTransportTest {
     }
   }
 
-  @Test
-  void aNodeAtAnothersAddressGetsNoneOfItsMessages() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeWithManyLinksClosesTheIdleOnesAndLosesNoCall(boolean tls) throws Exception {
+    ClusterIdentity cluster = cluster(tls);
+    LocalNode callee = node(cluster, "b");
+    AtomicInteger hangUps = new AtomicInteger();
+    Random random = new Random(1);
+    try (var a = new NettyTransport(node(cluster, "a"), Duration.ofMillis(1));
+        var b = new NettyTransport(callee)) {
+      b.on(ECHO, (_, message) -> CompletableFuture.completedFuture(message));
+      b.onHangUp(_ -> hangUps.incrementAndGet());
+      for (int absent = 0; absent < NettyTransport.LINKS_KEPT; absent++) {
+        a.send(callee.address().of("absent" + absent), ECHO, Transport.EMPTY);
+      }
+      for (int call = 0; call < 2_000 && hangUps.get() < 50; call++) {
+        assertThat(a.call(callee.address(), ECHO, new byte[1], PATIENCE)).succeedsWithin(PATIENCE);
+        Thread.sleep(Duration.ofNanos(random.nextInt(4_000_000)));
+      }
+      assertThat(hangUps).hasValueGreaterThanOrEqualTo(50);
+    }
+  }
+
+  @Test void aNodeAtAnothersAddressGetsNoneOfItsMessages() throws IOException {
     ClusterIdentity cluster = cluster(false);
     LocalNode heir = node(cluster, "b");
     try (var a = new NettyTransport(node(cluster, "a"));

@@ -315,7 +315,7 @@ final class Node implements AutoCloseable {
 
   private KafkaIngest addIngest(
       DailyUpkeep daily, Disclosures disclosures, BooleanSupplier hasServed) {
-    Visibility visibility = new Visibility(transport, timeline, shards);
+    Visibility visibility = new Visibility(self.name(), transport, timeline, shards);
     KafkaIngest kafka =
         own(
             serve(

@@ -1,5 +1,8 @@
 package dev.furrow.server.ingest;
 
+import java.util.concurrent.ConcurrentHashMap;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Bytes;
 import dev.furrow.net.MessageType;
@@ -19,17 +22,23 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Holds a reply back until the live copies show the write, so that the writer's next read sees it
- * on any node. This is a courtesy: the wait is short, and it never fails the write.
+ * on any node. This is a courtesy: the wait is short, and it never fails the write. The writes of one tick share one question to each node, unless it lags.
  */
 public final class Visibility {
   private static final MessageType AWAIT = new MessageType(80, MessageType.Lane.DATA);
   private static final Duration PATIENCE = Duration.ofMillis(250);
 
+  private static final Duration SHARED_PATIENCE = Duration.ofMillis(10);
+
+  /** Whether all of a node's copies showed this time. */
+  private record Shared(long time, CompletableFuture<Boolean> isShown) {}
+
+  private final Map<String, Shared> newest = new ConcurrentHashMap<>();
   private final Transport transport;
-  private final Timeline timeline;
+  private final String self; private final Timeline timeline;
   private final Shards allShards;
 
-  public Visibility(Transport transport, Timeline timeline, Shards allShards) {
+  public Visibility(String self, Transport transport, Timeline timeline, Shards allShards) { this.self = self;
     this.transport = transport;
     this.timeline = timeline;
     this.allShards = allShards;
@@ -57,10 +66,28 @@ public final class Visibility {
     List<CompletableFuture<?>> answers = new ArrayList<>();
     questions.forEach(
         (member, question) ->
-            answers.add(
-                transport.call(
-                    Addresses.of(catalog.node(member)), AWAIT, question.toArray(), PATIENCE)));
+            answers.add(ask(catalog.node(member), acceptedAt, question)));
     awaitBriefly(answers);
+  }
+
+  private CompletableFuture<Boolean> ask(NodeRecord node, long time, Bytes.Writer question) {
+    Shared shared =
+        newest.compute(
+            node.name(),
+            (_, last) ->
+                last != null && last.time() >= time
+                    ? last
+                    : new Shared(time, call(node, new Bytes.Writer().int64(time))));
+    return shared
+        .isShown()
+        .exceptionally(_ -> false)
+        .thenCompose(shown -> shown ? CompletableFuture.completedFuture(true) : call(node, question));
+  }
+
+  private CompletableFuture<Boolean> call(NodeRecord node, Bytes.Writer question) {
+    return transport
+        .call(Addresses.of(node), AWAIT, question.toArray(), PATIENCE)
+        .thenApply(answer -> answer[0] == 1);
   }
 
   /** Waits a short while for work whose failure does not matter to the caller. */
@@ -75,13 +102,22 @@ public final class Visibility {
         .join();
   }
 
-  private CompletableFuture<byte[]> awaitHere(Bytes.Reader question) {
+  /** A question that names no shard is about all. */
+private CompletableFuture<byte[]> awaitHere(Bytes.Reader question) {
     long time = question.int64();
     List<CompletableFuture<?>> copies = new ArrayList<>();
+    Duration patience = question.remaining() == 0 ? SHARED_PATIENCE : PATIENCE;
+if (question.remaining() == 0) {
+      for (ShardPlacement placement : timeline.catalog().placements()) {
+        if (placement.members().contains(self)) {
+          copies.add(allShards.awaitReadable(placement.shard(), time, patience));
+        }
+      }
+    }
     while (question.remaining() > 0) {
-      copies.add(allShards.awaitReadable(question.count(), time, PATIENCE));
+      copies.add(allShards.awaitReadable(question.count(), time, patience));
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))
-        .handle((_, _) -> Transport.EMPTY);
+        .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).handle((_, failure) -> new byte[] {(byte) (failure == null ? 1 : 0)});
   }
 }

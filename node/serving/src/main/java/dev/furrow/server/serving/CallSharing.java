@@ -42,7 +42,7 @@ public final class CallSharing implements AutoCloseable {
   private final RecentCalls calls;
   private final Periodic catchingUp;
 
-  /** What each live node was last asked for, unless that failed. */
+  /** What each live copy's node was last asked for, unless that failed. */
   private final Map<String, Wanted> asked = new ConcurrentHashMap<>();
 
   public CallSharing(
@@ -87,9 +87,14 @@ public final class CallSharing implements AutoCloseable {
   /** Asks for what was sent before this node had its present shards, or while a node was away. */
   private void catchUp() {
     Wanted wanted = new Wanted(allShards.status().stream().map(CopyStatus::shard).collect(toSet()));
-    var live = timeline.liveNodes();
-    asked.keySet().retainAll(live);
-    for (NodeRecord peer : timeline.catalog().nodes()) {
+    Catalog catalog = timeline.catalog();
+    Set<String> live =
+        catalog.placements().stream()
+            .filter(placement -> wanted.shards().contains(placement.shard()))
+            .flatMap(placement -> placement.hosts().stream())
+            .filter(timeline.liveNodes()::contains)
+            .collect(toSet());
+    asked.keySet().retainAll(live); for (NodeRecord peer : catalog.nodes()) {
       if (!peer.name().equals(self.name())
           && live.contains(peer.name())
           && !wanted.equals(asked.put(peer.name(), wanted))) {
