@@ -41,8 +41,8 @@ final class Link {
 
   private long alarmAt;
   private boolean connecting;
-private boolean wasUsed;
-private boolean isHangingUp;
+  private boolean wasUsed;
+  private boolean isHangingUp;
   private @Nullable Channel channel;
 
   Link(NodeAddress to, EventLoop loop, Consumer<Link> connector) {
@@ -126,7 +126,8 @@ private boolean isHangingUp;
         });
   }
 
-  private void write(Frame frame) { wasUsed = true;
+  private void write(Frame frame) {
+    wasUsed = true;
     if (channel != null ? !channel.isWritable() : unsentBytes > MAX_QUEUED_BYTES) {
       fail(frame.call(), ErrorCode.OVERLOADED, "is not keeping up");
     } else if (channel != null) {
@@ -136,11 +137,24 @@ private boolean isHangingUp;
     } else {
       unsent.add(frame);
       unsentBytes += frame.body().length;
-      connectIfNeeded(); } }
+      connectIfNeeded();
+    }
+  }
 
-private void connectIfNeeded() { if (!connecting && !unsent.isEmpty()) { connecting = true; connector.accept(this); } }
+  private void connectIfNeeded() {
+    if (!connecting && !unsent.isEmpty()) {
+      connecting = true;
+      connector.accept(this);
+    }
+  }
 
-  void onClosed() { connecting = false; if (isHangingUp) { isHangingUp = false; connectIfNeeded(); return; }
+  void onClosed() {
+    connecting = false;
+    if (isHangingUp) {
+      isHangingUp = false;
+      connectIfNeeded();
+      return;
+    }
     if (channel == null) {
       // The end of a connection that worked says nothing of the next, so only this one pauses.
       failedAt = System.nanoTime();

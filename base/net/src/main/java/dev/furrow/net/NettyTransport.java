@@ -75,9 +75,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private volatile boolean closed;
 
   /** Starts listening. Until a type has its handler, calls of that type are UNAVAILABLE. */
-  public NettyTransport(LocalNode self) throws IOException { this(self, IDLE_AFTER); }
+  public NettyTransport(LocalNode self) throws IOException {
+    this(self, IDLE_AFTER);
+  }
 
-NettyTransport(LocalNode self, Duration idleAfter) throws IOException {
+  NettyTransport(LocalNode self, Duration idleAfter) throws IOException {
     this.self = self;
     Authority.Credentials keys = self.credentials();
     listenerTls =
@@ -318,7 +320,8 @@ NettyTransport(LocalNode self, Duration idleAfter) throws IOException {
     closed = true;
     hangUps = _ -> {};
     control.close();
-    data.close(); bulk.close();
+    data.close();
+    bulk.close();
     handshakes.shutdown();
     unanswered.forEach(NettyTransport::abandon);
   }

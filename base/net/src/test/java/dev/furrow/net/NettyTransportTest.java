@@ -90,7 +90,8 @@ class NettyTransportTest {
     }
   }
 
-  @Test void aNodeAtAnothersAddressGetsNoneOfItsMessages() throws IOException {
+  @Test
+  void aNodeAtAnothersAddressGetsNoneOfItsMessages() throws IOException {
     ClusterIdentity cluster = cluster(false);
     LocalNode heir = node(cluster, "b");
     try (var a = new NettyTransport(node(cluster, "a"));

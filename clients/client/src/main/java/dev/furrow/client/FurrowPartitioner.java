@@ -11,8 +11,8 @@ import org.apache.kafka.common.Cluster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code partitioner.class} of producers whose topic has {@code partitioner: furrow}. A record's
- * key must be its entity, as text, UTF-8 bytes or a whole number.
+ * The {@code partitioner.class} of producers whose topic has {@code partitioner: furrow}. A
+ * record's key must be its entity, as text, UTF-8 bytes or a whole number.
  */
 public final class FurrowPartitioner implements Partitioner {
   /** For a producer with other keys, which names each record's partition itself. */
@@ -22,14 +22,22 @@ public final class FurrowPartitioner implements Partitioner {
 
   @Override
   public int partition(
-      String topic, @Nullable Object key, byte @Nullable [] keyBytes, @Nullable Object value, byte @Nullable [] valueBytes, Cluster cluster) {
+      String topic,
+      @Nullable Object key,
+      byte @Nullable [] keyBytes,
+      @Nullable Object value,
+      byte @Nullable [] valueBytes,
+      Cluster cluster) {
     return partitionOf(entityOf(key), cluster.partitionsForTopic(topic).size());
   }
 
   private static EntityKey entityOf(@Nullable Object key) {
     if (key instanceof byte[] bytes) {
       return EntityKey.of(new String(bytes, UTF_8));
-    } else if (key instanceof CharSequence || key instanceof Long || key instanceof Integer || key instanceof UUID) {
+    } else if (key instanceof CharSequence
+        || key instanceof Long
+        || key instanceof Integer
+        || key instanceof UUID) {
       return EntityKey.of(key.toString());
     }
     throw FurrowException.badInput(

@@ -1,7 +1,6 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.HashRange;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
@@ -43,8 +42,6 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
 
   /** Declares that every entry accepted at or before {@code time} is applied. Never waits. */
   void advance(long time);
-
-  
 
   /** The newest acceptance time that may be read, or 0 for a new store. */
   long readableAt();

@@ -275,7 +275,14 @@ final class Options {
       double length = days() + (double) Harrow.END_TIME_OF_DAY / Times.DAY;
       long history = (long) (length * size * Harrow.EVENTS_PER_DAY);
       return new Dataset(
-          shape, seed, size, history, partitions, historyEnd, new Harrow(days(), hot, treeModels), ranged);
+          shape,
+          seed,
+          size,
+          history,
+          partitions,
+          historyEnd,
+          new Harrow(days(), hot, treeModels),
+          ranged);
     }
     long history = Objects.requireNonNullElse(events, (long) size * shape.eventsPerBorrower);
     return new Dataset(shape, seed, size, history, partitions, historyEnd, null, ranged);

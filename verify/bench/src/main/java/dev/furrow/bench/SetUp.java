@@ -131,7 +131,13 @@ final class SetUp {
               : "--events " + data.events();
       throw FurrowException.refused(
           "this cluster was set up with --shape %s --seed %d --borrowers %d %s --partitions %d%s"
-              .formatted(data.shape(), data.seed(), data.borrowers(), size, data.partitions(), data.ranged() ? " --ranged" : ""));
+              .formatted(
+                  data.shape(),
+                  data.seed(),
+                  data.borrowers(),
+                  size,
+                  data.partitions(),
+                  data.ranged() ? " --ranged" : ""));
     }
     if (note.day() instanceof WholeDay.Cost day && day.liveBytes() != options.liveBytes) {
       throw FurrowException.refused("this cluster was set up with --live-bytes " + day.liveBytes());

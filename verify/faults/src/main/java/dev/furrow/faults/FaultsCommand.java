@@ -84,7 +84,9 @@ public final class FaultsCommand {
         description = "Leave out the wide workload: lagging feeds, imports, other protocols.")
     boolean narrow;
 
-    @Option(names = "--ranged", description = "Give topics `partitioner: furrow`, and now and then a misplaced record.")
+    @Option(
+        names = "--ranged",
+        description = "Give topics `partitioner: furrow`, and now and then a misplaced record.")
     boolean ranged;
 
     Intensity intensity() {

@@ -26,7 +26,8 @@ class RollingUpgradeTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
     NextBuild.writeTo(dir.resolve("next-lib"));
     Path file = dir.resolve("history.jsonl");
-    new LocalRun(dir, 1, 3, 0, List.of(FaultKind.UPGRADE), RESTARTS, new Intensity(3, 0, true, false))
+    new LocalRun(
+            dir, 1, 3, 0, List.of(FaultKind.UPGRADE), RESTARTS, new Intensity(3, 0, true, false))
         .record(file, System.err::println);
 
     History history = History.read(file);

@@ -33,7 +33,7 @@ public record KafkaSettings(
     @Nullable String schemaRegistry,
     String startFrom,
     boolean keyedByEntity,
- @Nullable Partitioner partitioner,
+    @Nullable Partitioner partitioner,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean skipWithoutKey,
     @Nullable Duration maxLateness,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> renamed,

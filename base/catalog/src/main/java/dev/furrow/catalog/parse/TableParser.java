@@ -171,7 +171,8 @@ final class TableParser {
     if (kafka != null && kafka.keyedByEntity() && key(table.required("entity")).size() > 1) {
       throw table
           .required("kafka")
-          .required(kafka.hasRanges() ? "partitioner" : "keyed_by_entity").error("not for a composite key, which is no record's key; remove it");
+          .required(kafka.hasRanges() ? "partitioner" : "keyed_by_entity")
+          .error("not for a composite key, which is no record's key; remove it");
     }
     return new StreamSettings(
             kafka,
@@ -205,7 +206,9 @@ final class TableParser {
         "format",
         "schema_registry",
         "start_from",
-        "keyed_by_entity", "partitioner", "skip_without_key",
+        "keyed_by_entity",
+        "partitioner",
+        "skip_without_key",
         "max_lateness",
         "renamed",
         "optional",
@@ -243,7 +246,8 @@ final class TableParser {
         throw field.error("'" + column(field) + "' can't be both required and optional");
       }
     }
-    // Off by default, since producers must use that partitioner. On, a reader writes only to its own
+    // Off by default, since producers must use that partitioner. On, a reader writes only to its
+    // own
     // shards, so a node's cost does not grow with the cluster. Turn it on for a busy topic from 6
     // nodes on. See journal/aligned-partitions.md.
     KafkaSettings.Partitioner partitioner =
@@ -262,7 +266,8 @@ final class TableParser {
         // Off by default, since only the producer knows how it partitions. On, a lagging partition
         // holds up only its own entities; that gain was not measured. Turn it on if each entity
         // keeps to one partition. See journal/bugs/019-added-partitions-hid-lag.md.
-        partitioner != null || Boolean.TRUE.equals(isKeyed), partitioner,
+        partitioner != null || Boolean.TRUE.equals(isKeyed),
+        partitioner,
         // Off by default: a record that has lost its key would go unnoticed, where a reject is
         // counted. Turn it on if some records rightly have none. See journal/entities.md.
         kafka.optional("skip_without_key").map(Element::flag).orElse(false),

@@ -23,11 +23,9 @@ public record LagRules(
     int partitions,
     @Nullable Duration maxLag,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean grew,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ranged) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ranged) {
   /** By default, Kafka's producers learn of new partitions within five minutes. */
   private static final long PRODUCERS_LEARN_IN = 6 * Times.MINUTE;
-
-  
 
   public LagRules endedByGrowth() {
     return new LagRules(until, alwaysCurrent, keyedUntil, partitions, maxLag, true, ranged);

@@ -322,7 +322,10 @@ public record Table(
         until,
         stream != null && stream.alwaysCurrent(),
         keyedUntil(topic),
-        topic == null ? 0 : topic.count(), maxLag, /* grew= */ false, hasRanges());
+        topic == null ? 0 : topic.count(),
+        maxLag,
+        /* grew= */ false,
+        hasRanges());
   }
 
   public Table withFormer(LagRules ended) {

@@ -1,16 +1,15 @@
 package dev.furrow.timeline.placement;
 
-import java.util.stream.Collectors;
-import dev.furrow.catalog.tables.Table;
-import dev.furrow.catalog.shards.ShardPlacement;
-import dev.furrow.core.HashRange;
-import dev.furrow.core.ShardMap;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.HashRange;
+import dev.furrow.core.ShardMap;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +165,8 @@ final class Consumers {
           give(
               partition,
               home.members().stream()
-                  .filter(node -> able.contains(node) && (proven.isEmpty() || proven.contains(node)))
+                  .filter(
+                      node -> able.contains(node) && (proven.isEmpty() || proven.contains(node)))
                   .min(comparing((String node) -> !sparesAHop(node, home)).thenComparing(byLoad))
                   .orElseGet(this::ablest));
         } else if (nearerThan(owner, home, rested) instanceof String node) {

@@ -1,7 +1,5 @@
 package dev.furrow.timeline.placement;
 
-import dev.furrow.catalog.shards.Partitions;
-import java.util.function.Supplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.groupingBy;
@@ -10,6 +8,7 @@ import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.PlacementStep;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,9 +97,13 @@ class GroupsTest {
     Supplier<Partitions> topic = () -> cluster.catalog().partitions().iterator().next();
     cluster.afterEachChange =
         () ->
-            topic.get().owners().forEach(
-                (at, owner) ->
-                    assertThat(cluster.catalog().placement(at * 48 / partitions).members()).contains(owner));
+            topic
+                .get()
+                .owners()
+                .forEach(
+                    (at, owner) ->
+                        assertThat(cluster.catalog().placement(at * 48 / partitions).members())
+                            .contains(owner));
     cluster.run(ofSeconds(2));
     assertThat(cluster.running()).allMatch(n -> topic.get().ownedBy(n).size() == partitions / 12);
 
@@ -116,7 +120,8 @@ class GroupsTest {
     assertThat(topic.get().trials()).isEmpty();
   }
 
-  @Test void aDrainedGroupsCopiesMoveOnce() {
+  @Test
+  void aDrainedGroupsCopiesMoveOnce() {
     var cluster = counting(new PlacedCluster(12, 3, 48));
     for (String node : cluster.placements().getLast().members()) {
       cluster.apply(new Command.DrainNode(node, true));

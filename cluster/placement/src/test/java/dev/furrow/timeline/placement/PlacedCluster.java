@@ -1,11 +1,11 @@
 package dev.furrow.timeline.placement;
 
-import dev.furrow.catalog.parse.SourceFile;
-import dev.furrow.catalog.parse.DefinitionParser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;

@@ -1,8 +1,8 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.net.EventLoops;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.furrow.net.EventLoops;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -27,7 +27,6 @@ final class Turns implements Executor {
   private final Runnable endOfTurn;
   private volatile boolean stopped;
 
-
   private long tickAt = System.nanoTime();
 
   /** The tick rides on other turns, of which the timeline brings ten or more a second. */
@@ -44,7 +43,10 @@ final class Turns implements Executor {
     return stopped;
   }
 
-  /** May run the task, and others that wait, before it returns. Messages that arrive together share a turn, and so the frames that it sends. */
+  /**
+   * May run the task, and others that wait, before it returns. Messages that arrive together share
+   * a turn, and so the frames that it sends.
+   */
   @Override
   public void execute(Runnable task) {
     if (!stopped) {
@@ -54,7 +56,10 @@ final class Turns implements Executor {
   }
 
   private void runWaiting() {
-    if (!tasks.isEmpty() && tryTurn() && !tasks.isEmpty()) { LockSupport.unpark(own); } }
+    if (!tasks.isEmpty() && tryTurn() && !tasks.isEmpty()) {
+      LockSupport.unpark(own);
+    }
+  }
 
   /**
    * Never runs the task on the caller's thread, so a burst of them shares a turn and its frames.

@@ -9,7 +9,8 @@ import dev.furrow.store.WatermarkHistory;
  *
  * @param onlyKept whether to leave out what is known only for a while
  */
-public record LaneWatermarks(LogApplier applier, HashRange hashes, boolean onlyKept) implements WatermarkHistory {
+public record LaneWatermarks(LogApplier applier, HashRange hashes, boolean onlyKept)
+    implements WatermarkHistory {
   @Override
   public long watermark(int tableId, long at) {
     Lanes lanes = applier.lanes(tableId);

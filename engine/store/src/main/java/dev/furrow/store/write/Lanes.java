@@ -67,7 +67,8 @@ public final class Lanes {
       Lane lane = ensure(Math.max(mark.laneCount(), mark.lane() + 1))[mark.lane()];
       laneCount = mark.laneCount();
       LanePosition next = new LanePosition(mark.toOffset(), mark.lineage());
-      // A silent topic's marks are many, and the collector would have to trace a new object for each.
+      // A silent topic's marks are many, and the collector would have to trace a new object for
+      // each.
       if (mark.hasOffsets() && !next.equals(lane.position)) {
         lane.position = next;
       }

@@ -1,9 +1,8 @@
 package dev.furrow.server.ingest;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.furrow.catalog.shards.ShardPlacement;
-import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Bytes;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
@@ -18,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Holds a reply back until the live copies show the write, so that the writer's next read sees it
- * on any node. This is a courtesy: the wait is short, and it never fails the write. The writes of one tick share one question to each node, unless it lags.
+ * on any node. This is a courtesy: the wait is short, and it never fails the write. The writes of
+ * one tick share one question to each node, unless it lags.
  */
 public final class Visibility {
   private static final MessageType AWAIT = new MessageType(80, MessageType.Lane.DATA);
@@ -35,10 +36,12 @@ public final class Visibility {
 
   private final Map<String, Shared> newest = new ConcurrentHashMap<>();
   private final Transport transport;
-  private final String self; private final Timeline timeline;
+  private final String self;
+  private final Timeline timeline;
   private final Shards allShards;
 
-  public Visibility(String self, Transport transport, Timeline timeline, Shards allShards) { this.self = self;
+  public Visibility(String self, Transport transport, Timeline timeline, Shards allShards) {
+    this.self = self;
     this.transport = transport;
     this.timeline = timeline;
     this.allShards = allShards;
@@ -65,8 +68,7 @@ public final class Visibility {
     }
     List<CompletableFuture<?>> answers = new ArrayList<>();
     questions.forEach(
-        (member, question) ->
-            answers.add(ask(catalog.node(member), acceptedAt, question)));
+        (member, question) -> answers.add(ask(catalog.node(member), acceptedAt, question)));
     awaitBriefly(answers);
   }
 
@@ -81,7 +83,8 @@ public final class Visibility {
     return shared
         .isShown()
         .exceptionally(_ -> false)
-        .thenCompose(shown -> shown ? CompletableFuture.completedFuture(true) : call(node, question));
+        .thenCompose(
+            shown -> shown ? CompletableFuture.completedFuture(true) : call(node, question));
   }
 
   private CompletableFuture<Boolean> call(NodeRecord node, Bytes.Writer question) {
@@ -103,11 +106,11 @@ public final class Visibility {
   }
 
   /** A question that names no shard is about all. */
-private CompletableFuture<byte[]> awaitHere(Bytes.Reader question) {
+  private CompletableFuture<byte[]> awaitHere(Bytes.Reader question) {
     long time = question.int64();
     List<CompletableFuture<?>> copies = new ArrayList<>();
     Duration patience = question.remaining() == 0 ? SHARED_PATIENCE : PATIENCE;
-if (question.remaining() == 0) {
+    if (question.remaining() == 0) {
       for (ShardPlacement placement : timeline.catalog().placements()) {
         if (placement.members().contains(self)) {
           copies.add(allShards.awaitReadable(placement.shard(), time, patience));
@@ -118,6 +121,7 @@ if (question.remaining() == 0) {
       copies.add(allShards.awaitReadable(question.count(), time, patience));
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))
-        .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).handle((_, failure) -> new byte[] {(byte) (failure == null ? 1 : 0)});
+        .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, failure) -> new byte[] {(byte) (failure == null ? 1 : 0)});
   }
 }

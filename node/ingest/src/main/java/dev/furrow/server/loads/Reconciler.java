@@ -106,7 +106,8 @@ final class Reconciler {
   }
 
   /** Where the stream claims to have everything. What a lagging one lacks is no mismatch. */
-  private static TimeRange streamComplete(Catalog catalog, Table table, ShardStore store, long time) {
+  private static TimeRange streamComplete(
+      Catalog catalog, Table table, ShardStore store, long time) {
     StreamSettings stream = table.stream();
     if (stream == null) {
       return new TimeRange(Times.BEGINNING, Times.BEGINNING);

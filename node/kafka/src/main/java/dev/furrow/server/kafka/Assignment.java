@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param isRanged whether each partition is trusted to have only its range of hashes
  */
 record Assignment(
-    Table table, KafkaSettings kafka, Watermark rule, List<Integer> partitions, boolean onTrial, boolean isRanged) {
+    Table table,
+    KafkaSettings kafka,
+    Watermark rule,
+    List<Integer> partitions,
+    boolean onTrial,
+    boolean isRanged) {
   private static final long SCOUTS_TURN = 10 * Times.SECOND;
 
   /** Null if the node has no business with the table's topic. */
@@ -39,12 +44,14 @@ record Assignment(
     List<Integer> tried = all == null ? List.of() : all.triedBy(self.name());
     if (own.isEmpty() && !tried.isEmpty()) {
       // Under this rule a watermark says how far behind the reader is, whatever the producers do.
-      return new Assignment(table, stream.kafka(), Watermark.CAUGHT_UP, tried, true, catalog.isRanged(table));
+      return new Assignment(
+          table, stream.kafka(), Watermark.CAUGHT_UP, tried, true, catalog.isRanged(table));
     }
     boolean scout = (all == null || all.owners().isEmpty()) && scouts(self, timeline, table);
     return own.isEmpty() && !scout
         ? null
-        : new Assignment(table, stream.kafka(), stream.watermark(), own, false, catalog.isRanged(table));
+        : new Assignment(
+            table, stream.kafka(), stream.watermark(), own, false, catalog.isRanged(table));
   }
 
   /**

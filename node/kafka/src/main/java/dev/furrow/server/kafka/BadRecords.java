@@ -2,7 +2,6 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.furrow.server.kafka;
 
-import java.util.ArrayList;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Times;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ final class Bookmarks implements AutoCloseable {
   private final Consumer<ByteBuffer, ByteBuffer> consumer;
   private final List<ShardFeed> feeds;
   private final LaneClocks clocks;
-  
+
   /** Those that some feed takes. The others are paused. */
   private final List<Integer> partitions = new ArrayList<>();
 
@@ -101,7 +101,8 @@ final class Bookmarks implements AutoCloseable {
 
   /** How many records the broker had beyond here, when it last said. */
   long backlog() {
-    return partitions.stream().mapToLong(partition -> consumer.currentLag(named(partition)).orElse(0))
+    return partitions.stream()
+        .mapToLong(partition -> consumer.currentLag(named(partition)).orElse(0))
         .sum();
   }
 

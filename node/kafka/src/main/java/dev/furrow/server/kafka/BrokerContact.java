@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What one topic's reader has heard from a {@link SharedBroker}. All times are {@code nanoTime}s. */
+/**
+ * What one topic's reader has heard from a {@link SharedBroker}. All times are {@code nanoTime}s.
+ */
 final class BrokerContact implements AutoCloseable {
   /** Too short a silence for the controller to replace a broker. */
   private static final long BREAK_NANOS = Duration.ofSeconds(3).toNanos();

@@ -3,6 +3,7 @@ package dev.furrow.server.kafka;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.common.Node;
@@ -12,7 +13,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's connection to one broker. Kafka's own clients don't say which broker answered. */
@@ -36,7 +36,8 @@ final class BrokerLine implements AutoCloseable {
   }
 
   AbstractResponse ask(AbstractRequest.Builder<?> question) throws IOException {
-    var request = client().newClientRequest(broker.idString(), question, Time.SYSTEM.milliseconds(), true);
+    var request =
+        client().newClientRequest(broker.idString(), question, Time.SYSTEM.milliseconds(), true);
     return NetworkClientUtils.sendAndReceive(client(), request, Time.SYSTEM).responseBody();
   }
 

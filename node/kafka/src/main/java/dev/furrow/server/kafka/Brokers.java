@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka;
 
-import java.util.Optional;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.kafka.TopicView.Partition;
 import java.net.InetSocketAddress;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class Brokers implements AutoCloseable {
   private static final long CATCH_UP_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final SharedBroker.Pool pool;
-private final Clients clients;
+  private final Clients clients;
   private final String topic;
   private final List<InetSocketAddress> named;
   private final Map<InetSocketAddress, BrokerContact> contacts = new HashMap<>();
@@ -50,7 +50,8 @@ private final Clients clients;
   private long reviewedAt;
   private volatile long proofWantedAt = System.nanoTime();
 
-  Brokers(SharedBroker.Pool pool, Clients clients, String topic) { this.pool = pool;
+  Brokers(SharedBroker.Pool pool, Clients clients, String topic) {
+    this.pool = pool;
     this.clients = clients;
     this.topic = topic;
     named = clients.namedBrokers();
@@ -115,7 +116,8 @@ private final Clients clients;
 
   /** The one that was asked for last. */
   Optional<TopicView> lastView() {
-    return views.values().stream().min(Comparator.comparingLong(view -> reviewedAt - view.askedAt()));
+    return views.values().stream()
+        .min(Comparator.comparingLong(view -> reviewedAt - view.askedAt()));
   }
 
   /** Whether a leader of this epoch has been replaced. */

@@ -35,12 +35,12 @@ final class Clients {
 
   private final Map<String, Object> settings = new HashMap<>();
   private final Map<String, String> account;
-private List<String> bootstrap = List.of();
+  private List<String> bootstrap = List.of();
 
   /** {@code properties} are the table's, with their secrets resolved. */
   Clients(KafkaSettings kafka, Map<String, String> properties) {
     account = Map.copyOf(properties);
-settings.put("bootstrap.servers", kafka.brokers());
+    settings.put("bootstrap.servers", kafka.brokers());
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     settings.put("reconnect.backoff.max.ms", 500);
@@ -73,9 +73,11 @@ settings.put("bootstrap.servers", kafka.brokers());
   }
 
   /** Tables for which this is equal may share a {@link #line}. */
-Map<String, String> account() { return account; }
+  Map<String, String> account() {
+    return account;
+  }
 
-/** Throws if none of the definition's addresses is valid. */
+  /** Throws if none of the definition's addresses is valid. */
   List<InetSocketAddress> namedBrokers() {
     AdminClientConfig config = new AdminClientConfig(settings);
     return ClientUtils.parseAndValidateAddresses(

@@ -1,7 +1,7 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.EntityKey;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
@@ -117,7 +117,7 @@ final class Cursor implements AutoCloseable {
     feeds.removeIf(feed -> !next.has(feed.shard()));
     byShard = new ShardFeed[next.idLimit()];
     feeds.forEach(feed -> byShard[feed.shard()] = feed);
- place.dropUnfed();
+    place.dropUnfed();
   }
 
   /** How many records lie between this cursor and the feed. */
@@ -136,12 +136,14 @@ final class Cursor implements AutoCloseable {
     if (feed.isWithinRound() || feeds.stream().anyMatch(ShardFeed::isWithinRound)) {
       throw new IllegalStateException("a feed whose round has not ended would take its rows twice");
     }
-    for (int partition : feed.partitions()) { place.stepBackTo(
+    for (int partition : feed.partitions()) {
+      place.stepBackTo(
           partition, new Position(feed.nextOffsets()[partition], feed.epoch(partition)));
     }
     feeds.add(feed);
     byShard[feed.shard()] = feed;
-    for (int partition : feed.partitions()) { if (feed.takeFoundByTime(partition)) {
+    for (int partition : feed.partitions()) {
+      if (feed.takeFoundByTime(partition)) {
         place.lookBehind(partition, feed.nextOffsets()[partition], now);
       }
     }
@@ -157,7 +159,9 @@ final class Cursor implements AutoCloseable {
         brokenShards.accept(feed.shard());
       }
     }
-    if (feeds.removeIf(ShardFeed::isBroken)) { place.dropUnfed(); }
+    if (feeds.removeIf(ShardFeed::isBroken)) {
+      place.dropUnfed();
+    }
   }
 
   /** How many records the broker had beyond this cursor, when it last said. */
@@ -215,7 +219,8 @@ final class Cursor implements AutoCloseable {
     if (record.value() != null) {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
-    ShardFeed feed = feedOf(row.entityHash(), record); if (feed == null) {
+    ShardFeed feed = feedOf(row.entityHash(), record);
+    if (feed == null) {
       return false;
     }
     Table table = context.assignment().table();
@@ -237,7 +242,8 @@ final class Cursor implements AutoCloseable {
     fields.settle();
     bad.file();
     boolean sameTopic = context.watch().isSameTopic();
-    for (int partition : place.partitions()) { watermarks[partition] =
+    for (int partition : place.partitions()) {
+      watermarks[partition] =
           sameTopic && place.isSound(partition)
               ? clocks.watermark(partition, place.offsets()[partition])
               : Times.BEGINNING;
@@ -329,7 +335,8 @@ final class Cursor implements AutoCloseable {
     if (otherKeys.get(partition) && record.key() != null && !context.destination().hasOtherKeys()) {
       context.destination().noteOtherKey();
     }
-    if (!context.assignment().kafka().hasRanges() && Watermarks.partitionOf(row.entityKey(), topic.partitionCount()) != partition) {
+    if (!context.assignment().kafka().hasRanges()
+        && Watermarks.partitionOf(row.entityKey(), topic.partitionCount()) != partition) {
       context.status().noteMisKeying();
     }
   }

@@ -25,7 +25,11 @@ final class EndProbes {
    * @param promise is taken just before the broker is asked
    * @param answer is cancelled if the broker gives none
    */
-  record Probe(TopicPartition partition, long dueAt, Supplier<long[]> promise, CompletableFuture<Answer> answer)
+  record Probe(
+      TopicPartition partition,
+      long dueAt,
+      Supplier<long[]> promise,
+      CompletableFuture<Answer> answer)
       implements Delayed {
     @Override
     public long getDelay(TimeUnit unit) {
@@ -73,18 +77,22 @@ final class EndProbes {
     long askedAt = System.nanoTime();
     List<long[]> promises = due.stream().map(probe -> probe.promise().get()).toList();
     Map<TopicPartition, Position> ends = ends(line, due);
-    var topics = line.describe(due.stream().map(probe -> probe.partition().topic())).data().topics();
+    var topics =
+        line.describe(due.stream().map(probe -> probe.partition().topic())).data().topics();
     for (int i = 0; i < due.size(); i++) {
       TopicPartition partition = due.get(i).partition();
       var topic = topics.find(partition.topic());
-      if (ends.get(partition) instanceof Position end && topic != null && topic.errorCode() == Errors.NONE.code()) {
+      if (ends.get(partition) instanceof Position end
+          && topic != null
+          && topic.errorCode() == Errors.NONE.code()) {
         due.get(i).answer().complete(new Answer(askedAt, promises.get(i), end, topic.topicId()));
       }
     }
   }
 
   /** They count uncommitted records too: what waits behind those is still waiting. */
-  private static Map<TopicPartition, Position> ends(BrokerLine line, List<Probe> due) throws IOException {
+  private static Map<TopicPartition, Position> ends(BrokerLine line, List<Probe> due)
+      throws IOException {
     Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
     for (Probe probe : due) {
       wanted.put(

@@ -1,11 +1,9 @@
 package dev.furrow.server.kafka;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.furrow.core.ShardMap;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RowBatch;
@@ -13,16 +11,19 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.ingest.RegistryContact;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.LanePosition;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts a {@link ShardFeed} from the offsets that its shard holds. */
 final class FeedOpener {
@@ -85,19 +86,23 @@ final class FeedOpener {
 
   /** Stores a {@link Widening}. Waits, and throws unless every shard has it. */
   void widen(int tableId, Topic topic) {
-    long time = Futures.await(timeline.barrier());
+    RegistryContact.require(timeline);
+    long time = timeline.time();
     ShardMap map = timeline.shardMap();
     Lanes lanes = new Lanes(tableId, topic.partitionCount());
     Map<Integer, Stored> stored = new ConcurrentHashMap<>();
     Futures.awaitAll(
         map.ids().stream()
-            .map(shard -> storedLanes.on(shard, time, lanes).thenAccept(its -> stored.put(shard, its)))
+            .map(
+                shard ->
+                    storedLanes.on(shard, time, lanes).thenAccept(its -> stored.put(shard, its)))
             .toList());
     List<CompletableFuture<Receipt>> writes = new ArrayList<>();
     Widening.marks(topic, map, stored)
         .forEach(
             (shard, marks) ->
-                writes.add(shards.write(shard, ShardWrite.streamed(tableId, RowBatch.EMPTY, marks))));
+                writes.add(
+                    shards.write(shard, ShardWrite.streamed(tableId, RowBatch.EMPTY, marks))));
     if (!writes.stream().allMatch(write -> Futures.await(write).applied())) {
       throw FurrowException.unavailable("another node is still reading these partitions");
     }

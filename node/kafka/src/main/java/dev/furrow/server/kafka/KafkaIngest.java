@@ -53,7 +53,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
   private final Shards shards;
   private final MeterRegistry metrics;
   private final FeedOpener opener;
-private final SharedBroker.Pool brokers = new SharedBroker.Pool();
+  private final SharedBroker.Pool brokers = new SharedBroker.Pool();
   private final Quarantine quarantine;
   private final RejectMarks marks;
   private final OldRejects oldRejects;
@@ -206,7 +206,16 @@ private final SharedBroker.Pool brokers = new SharedBroker.Pool();
         readers.put(
             table.id(),
             new TopicReader(
-                    self, dataFolder, timeline, shards, metrics, table, opener, brokers, quarantine, reach)
+                    self,
+                    dataFolder,
+                    timeline,
+                    shards,
+                    metrics,
+                    table,
+                    opener,
+                    brokers,
+                    quarantine,
+                    reach)
                 .start());
       }
     }

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
@@ -18,12 +17,13 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one assignment, round after round, on one thread.
  *
- * <p>Usually one cursor feeds all its shards. A shard that stops taking writes is left behind, so it
- * delays no other. When it returns, it gets a cursor of its own until that has nearly caught up.
+ * <p>Usually one cursor feeds all its shards. A shard that stops taking writes is left behind, so
+ * it delays no other. When it returns, it gets a cursor of its own until that has nearly caught up.
  */
 final class Session implements AutoCloseable {
   /** Between rounds while shards are opening, catching up or holding the reader back. */
@@ -39,8 +39,6 @@ final class Session implements AutoCloseable {
   private static final long STALE_FETCH_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final long SLEEP_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
-
-  
 
   /** After a round with so many records, the next is likely to have some. */
   private static final int STEADY_RECORDS = 16;
@@ -64,12 +62,12 @@ final class Session implements AutoCloseable {
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
   private final Recipients recipients;
- private volatile ShardMap map;
- private List<Integer> fed;
- private @Nullable Recipients next;
+  private volatile ShardMap map;
+  private List<Integer> fed;
+  private @Nullable Recipients next;
 
   private final long beganAt = System.nanoTime();
-private long dueAt = beganAt;
+  private long dueAt = beganAt;
 
   /** How many records the current round has taken, and the one before. */
   private long taken;
@@ -80,7 +78,12 @@ private long dueAt = beganAt;
   /** When it last took a record, or had trouble with a shard. */
   private long stirredAt = dueAt;
 
-  Session(Timeline timeline, Shards shards, Cursor.Context context, Clients clients, Recipients recipients) {
+  Session(
+      Timeline timeline,
+      Shards shards,
+      Cursor.Context context,
+      Clients clients,
+      Recipients recipients) {
     this.timeline = timeline;
     this.shards = shards;
     this.context = context;
@@ -97,8 +100,12 @@ private long dueAt = beganAt;
     return next;
   }
 
-  /** Returns false, having stored nothing further, once the table's definition has changed or there is a {@link #next}. */
-  boolean round() { regroup();
+  /**
+   * Returns false, having stored nothing further, once the table's definition has changed or there
+   * is a {@link #next}.
+   */
+  boolean round() {
+    regroup();
     if (recipients == Recipients.CLEARING) {
       clearOnceLevel();
     }
@@ -147,7 +154,6 @@ private long dueAt = beganAt;
    * Waits until a round is due, and returns as that does. A silent topic's reader rests in its
    * poll, to wake only once.
    */
-  
   boolean rest() {
     takenBefore = taken;
     taken = 0;
@@ -158,9 +164,11 @@ private long dueAt = beganAt;
         if (!take(cursor, cursor.poll(timeUntil(dueAt)))) {
           return false;
         }
-        
+
       } while (taken == 0 && dueAt - System.nanoTime() > 0);
-      if (taken > 0) { dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime())); cursor.endRound();
+      if (taken > 0) {
+        dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime()));
+        cursor.endRound();
       }
     }
     for (long left; (left = dueAt - System.nanoTime()) > 0; ) {
@@ -241,7 +249,8 @@ private long dueAt = beganAt;
   private void followSplits() {
     ShardMap before = map;
     map = timeline.shardMap();
-    if (!map.equals(before)) { fed = recipients.shards(context.topic(), map);
+    if (!map.equals(before)) {
+      fed = recipients.shards(context.topic(), map);
       cursors.forEach(cursor -> cursor.follow(map));
       fed.stream().filter(shard -> !before.has(shard)).forEach(this::open);
     }
@@ -268,7 +277,9 @@ private long dueAt = beganAt;
         cursors.remove(i).close();
       }
     }
-    if (cursors.isEmpty() && opened.size() < fed.size() && System.nanoTime() - beganAt < OPENING_NANOS) {
+    if (cursors.isEmpty()
+        && opened.size() < fed.size()
+        && System.nanoTime() - beganAt < OPENING_NANOS) {
       return;
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
@@ -279,7 +290,11 @@ private long dueAt = beganAt;
         }
         feed.clear();
       }
-      if (map.has(feed.shard())) { cursorFor(feed).add(feed, now); } } }
+      if (map.has(feed.shard())) {
+        cursorFor(feed).add(feed, now);
+      }
+    }
+  }
 
   /** Each shard has what came before its feed's start, and the cursor has checked the rest. */
   private void clearOnceLevel() {
@@ -307,7 +322,8 @@ private long dueAt = beganAt;
 
   private void open(int shard) {
     String subject = "shard " + shard;
- var part = new ShardFeed.Part(shard, recipients.partOf(context.topic(), map, shard), fed.size());
+    var part =
+        new ShardFeed.Part(shard, recipients.partOf(context.topic(), map, shard), fed.size());
     Thread.startVirtualThread(
         () -> {
           while (!closed && map.has(shard)) {

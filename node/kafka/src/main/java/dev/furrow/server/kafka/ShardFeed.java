@@ -66,8 +66,8 @@ final class ShardFeed {
 
     private final int[] epochs;
     private final BitSet foundByTime = new BitSet();
- private final BitSet taken = new BitSet();
- private boolean wereCleared;
+    private final BitSet taken = new BitSet();
+    private boolean wereCleared;
 
     Lanes(int count) {
       marked = new long[count];
@@ -104,9 +104,9 @@ final class ShardFeed {
   private final Lanes lanes;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Deque<Sent> sent = new ArrayDeque<>();
-  
-/** The lanes that need a mark even if their offsets stay the same. */
-private final BitSet altered = new BitSet();
+
+  /** The lanes that need a mark even if their offsets stay the same. */
+  private final BitSet altered = new BitSet();
 
   private final FreshMarks rejectMarks = new FreshMarks();
 
@@ -115,13 +115,15 @@ private final BitSet altered = new BitSet();
   private long unconfirmedBytes;
   private long writtenAt;
   private boolean broken;
- private boolean clears;
- private long clearsSince;
- private boolean isCleared;
+  private boolean clears;
+  private long clearsSince;
+  private boolean isCleared;
 
   ShardFeed(
       Function<ShardWrite, CompletableFuture<Receipt>> writer,
-      Part part, TableSchema schema, Lanes lanes) {
+      Part part,
+      TableSchema schema,
+      Lanes lanes) {
     this.writer = writer;
     this.shard = part.shard();
     this.schema = schema;
@@ -134,8 +136,8 @@ private final BitSet altered = new BitSet();
   }
 
   /**
-   * How often a shard that gets no rows still hears of progress. A reader that has many
- * shards tells them less often, though still well within the lag that scoring allows.
+   * How often a shard that gets no rows still hears of progress. A reader that has many shards
+   * tells them less often, though still well within the lag that scoring allows.
    */
   private static Duration markInterval(int shardCount) {
     return Duration.ofMillis(Math.clamp(shardCount, 200, 1_000));
@@ -246,10 +248,10 @@ private final BitSet altered = new BitSet();
       long from = lanes.marked[partition];
       long to = topic.tagged(lanes.next[partition]);
       long watermark = Math.max(watermarks[partition], watermark(partition));
-      
+
       if (to != from || watermark > watermark(partition) || altered.get(partition)) {
         int epoch = epoch(partition);
- long lineage = clears ? topic.clearedLineage(epoch) : topic.lineage(epoch);
+        long lineage = clears ? topic.clearedLineage(epoch) : topic.lineage(epoch);
         marks.add(new Mark(partition, topic.partitionCount(), from, to, watermark, lineage));
         lanes.marked[partition] = to;
         lanes.markedWatermark[partition] = watermark;
@@ -286,7 +288,7 @@ private final BitSet altered = new BitSet();
       Sent first = sent.removeFirst();
       broken = first.receipt().isCompletedExceptionally() || !first.receipt().join().applied();
       unconfirmedBytes -= first.bytes();
- isCleared = clears && !broken && first.since() - clearsSince >= 0;
+      isCleared = clears && !broken && first.since() - clearsSince >= 0;
       if (first.hasMarks()) {
         rejectMarks.confirmOldest();
       }

@@ -34,7 +34,8 @@ final class SharedBroker {
         Clients clients, InetSocketAddress address, String topic, BooleanSupplier wantsProof) {
       SharedBroker broker =
           brokers.computeIfAbsent(
-              new Key(address, clients.account()), key -> new SharedBroker(this, key).start(clients));
+              new Key(address, clients.account()),
+              key -> new SharedBroker(this, key).start(clients));
       BrokerContact contact = new BrokerContact(broker, topic, wantsProof);
       broker.contacts.add(contact);
       broker.newcomers.release();

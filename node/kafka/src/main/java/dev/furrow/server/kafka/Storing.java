@@ -52,7 +52,8 @@ final class Storing implements Destination {
   }
 
   @Override
-  public ShardFeed open(ShardFeed.Part part) { return opener.open(part, table.schema(), watch, losses);
+  public ShardFeed open(ShardFeed.Part part) {
+    return opener.open(part, table.schema(), watch, losses);
   }
 
   @Override
@@ -101,7 +102,8 @@ final class Storing implements Destination {
     throw new StrayException();
   }
 
-  @Override public void count(int rows) {
+  @Override
+  public void count(int rows) {
     rowsRead.increment(rows);
   }
 }

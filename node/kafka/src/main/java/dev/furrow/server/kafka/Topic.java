@@ -1,9 +1,9 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.core.FurrowException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Mark;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -25,7 +25,9 @@ record Topic(Uuid id, long tag, int identity, int partitionCount, List<Integer> 
   private static final int IDENTITY_BITS = 24;
   private static final int IDENTITY_MASK = (1 << IDENTITY_BITS) - 1;
 
-  /** A lineage with this bit is {@linkplain Recipients cleared}, and has the count of partitions. */
+  /**
+   * A lineage with this bit is {@linkplain Recipients cleared}, and has the count of partitions.
+   */
   private static final long CLEARED = 1L << 62;
 
   private static final int COUNT_SHIFT = 48;
@@ -86,7 +88,7 @@ record Topic(Uuid id, long tag, int identity, int partitionCount, List<Integer> 
 
   static int epochOf(long lineage) {
     long plain = lineage < CLEARED ? lineage : lineage & ((1L << COUNT_SHIFT) - 1);
- return (int) ((plain >>> IDENTITY_BITS) - 1);
+    return (int) ((plain >>> IDENTITY_BITS) - 1);
   }
 
   static long offsetOf(long stored) {

@@ -1,10 +1,7 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.catalog.definitions.Watermark;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
@@ -25,6 +22,9 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The thread that reads one table's topic on one node, for as long as it has an assignment. */
 final class TopicReader {
@@ -40,7 +40,7 @@ final class TopicReader {
   private final int tableId;
   private final FeedOpener opener;
   private final SharedBroker.Pool brokerPool;
-private final Quarantine quarantine;
+  private final Quarantine quarantine;
   private final ReaderStatus status;
   private final Reach reach;
 
@@ -57,7 +57,9 @@ private final Quarantine quarantine;
       Shards shards,
       MeterRegistry metrics,
       Table table,
-      FeedOpener opener, SharedBroker.Pool brokerPool, Quarantine quarantine,
+      FeedOpener opener,
+      SharedBroker.Pool brokerPool,
+      Quarantine quarantine,
       Reach reach) {
     this.localNode = localNode;
     this.dataFolder = dataFolder;
@@ -66,7 +68,8 @@ private final Quarantine quarantine;
     this.metrics = metrics;
     this.self = localNode.name();
     this.tableId = table.id();
-    this.opener = opener; this.brokerPool = brokerPool;
+    this.opener = opener;
+    this.brokerPool = brokerPool;
     this.quarantine = quarantine;
     status = new ReaderStatus(table.name());
     this.reach = reach;
@@ -121,13 +124,18 @@ private final Quarantine quarantine;
       for (Assignment next = first;
           !stopped && next != null && next.table().equals(first.table());
           next = Assignment.of(localNode, timeline, tableId)) {
-        try (TopicWatch watch = new TopicWatch(next, clients, brokers, timeline, status, relayedUnder(next.rule()));
+        try (TopicWatch watch =
+                new TopicWatch(
+                    next, clients, brokers, timeline, status, relayedUnder(next.rule()));
             RecordDecoder decoder =
                 new RecordDecoder(next, properties, () -> Present.confirmed(timeline));
             LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
-          read(next, clients, watch, decoder, sampler); }
+          read(next, clients, watch, decoder, sampler);
+        }
         // New feeds have yet to prove prompt, so a run of moves would pass for a slow link.
-        if (Assignment.of(localNode, timeline, tableId) instanceof Assignment now && !now.equals(next) && !now.onTrial()) {
+        if (Assignment.of(localNode, timeline, tableId) instanceof Assignment now
+            && !now.equals(next)
+            && !now.onTrial()) {
           reach.begin();
         }
       }
@@ -163,11 +171,14 @@ private final Quarantine quarantine;
   }
 
   /** Returns {@link Session#next}. */
-  private @Nullable Recipients runSession(Cursor.Context context, Clients clients, Recipients recipients) {
+  private @Nullable Recipients runSession(
+      Cursor.Context context, Clients clients, Recipients recipients) {
     Assignment assignment = context.assignment();
     TopicWatch watch = context.watch();
     Destination destination = context.destination();
-    if (recipients != Recipients.HOMES && !assignment.onTrial() && assignment.table().everHadRanges()) {
+    if (recipients != Recipients.HOMES
+        && !assignment.onTrial()
+        && assignment.table().everHadRanges()) {
       opener.widen(tableId, context.topic());
     }
     LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
@@ -175,7 +186,8 @@ private final Quarantine quarantine;
       while (session.rest()
           && !stopped
           && assignment.equals(Assignment.of(localNode, timeline, tableId))
-          && advance(watch, session) && session.round()) {
+          && advance(watch, session)
+          && session.round()) {
         reach.note(watch.reachesLeaders(), session.reachesShards());
 
         if (destination instanceof Storing) {
@@ -186,7 +198,9 @@ private final Quarantine quarantine;
           reach.noteTrialPassed();
         }
       }
-    return session.next(); } finally { if (destination instanceof Trial trial) {
+      return session.next();
+    } finally {
+      if (destination instanceof Trial trial) {
         trial.stopSending();
       }
     }
@@ -195,7 +209,8 @@ private final Quarantine quarantine;
   private Supplier<long[]> relayedUnder(Watermark rule) {
     return () ->
         IntStream.range(0, rule.slots())
-            .mapToLong(slot -> relayed.getOrDefault(Heartbeat.producer(rule, slot), Times.BEGINNING))
+            .mapToLong(
+                slot -> relayed.getOrDefault(Heartbeat.producer(rule, slot), Times.BEGINNING))
             .toArray();
   }
 

@@ -1,11 +1,11 @@
 package dev.furrow.server.kafka;
 
-import java.util.function.Function;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ record TopicView(long askedAt, Uuid id, Map<Integer, Partition> partitions) {
   }
 
   /** By the topic's name. */
-static Function<String, TopicView> of(MetadataResponse answer, long askedAt) {
+  static Function<String, TopicView> of(MetadataResponse answer, long askedAt) {
     Map<Integer, InetSocketAddress> brokers = new HashMap<>();
     answer
         .brokers()
@@ -43,7 +43,8 @@ static Function<String, TopicView> of(MetadataResponse answer, long askedAt) {
     return name -> views.getOrDefault(name, new TopicView(askedAt, Uuid.ZERO_UUID, Map.of()));
   }
 
-  private static TopicView of(MetadataResponse.TopicMetadata topic, Map<Integer, InetSocketAddress> brokers, long askedAt) {
+  private static TopicView of(
+      MetadataResponse.TopicMetadata topic, Map<Integer, InetSocketAddress> brokers, long askedAt) {
     Map<Integer, Partition> partitions = new HashMap<>();
     for (MetadataResponse.PartitionMetadata told : topic.partitionMetadata()) {
       partitions.put(

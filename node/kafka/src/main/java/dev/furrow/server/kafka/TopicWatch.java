@@ -1,29 +1,27 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.server.kafka.EndProbes.Answer;
-import dev.furrow.server.kafka.EndProbes.Probe;
-import java.util.concurrent.CancellationException;
-import java.util.function.Supplier;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
-import dev.furrow.server.ingest.Heartbeat;
+import dev.furrow.server.kafka.EndProbes.Answer;
+import dev.furrow.server.kafka.EndProbes.Probe;
 import dev.furrow.timeline.Timeline;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -74,13 +72,13 @@ final class TopicWatch implements AutoCloseable {
 
   private final Map<Integer, Answer> lastAnswered = new HashMap<>();
   private final Sightings sightings = new Sightings();
-  
+
   private final Admin admin;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
   private long describedAt = System.nanoTime();
   private long probedAt = describedAt - IDENTITY_NANOS;
-private @Nullable Future<TopicDescription> description;
-private int failedDescriptions;
+  private @Nullable Future<TopicDescription> description;
+  private int failedDescriptions;
 
   /** When the last description that named this same topic was asked for. */
   private long identifiedAt = describedAt;
@@ -98,18 +96,19 @@ private int failedDescriptions;
     UNKNOWN
   }
 
-  
-
-  /** Waits for the broker's first description of the topic.
- *
- * @param relayed gives, by slot, the heartbeats that came over HTTP. They count once all that was in the topic is read.
- */
+  /**
+   * Waits for the broker's first description of the topic.
+   *
+   * @param relayed gives, by slot, the heartbeats that came over HTTP. They count once all that was
+   *     in the topic is read.
+   */
   TopicWatch(
       Assignment assignment,
       Clients clients,
       Brokers brokers,
       Timeline timeline,
-      ReaderStatus status, Supplier<long[]> relayed) {
+      ReaderStatus status,
+      Supplier<long[]> relayed) {
     this.assignment = assignment;
     this.brokers = brokers;
     this.timeline = timeline;
@@ -123,7 +122,7 @@ private int failedDescriptions;
       throw e;
     }
     status.connected();
- promises = isCaughtUp() ? () -> new long[] {timeline.time()} : relayed;
+    promises = isCaughtUp() ? () -> new long[] {timeline.time()} : relayed;
   }
 
   Topic topic() {
@@ -199,8 +198,6 @@ private int failedDescriptions;
     return seenAt < createdAt + LossRecorder.MOMENT ? Math.min(seenAt, createdAt) : seenAt;
   }
 
-  
-
   /**
    * Never waits. Returns false once the topic or its leaders have changed, or its clients are
    * stuck.
@@ -242,7 +239,8 @@ private int failedDescriptions;
         return probe.answer();
       }
     }
-    return description; }
+    return description;
+  }
 
   private static boolean isDoneBy(Future<?> answer, long deadline) {
     try {
@@ -270,7 +268,9 @@ private int failedDescriptions;
   private boolean followIdentity(long now) {
     brokers
         .lastView()
-        .filter(view -> view.id().equals(topic.id()) && view.partitions().size() == topic.partitionCount())
+        .filter(
+            view ->
+                view.id().equals(topic.id()) && view.partitions().size() == topic.partitionCount())
         .filter(view -> view.askedAt() - identifiedAt > 0)
         .ifPresent(view -> identifiedAt = view.askedAt());
     Future<TopicDescription> asked = description;
@@ -387,7 +387,8 @@ private int failedDescriptions;
       if (!probes.containsKey(at)
           && (isCaughtUp() || !confirmations.isNewest(at, promised))
           && brokers.leaderOf(at) instanceof EndProbes leader) {
-        Probe probe = new Probe(assignment.topicPartition(at), dueAt, promises, new CompletableFuture<>());
+        Probe probe =
+            new Probe(assignment.topicPartition(at), dueAt, promises, new CompletableFuture<>());
         probes.put(at, probe);
         leader.add(probe);
         probedAt = dueAt;

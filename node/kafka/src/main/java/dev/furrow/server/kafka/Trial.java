@@ -54,7 +54,9 @@ final class Trial implements Destination {
       Shards shards,
       Assignment assignment,
       TopicWatch watch,
-      FeedOpener opener, Recipients recipients, Reach reach) {
+      FeedOpener opener,
+      Recipients recipients,
+      Reach reach) {
     this.timeline = timeline;
     this.shards = shards;
     this.reach = reach;
@@ -100,8 +102,7 @@ final class Trial implements Destination {
       lanes.set(partition, Mark.NO_OFFSET, position, Times.BEGINNING);
     }
     lanes.noteCleared();
- return new ShardFeed(
-        write -> discard(part.shard(), write), part, schema, lanes);
+    return new ShardFeed(write -> discard(part.shard(), write), part, schema, lanes);
   }
 
   private CompletableFuture<Receipt> discard(int shard, ShardWrite write) {

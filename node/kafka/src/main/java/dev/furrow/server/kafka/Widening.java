@@ -40,7 +40,14 @@ final class Widening {
               long to = cleared.offsets()[lane];
               marks
                   .computeIfAbsent(shard, _ -> new ArrayList<>())
-                  .add(new Mark(lane, topic.partitionCount(), from, to, cleared.watermarks()[lane], lineage));
+                  .add(
+                      new Mark(
+                          lane,
+                          topic.partitionCount(),
+                          from,
+                          to,
+                          cleared.watermarks()[lane],
+                          lineage));
             }
           });
     }
@@ -55,6 +62,7 @@ final class Widening {
     return stored.offsets()[lane] == Mark.NO_OFFSET
         || (Topic.areOfOneTopic(own, other)
             && Topic.epochOf(own) <= Topic.epochOf(other)
-            && (ahead > 0 || (ahead == 0 && stored.watermarks()[lane] < cleared.watermarks()[lane])));
+            && (ahead > 0
+                || (ahead == 0 && stored.watermarks()[lane] < cleared.watermarks()[lane])));
   }
 }

@@ -66,5 +66,6 @@ class RecordDecoderTest {
             stream,
             null);
     return new Assignment(
-        table, requireNonNull(stream.kafka()), stream.watermark(), List.of(0), false, false); }
+        table, requireNonNull(stream.kafka()), stream.watermark(), List.of(0), false, false);
+  }
 }

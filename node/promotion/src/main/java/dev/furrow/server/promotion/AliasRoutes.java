@@ -158,8 +158,7 @@ public final class AliasRoutes implements RouteGroup {
             (_, store, tableIds) ->
                 Arrays.stream(tableIds)
                     .mapToLong(
-                        id ->
-                            Watermarks.of(timeline.catalog(), id, store, store.readableAt()))
+                        id -> Watermarks.of(timeline.catalog(), id, store, store.readableAt()))
                     .toArray());
   }
 

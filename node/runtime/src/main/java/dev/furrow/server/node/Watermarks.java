@@ -1,17 +1,16 @@
 package dev.furrow.server.node;
 
-import dev.furrow.core.ShardMap;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.WatermarkHistory;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** How complete a stream is, as its writers work it out and as readers ask for it. */
 public final class Watermarks {
@@ -53,7 +52,9 @@ public final class Watermarks {
         partitions == 0
             ? ShardStore.NO_WATERMARK
             : ofOwnPartitions(table, store, entity, partitions, asOf);
-    return own == ShardStore.NO_WATERMARK ? ofAllLanes(table, store, asOf) : unlessVoid(table, own, asOf);
+    return own == ShardStore.NO_WATERMARK
+        ? ofAllLanes(table, store, asOf)
+        : unlessVoid(table, own, asOf);
   }
 
   /**
@@ -65,7 +66,7 @@ public final class Watermarks {
     return stream == null || kept > stream.voidThrough(asOf) ? watermark : ShardStore.NO_WATERMARK;
   }
 
-    private static long ofAllLanes(Table table, WatermarkHistory store, long asOf) {
+  private static long ofAllLanes(Table table, WatermarkHistory store, long asOf) {
     List<Integer> lanes =
         table.stream() instanceof StreamSettings stream ? stream.lanesAt(asOf) : List.of();
     long least = lanes.isEmpty() ? store.watermark(table.id(), asOf) : Times.NEVER;
@@ -75,7 +76,7 @@ public final class Watermarks {
     return unlessVoid(table, least, asOf);
   }
 
-private static int ranges(Catalog catalog, Table table, long asOf) {
+  private static int ranges(Catalog catalog, Table table, long asOf) {
     int ranges = catalog.rangedPartitions(table, asOf);
     return ranges > 0 ? ranges : catalog.rangedPartitions(table, asOf - WIDENING);
   }

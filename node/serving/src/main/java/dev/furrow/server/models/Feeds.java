@@ -222,7 +222,10 @@ public final class Feeds {
     if (table.stream() == null) {
       return Times.BEGINNING;
     }
-    long watermark = entity == null ? Watermarks.of(catalog, table.id(), store, asOf) : Watermarks.of(catalog, table, store, entity, asOf);
+    long watermark =
+        entity == null
+            ? Watermarks.of(catalog, table.id(), store, asOf)
+            : Watermarks.of(catalog, table, store, entity, asOf);
     return lasting ? Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG) : watermark;
   }
 

@@ -94,7 +94,8 @@ public final class CallSharing implements AutoCloseable {
             .flatMap(placement -> placement.hosts().stream())
             .filter(timeline.liveNodes()::contains)
             .collect(toSet());
-    asked.keySet().retainAll(live); for (NodeRecord peer : catalog.nodes()) {
+    asked.keySet().retainAll(live);
+    for (NodeRecord peer : catalog.nodes()) {
       if (!peer.name().equals(self.name())
           && live.contains(peer.name())
           && !wanted.equals(asked.put(peer.name(), wanted))) {

@@ -1,10 +1,5 @@
 package dev.furrow.acceptance.ingest;
 
-import dev.furrow.core.EntityKey;
-import dev.furrow.client.FurrowPartitioner;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,15 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.FurrowPartitioner;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -31,6 +29,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a topic's records and silences mean, against a real broker. */
@@ -44,7 +44,7 @@ class KafkaStreamingTest {
 
   private static final int BORROWERS = 60;
 
-private final long hourAgo = Times.wallClock() - Times.HOUR;
+  private final long hourAgo = Times.wallClock() - Times.HOUR;
 
   private Event event(long id) {
     return new Event(0, id, hourAgo + id, 100);
@@ -108,7 +108,9 @@ private final long hourAgo = Times.wallClock() - Times.HOUR;
   }
 
   private List<Event> eventsOfAll(long id) {
-    return IntStream.range(0, BORROWERS).mapToObj(one -> new Event(one, id, hourAgo + id, 1)).toList();
+    return IntStream.range(0, BORROWERS)
+        .mapToObj(one -> new Event(one, id, hourAgo + id, 1))
+        .toList();
   }
 
   private static int rangeOf(int borrower, int partitions) {
@@ -133,7 +135,8 @@ private final long hourAgo = Times.wallClock() - Times.HOUR;
       topic.send(sent);
       accounts.awaitCaughtUp();
       for (int partition = 0; partition < 5; partition++) {
-        var all = Map.of(new TopicPartition(topic.name, partition), RecordsToDelete.beforeOffset(-1));
+        var all =
+            Map.of(new TopicPartition(topic.name, partition), RecordsToDelete.beforeOffset(-1));
         Futures.await(admin.deleteRecords(all).all());
       }
       assertThat(accounts.table().at("/kafka/problems")).isEmpty();
@@ -145,7 +148,9 @@ private final long hourAgo = Times.wallClock() - Times.HOUR;
           topic.send(elsewhere, event(2).json());
         }
         case "reject" -> topic.send(elsewhere, event(2).json().replace("1.00}", "\"x\"}"));
-        case "growth" -> Futures.await(admin.createPartitions(Map.of(topic.name, NewPartitions.increaseTo(7))).all());
+        case "growth" ->
+            Futures.await(
+                admin.createPartitions(Map.of(topic.name, NewPartitions.increaseTo(7))).all());
         default -> accounts.define(topic.stream("caught_up", ""));
       }
       if (!cause.equals("undeclared")) {
@@ -159,14 +164,19 @@ private final long hourAgo = Times.wallClock() - Times.HOUR;
       assertThat(accounts.gaps()).isEmpty();
       assertThat(accounts.totalsOfAll(BORROWERS)).isEqualTo(Totals.of(sent));
       assertThat(accounts.marked(BORROWERS)).hasSize(cause.equals("reject") ? 1 : 0);
-      assertThat(accounts.client.post("/v1/history", Map.of("entity", 0, "target", topic.name)).path("rows"))
+      assertThat(
+              accounts
+                  .client
+                  .post("/v1/history", Map.of("entity", 0, "target", topic.name))
+                  .path("rows"))
           .hasSize(cause.equals("stray") ? 3 : 2);
     }
   }
 
   @Test
   void aRangedTopicsLagIsThatOfTheEntitysRangeUntilARecordStrays() {
-    int other = IntStream.range(1, 99).filter(one -> rangeOf(one, 2) != rangeOf(0, 2)).min().orElseThrow();
+    int other =
+        IntStream.range(1, 99).filter(one -> rangeOf(one, 2) != rangeOf(0, 2)).min().orElseThrow();
     try (TestTopic topic = new TestTopic(KAFKA.broker(), "ranged_lag", 2, true);
         Accounts accounts = KAFKA.reading(topic, "event_time", TestTopic.RANGED)) {
       accounts.register("strict");
@@ -181,7 +191,8 @@ private final long hourAgo = Times.wallClock() - Times.HOUR;
           .untilAsserted(
               () -> {
                 topic.heartbeat(rangeOf(0, 2), Times.wallClock(), "any");
-                assertThatThrownBy(() -> accounts.score("strict", other)).hasMessageContaining("behind");
+                assertThatThrownBy(() -> accounts.score("strict", other))
+                    .hasMessageContaining("behind");
                 assertThat(accounts.score("strict", 0).degraded()).isFalse();
               });
 
@@ -193,7 +204,8 @@ private final long hourAgo = Times.wallClock() - Times.HOUR;
     }
   }
 
-  @Test void aKeyedTopicRefusesOnlyTheLaggingPartitionsBorrowers() {
+  @Test
+  void aKeyedTopicRefusesOnlyTheLaggingPartitionsBorrowers() {
     try (TestTopic topic = KAFKA.topic("keyed", 2);
         Accounts accounts = KAFKA.reading(topic, "event_time", "keyed_by_entity: true")) {
       accounts.register("strict");

@@ -1,14 +1,14 @@
 package dev.furrow.acceptance.ingest;
 
-import dev.furrow.client.FurrowPartitioner;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
+import dev.furrow.client.FurrowPartitioner;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.local.KafkaBroker;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -18,21 +18,26 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 final class TestTopic implements AutoCloseable {
   static final String RANGED = "partitioner: furrow";
 
-final String name;
+  final String name;
   private final KafkaBroker broker;
   private final int partitions;
   private final KafkaProducer<byte[], byte[]> producer;
 
-  TestTopic(KafkaBroker broker, String name, int partitions) { this(broker, name, partitions, false); }
+  TestTopic(KafkaBroker broker, String name, int partitions) {
+    this(broker, name, partitions, false);
+  }
 
-TestTopic(KafkaBroker broker, String name, int partitions, boolean ranged) {
+  TestTopic(KafkaBroker broker, String name, int partitions, boolean ranged) {
     this.broker = broker;
     this.name = name;
     this.partitions = partitions;
     broker.createTopic(name, partitions);
-    Map<String, Object> settings = new HashMap<>(Map.of("metadata.max.age.ms", 500, "compression.type", "zstd"));
- if (ranged) { settings.put("partitioner.class", FurrowPartitioner.class.getName()); }
- producer = broker.producer(settings);
+    Map<String, Object> settings =
+        new HashMap<>(Map.of("metadata.max.age.ms", 500, "compression.type", "zstd"));
+    if (ranged) {
+      settings.put("partitioner.class", FurrowPartitioner.class.getName());
+    }
+    producer = broker.producer(settings);
   }
 
   /** The YAML of a source that reads this topic; {@code more} goes inside {@code kafka}. */

@@ -29,7 +29,8 @@ public record Dataset(
     long events,
     int partitions,
     @Micros long historyEnd,
-    @Nullable Harrow harrow, boolean ranged) {
+    @Nullable Harrow harrow,
+    boolean ranged) {
 
   public static final int HOT_BORROWER = 0;
 
@@ -54,7 +55,14 @@ public record Dataset(
     this(shape, seed, borrowers, events, partitions, historyEnd, null);
   }
 
-  public Dataset(Shape shape, long seed, int borrowers, long events, int partitions, long historyEnd, @Nullable Harrow harrow) {
+  public Dataset(
+      Shape shape,
+      long seed,
+      int borrowers,
+      long events,
+      int partitions,
+      long historyEnd,
+      @Nullable Harrow harrow) {
     this(shape, seed, borrowers, events, partitions, historyEnd, harrow, false);
   }
 
@@ -108,7 +116,9 @@ public record Dataset(
   }
 
   public int partition(int borrower) {
-    return ranged ? FurrowPartitioner.partitionOf(key(borrower), partitions) : borrower % partitions;
+    return ranged
+        ? FurrowPartitioner.partitionOf(key(borrower), partitions)
+        : borrower % partitions;
   }
 
   public long eventCount(int borrower) {

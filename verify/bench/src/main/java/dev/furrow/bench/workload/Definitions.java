@@ -1,10 +1,10 @@
 package dev.furrow.bench.workload;
 
-import java.util.HashMap;
 import dev.furrow.bench.workload.Feature.Aggregate;
 import dev.furrow.core.Field;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -208,7 +208,9 @@ public final class Definitions {
   }
 
   static Map<String, ?> fedBy(String brokers, String topic, boolean ranged) {
-    Map<String, Object> kafka = new HashMap<>(Map.of("brokers", brokers, "topic", topic, "optional", List.of("days_past_due")));
+    Map<String, Object> kafka =
+        new HashMap<>(
+            Map.of("brokers", brokers, "topic", topic, "optional", List.of("days_past_due")));
     if (ranged) {
       kafka.put("partitioner", "furrow");
     }

@@ -97,8 +97,12 @@ final class Losses implements AutoCloseable {
   }
 
   private Row row(int partition, RandomGenerator random) {
-    List<Integer> entities = IntStream.range(0, ENTITIES).filter(one -> topic.partitionOf(one) == partition).boxed().toList();
- int entity = entities.get(random.nextInt(entities.size()));
+    List<Integer> entities =
+        IntStream.range(0, ENTITIES)
+            .filter(one -> topic.partitionOf(one) == partition)
+            .boxed()
+            .toList();
+    int entity = entities.get(random.nextInt(entities.size()));
     long lateness = random.nextLong(random.nextInt(4) == 0 ? 10 * SECOND : SECOND);
     long time = Math.max(loadedUpTo, session.newest() - lateness);
     sent.add(new Row(entity, time, sent.size() + 1L, Session.amount(random)));

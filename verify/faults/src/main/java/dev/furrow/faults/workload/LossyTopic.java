@@ -41,7 +41,8 @@ final class LossyTopic implements AutoCloseable {
 
   private final boolean ranged;
 
-LossyTopic(Session session, String brokers, boolean ranged) { this.ranged = ranged;
+  LossyTopic(Session session, String brokers, boolean ranged) {
+    this.ranged = ranged;
     this.session = session;
     this.brokers = brokers;
     name = Table.LOSSY.nameIn(session.run);
@@ -51,7 +52,9 @@ LossyTopic(Session session, String brokers, boolean ranged) { this.ranged = rang
   }
 
   int partitionOf(int entity) {
-    return ranged ? FurrowPartitioner.partitionOf(EntityKey.of(entity), PARTITIONS) : entity % PARTITIONS;
+    return ranged
+        ? FurrowPartitioner.partitionOf(EntityKey.of(entity), PARTITIONS)
+        : entity % PARTITIONS;
   }
 
   /** Sends the rows together, with their times in the given pattern or else in RFC 3339. */

@@ -34,7 +34,7 @@ final class SetUp {
 
   private static final String PARTITIONER = ", partitioner: furrow";
 
-private static final String WIDE =
+  private static final String WIDE =
       """
       sources:
         - {name: RUN_beating, SOURCE, WHOLE, watermark: {producers: [p0, p1, p2]}}
@@ -101,7 +101,8 @@ private static final String WIDE =
 
   final boolean ranged;
 
-SetUp(Session session, @Nullable String brokers, boolean ranged) { this.ranged = ranged;
+  SetUp(Session session, @Nullable String brokers, boolean ranged) {
+    this.ranged = ranged;
     this.session = session;
     this.run = session.run;
     this.brokers = brokers;
@@ -156,7 +157,9 @@ SetUp(Session session, @Nullable String brokers, boolean ranged) { this.ranged =
   }
 
   private String expand(String text) {
-    return text.replace("MAIN_STREAM", "{name: RUN_topic, SOURCE, WHOLE, watermark: caught_up TOPIC}").replace("NUMBERS", session.wide ? ", price: decimal(2), ratio: double" : "")
+    return text.replace(
+            "MAIN_STREAM", "{name: RUN_topic, SOURCE, WHOLE, watermark: caught_up TOPIC}")
+        .replace("NUMBERS", session.wide ? ", price: decimal(2), ratio: double" : "")
         .replace("SOURCE", "COLUMNS, id: id, fields: {amount: long}")
         .replace("STORED", "COLUMNS, version: 1, features: {amount: long}")
         .replace("COLUMNS", "team: faults, entity: entity, time: event_time")
@@ -170,7 +173,7 @@ SetUp(Session session, @Nullable String brokers, boolean ranged) { this.ranged =
         .replace("RUN", run)
         .replace("VIEWS", aggregatedViews())
         .replace(" TOPIC", kafka(Table.TOPIC).replace("}", " RANGES}"))
-.replace(" RANGES", ranged ? PARTITIONER : "")
+        .replace(" RANGES", ranged ? PARTITIONER : "")
         .replace(" LEDGER", kafka(Table.LEDGER));
   }
 

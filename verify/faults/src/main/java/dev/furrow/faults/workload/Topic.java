@@ -23,10 +23,13 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Produces events to Kafka. One in ten is an earlier event again, in any partition. With ranges, only an occasional stray is, and they are soon declared anew. */
+/**
+ * Produces events to Kafka. One in ten is an earlier event again, in any partition. With ranges,
+ * only an occasional stray is, and they are soon declared anew.
+ */
 final class Topic implements AutoCloseable {
   private static final int PARTITIONS = 6;
-private static final long PHASE_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long PHASE_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Session session;
   private final String name;
@@ -34,10 +37,11 @@ private static final long PHASE_NANOS = Duration.ofSeconds(8).toNanos();
   private final List<Row> sent = new ArrayList<>();
 
   private final SetUp setUp;
-private long phaseBeganAt = System.nanoTime();
-private boolean hasStrayed;
+  private long phaseBeganAt = System.nanoTime();
+  private boolean hasStrayed;
 
-Topic(Session session, String brokers, SetUp setUp) { this.setUp = setUp;
+  Topic(Session session, String brokers, SetUp setUp) {
+    this.setUp = setUp;
     this.session = session;
     name = Table.TOPIC.nameIn(session.run);
     create(brokers, name, PARTITIONS);
@@ -68,13 +72,12 @@ Topic(Session session, String brokers, SetUp setUp) { this.setUp = setUp;
                 sent.size() + 1,
                 Session.amount(random));
     sent.add(row);
- int partition = setUp.ranged ? partitionByRange(row) : random.nextInt(PARTITIONS);
+    int partition = setUp.ranged ? partitionByRange(row) : random.nextInt(PARTITIONS);
     long start = session.recorder.now();
     Fact fact = new Fact.Produce(row);
     byte[] value = Json.bytes(Session.json(row));
     try {
-      Futures.await(
-          producer.send(new ProducerRecord<>(name, partition, null, value)));
+      Futures.await(producer.send(new ProducerRecord<>(name, partition, null, value)));
       session.recorder.add(start, fact);
     } catch (FurrowException e) {
       long end = session.recorder.now();

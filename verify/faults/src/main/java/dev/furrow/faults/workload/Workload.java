@@ -67,9 +67,9 @@ public final class Workload implements AutoCloseable {
     session = new Session(run, intensity.wide(), config, recorder);
     random = new SplittableRandom(seed);
     SetUp setUp = new SetUp(session, brokers, intensity.ranged());
-topic = brokers == null ? null : new Topic(session, brokers, setUp);
+    topic = brokers == null ? null : new Topic(session, brokers, setUp);
     ledger = brokers == null || !session.wide ? null : new Ledger(session, brokers);
-    
+
     streams = new Streams(session);
     batches = new Batches(session, streams, setUp.origin);
     aliases = new Aliases(session, Model.MOVING);
