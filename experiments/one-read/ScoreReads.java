@@ -26,7 +26,11 @@ import java.util.stream.*;
  */
 public class ScoreReads {
   static final long END = Times.parse("2027-03-01T00:00:00Z") + Harrow.END_TIME_OF_DAY;
-  static final int SHARDS = 4;
+  static final int SHARDS = 12;
+  static final int WARM_UP = 7;
+  static final long[] OTHER_WORK = new long[32 << 20];
+  static int otherWorkAt;
+  static byte[] garbage;
   static final boolean ROWS = !Boolean.getBoolean("extentsOnly");
   static final com.sun.management.ThreadMXBean THREAD =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -47,7 +51,7 @@ public class ScoreReads {
       stores.add(storage.open(Path.of(args[0], "s" + i), id -> catalog.loadStates(id), Throwable::printStackTrace));
     }
     play();
-    Thread.sleep(1500); // for the tails to settle
+    stores.forEach(store -> store.save().join()); // which settles the late rows
     new ProcessBuilder("sh", "-c", "for f in $0/*/*.summary; do dd if=$f iflag=nocache count=0; done", args[0]).start().waitFor();
     measure();
     System.exit(0);
@@ -74,7 +78,7 @@ public class ScoreReads {
     for (ShardStore store : stores) {
       if (store.flushed().position() < position) {
         store.flush().join();
-        new Summaries(() -> catalog).write(store, store.compact().join(), END);
+        new Summaries(() -> catalog).write(store, store.compact().join(), round + 7 * Times.HOUR);
       }
     }
     for (long from = round; from < END; from += 2 * Times.MINUTE) {
@@ -82,7 +86,7 @@ public class ScoreReads {
     }
   }
 
-  void measure() {
+  void measure() throws Exception {
     Plan[] plans =
         definitions.models().stream()
             .map(model -> model.features().stream().map(Feature::ref).map(FeatureRef::parse).toList())
@@ -99,12 +103,17 @@ public class ScoreReads {
     DirectReads device = DirectReads.open();
     Fetcher fetcher = new Fetcher(device, cache, Runnable::run);
     SplittableRandom random = new SplittableRandom(1);
-    for (int round = 0; round < Integer.getInteger("rounds", 16); round++) {
-      int count = 6_000;
-      int planCount = round % 2 == 0 ? plans.length : 1;
-      int borrowers = round % 4 < 2 ? data.borrowers() : 1;
+    for (int round = 0; round < WARM_UP + Integer.getInteger("rounds", 6); round++) {
+      boolean isCold = round > WARM_UP;
+      int count = isCold ? 4_000 : 8_000;
+      int planCount = plans.length;
+      int borrowers = data.borrowers();
+      for (int i = 0; round == 1 && i < 40_000; i++) {
+        garbage = new byte[64 << 10]; // so that the collector moves the plans, as in a node
+      }
       int restarts = 0;
-      long[] nanos = new long[3];
+      long digest = 0;
+      long[][] nanos = new long[3][count];
       long readsBefore = device.startedReads();
       long bytesBefore = device.startedBytes();
       long allocated = THREAD.getCurrentThreadAllocatedBytes();
@@ -113,23 +122,28 @@ public class ScoreReads {
         EntityKey key = data.key(random.nextInt(borrowers));
         ShardStore store = stores.get(key.shard(SHARDS));
         fetcher.noteNeed();
+        doOtherWork(isCold);
         long began = System.nanoTime();
         Fetch fetch = fetcher.lend();
         try {
           fetch.prepare(() -> evaluator.prefetch(plan, catalog, store, key, now, now));
-          nanos[0] += Math.min(200_000, System.nanoTime() - began);
+          nanos[0][i] = System.nanoTime() - began;
           if (fetch.lacksBytes()) {
             began = System.nanoTime();
             boolean[] done = {false};
             fetch.read(() -> done[0] = true);
-            nanos[1] += Math.min(200_000, System.nanoTime() - began);
+            nanos[1][i] = System.nanoTime() - began;
             while (!done[0]) {
               device.reap();
             }
           }
+          doOtherWork(isCold);
           began = System.nanoTime();
-          fetch.using(() -> evaluator.read(plan, catalog, store, key, now, now, Inputs.NONE));
-          nanos[2] += Math.min(200_000, System.nanoTime() - began);
+          Values values = fetch.using(() -> evaluator.read(plan, catalog, store, key, now, now, Inputs.NONE));
+          nanos[2][i] = System.nanoTime() - began;
+          for (int index = 0; index < values.size(); index++) {
+            digest = 31 * digest + (values.isPresent(index) ? values.bits(index) : -1);
+          }
         } catch (NotResidentException _) {
           restarts++;
           waiting.read(plan, catalog, store, key, now, now, Inputs.NONE);
@@ -137,14 +151,25 @@ public class ScoreReads {
         fetch.release();
       }
       System.out.printf(
-          "%2d plans, %3d borrowers: locate %.1f us, submit %.1f, evaluate %.1f; %.2f reads of %d bytes; %d restarts; %d bytes allocated%n",
-          planCount, borrowers,
-          nanos[0] / 1e3 / count, nanos[1] / 1e3 / count, nanos[2] / 1e3 / count,
+          "%s: locate %.1f us, submit %.1f, evaluate %.1f; %.2f reads of %d bytes; %d restarts; %d bytes allocated; digest %x%n",
+          isCold ? "cold" : "warm", micros(nanos[0]), micros(nanos[1]), micros(nanos[2]),
           (device.startedReads() - readsBefore) / (double) count,
           (device.startedBytes() - bytesBefore) / count,
           restarts,
-          (THREAD.getCurrentThreadAllocatedBytes() - allocated) / count);
+          (THREAD.getCurrentThreadAllocatedBytes() - allocated) / count, (int) digest);
     }
+  }
+
+  /** As in a node: the core's own caches last for two requests, and the shared one for sixty. */
+  static void doOtherWork(boolean isCold) {
+    for (int line = 0; isCold && line < 4096; line++) {
+      OTHER_WORK[otherWorkAt = (otherWorkAt + 8) % OTHER_WORK.length]++;
+    }
+  }
+
+  /** The mean without the slowest twentieth, which other processes have interrupted. */
+  static double micros(long[] nanos) {
+    return Arrays.stream(nanos).sorted().limit(nanos.length / 20 * 19).average().orElseThrow() / 1e3;
   }
 
   void stream(TimeRange arrivals) {

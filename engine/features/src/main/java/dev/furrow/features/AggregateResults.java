@@ -1,5 +1,9 @@
 package dev.furrow.features;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.furrow.features.fold.Footprint;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.aggregate.Aggregator;
@@ -37,65 +41,50 @@ final class AggregateResults {
       return new Draft(index, aggregation, cells);
     }
 
-    private IntStream packed() {
-      return IntStream.concat(
-          IntStream.of(
-              index, aggregation.of() instanceof Expr.Variable field ? field.slot() : COMPUTED),
-          IntStream.of(Arrays.copyOf(cells, Outcome.MAX_MEASURES)));
+    private Finisher finisher() { return Footprint.shared(new Finisher(aggregation.aggregator(), aggregation.of(), aggregation.of().type(), 1 + cells.length)); } }
+
+/** What the features of one run have in common. Each takes {@code stride} ints. */
+private record Finisher(Aggregator aggregator, Expr of, FieldType type, int stride) {}
+
+/** For each run its end, and then for each feature its place and its cells. */
+private final int[] packed;
+
+private final Finisher[] finishers;
+
+AggregateResults(List<Draft> drafts) {
+  Map<Finisher, List<Draft>> runs = drafts.stream()
+     .sorted(Comparator.comparing(draft -> draft.aggregation().aggregator().toString()))
+     .collect(Collectors.groupingBy(Draft::finisher, LinkedHashMap::new, Collectors.toList()));
+  finishers = runs.keySet().toArray(Finisher[]::new);
+  IntArrayList ints = new IntArrayList();
+  runs.forEach((finisher, run) -> {
+    ints.add(ints.size() + 1 + run.size() * finisher.stride());
+    for (Draft draft : run) { ints.add(draft.index()); ints.addElements(ints.size(), draft.cells()); }
+  });
+  packed = ints.toIntArray();
+}
+
+void addUsedTo(List<Object> used) { used.addAll(List.of(this, packed, finishers)); }
+
+/** Sets the values that have a mode. */
+void write(Fold fold, long time, Modes modes, byte mode, Values values) {
+  Cursor cursor = new Cursor(fold, packed, time, values);
+  for (int run = 0, start = 0; run < finishers.length; run++, start = packed[start]) {
+    cursor.run = run;
+    Finisher finisher = finishers[run];
+    for (int at = start + 1, end = packed[start]; at < end; at += finisher.stride()) {
+      cursor.index = packed[at];
+      cursor.firstMeasure = at + 1;
+      if (modes.of(cursor.index) == mode) { finisher.aggregator().finish(cursor); }
     }
   }
+}
 
-  /** In place of a field, like the event time's slot, which is negative too. */
-  private static final int COMPUTED = -1;
-
-  private static final int INDEX = 0;
-  private static final int FIELD = 1;
-  private static final int CELLS = 2;
-  private static final int STRIDE = CELLS + Outcome.MAX_MEASURES;
-
-  private final int[] packed;
-  private final Aggregator[] aggregators;
-  private final FieldType[] fieldTypes;
-  private final Expr[] columns;
-
-  AggregateResults(List<Draft> drafts) {
-    // Features of one aggregate lie together and share it, so that the call to it is predictable.
-    Function<Draft, Aggregator> aggregator = draft -> draft.aggregation().aggregator();
-    List<Draft> sorted =
-        drafts.stream().sorted(Comparator.comparing(aggregator.andThen(String::valueOf))).toList();
-    Map<Aggregator, Aggregator> shared = new HashMap<>();
-    packed = sorted.stream().flatMapToInt(Draft::packed).toArray();
-    aggregators =
-        sorted.stream()
-            .map(aggregator)
-            .map(one -> shared.computeIfAbsent(one, _ -> one))
-            .toArray(Aggregator[]::new);
-    columns = sorted.stream().map(draft -> draft.aggregation().of()).toArray(Expr[]::new);
-    fieldTypes = Arrays.stream(columns).map(Expr::type).toArray(FieldType[]::new);
-  }
-
-  void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, packed, aggregators, fieldTypes));
-    used.addAll(List.of(aggregators));
-  }
-
-  /** Sets the values whose places are wanted. */
-  void write(Fold fold, long time, IntPredicate wanted, Values values) {
-    Cursor cursor = new Cursor(fold, packed, time, values);
-    for (int result = 0; result < aggregators.length; result++) {
-      cursor.result = result;
-      cursor.firstMeasure = result * STRIDE + CELLS;
-      if (wanted.test(cursor.index())) {
-        aggregators[result].finish(cursor);
-      }
-    }
-  }
-
-  private final class Cursor implements Outcome {
+private final class Cursor implements Outcome {
     private final Fold fold;
     private final long time;
     private final Values values;
-    private int result;
+    private int run; private int index;
 
     // Where the cells of its measures are listed.
     private final int[] cells;
@@ -108,9 +97,7 @@ final class AggregateResults {
       this.values = values;
     }
 
-    int index() {
-      return packed[result * STRIDE + INDEX];
-    }
+    
 
     @Override
     public Fold fold() {
@@ -125,18 +112,18 @@ final class AggregateResults {
     @Override
     public Outcome measuredBy(Fold other, int[] otherCells) {
       Cursor same = new Cursor(other, otherCells, time, values);
-      same.result = result;
+      same.run = run; same.index = index;
       return same;
     }
 
     @Override
     public void setText(String text) {
-      values.setText(index(), text);
+      values.setText(index, text);
     }
 
     @Override
     public FieldType fieldType() {
-      return fieldTypes[result];
+      return finishers[run].type();
     }
 
     @Override
@@ -146,32 +133,26 @@ final class AggregateResults {
 
     @Override
     public void set(long bits) {
-      values.set(index(), bits);
+      values.set(index, bits);
     }
 
     @Override
     public void setNumber(double value) {
-      values.setNumber(index(), value);
+      values.setNumber(index, value);
     }
 
     @Override
     public void setWide(BigInteger unscaled) {
-      values.setWide(index(), unscaled);
+      values.setWide(index, unscaled);
     }
 
     @Override
     public void setFrom(Block block, int row) {
-      int field = packed[result * STRIDE + FIELD];
-      if (field < 0) {
-        values.compute(index(), columns[result], new RowFrame(block, row));
-      } else {
-        values.setFrom(index(), block, field, row);
-      }
-    }
+      if (finishers[run].of() instanceof Expr.Variable(int field, FieldType type) && field >= 0) { values.setFrom(index, type, block, field, row); } else { values.compute(index, finishers[run].of(), new RowFrame(block, row)); } }
 
     @Override
     public void setNull() {
-      values.setNull(index(), Status.MISSING);
+      values.setNull(index, Status.MISSING);
     }
   }
 }

@@ -46,7 +46,16 @@ final class Aggregates {
     this.busyKeys = busyKeys;
   }
 
-  /** Chooses the summaries that {@link #read} will try. */
+  /** Fetches only the entity's records, and returns whether each source is likely to have one. */
+boolean prefetchRecords(Read read, Sight sight) {
+  for (int tableId : read.plan().sourceIds) {
+    long end = Scans.end(read.catalog(), tableId, read.time(), sight);
+    if (busyKeys.isBusy(tableId, read.entity()) || !(read.store().summary(tableId, end, sight) instanceof Summary summary) || !reader.prefetchRecord(summary, read.entity())) { return false; }
+  }
+  return true;
+}
+
+/** Chooses the summaries that {@link #read} will try. */
   Scans choose(Read read, Sight sight) {
     scans.choose(read.plan(), read.catalog(), read.store(), read.time(), sight);
     for (int index = 0; index < scans.size(); index++) {
@@ -70,7 +79,7 @@ final class Aggregates {
     metARow = false;
     for (int index = 0; index < scans.size(); index++) {
       Plan.Scan scan = scans.get(index);
-      long end = Scans.end(read.catalog(), scan, read.time(), sight);
+      long end = Scans.end(read.catalog(), scan.tableId(), read.time(), sight);
       Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
       Summary summary = mode == Modes.AS_SERVED ? scans.summaries()[index] : null;
       if (modes.count(scan.indexes(), mode) > 0) {
@@ -174,7 +183,7 @@ final class Aggregates {
   }
 
   private void writeResults(Stretch of) {
-    of.scan.results().write(fold, of.end, index -> modes.of(index) == of.mode, values);
+    of.scan.results().write(fold, of.end, modes, of.mode, values);
   }
 
   /** With the newest rows first, the fold soon has no need to read older ones. */

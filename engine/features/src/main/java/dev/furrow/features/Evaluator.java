@@ -102,8 +102,10 @@ public final class Evaluator {
   /** Optional: fetches what a {@link #read} of the same entity and times will need. */
   public void prefetch(
       Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long eventTime, long asOf) {
-    prefetch(
-        new Read(plan, catalog, store, entity, eventTime), Sight.at(asOf, catalog::loadStates));
+    Read read = new Read(plan, catalog, store, entity, eventTime);
+Sight sight = Sight.at(asOf, catalog::loadStates);
+// Whatever this looks at has left the processor's cache by the time that the disk answers.
+if (!plan.isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) { prefetch(read, sight); }
   }
 
   /**
@@ -244,7 +246,7 @@ public final class Evaluator {
   private Availability begin(Read read, Inputs inputs) {
     Plan plan = read.plan();
     if (!values.areOf(plan)) {
-      touched += plan.footprint.touch();
+      touched += plan.footprint().touch();
     }
     modes.reset(plan);
     metARow = false;
@@ -272,16 +274,11 @@ public final class Evaluator {
       expectArchived(read, sight);
     }
     Scans scans = aggregates.choose(read, sight);
-    reader.prefetch(
-        read.store(),
-        read.plan().storedTableIds,
-        scans.tableIds(),
-        scans.summaries(),
-        read.entity(),
-        scans.start(),
-        read.time() + 1,
-        sight);
-  }
+if (reader.hasPrefetched()) { return; }
+boolean needsRuns = true;
+try {
+needsRuns = reader.prefetch(read.store(), read.plan().storedTableIds, scans.tableIds(), scans.summaries(), read.entity(), scans.start(), read.time() + 1, sight);
+} finally { read.plan().noteRead(needsRuns || !scans.areWhole()); } }
 
   /** Starts to fetch what a later {@link #train} will need of the archive. It never waits. */
   public static void expect(

@@ -32,7 +32,10 @@ public final class Plan {
 
   static final int NO_INDEX = -1;
 
-  // Each is more than was measured.
+  /** With so many, at most one read in 25 guesses wrong, and waits for the disk a second time. */
+private static final int STREAK = 9;
+
+// Each is more than was measured.
   private static final int BYTES_PER_FEATURE = 1024;
   private static final int BYTES_PER_CHARACTER = 64;
 
@@ -97,7 +100,7 @@ public final class Plan {
   /** The places of the values that its parts give. */
   final int[] gatheredIndexes;
 
-  final Footprint footprint;
+  
   final int[] inputIndexes;
   final Inputs.Readers inputReaders;
 
@@ -109,6 +112,10 @@ public final class Plan {
   private final List<String> otherTypes;
   private final List<Availability.Subject> subjects;
   private volatile @Nullable Availability availability;
+
+// Threads race on these, which only decide what is fetched ahead.
+private Footprint footprint = new Footprint(List.of());
+private int readsWithoutRuns;
 
   Plan(PlanCompiler compiled) {
     refs = compiled.refs();
@@ -137,20 +144,32 @@ public final class Plan {
     inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
     characters = compiled.characters();
-    footprint = footprintOf(lookups, scans);
-  }
+    }
 
-  private static Footprint footprintOf(Lookup[] lookups, Scan[] scans) {
-    List<Object> used = new ArrayList<>(List.of(lookups, scans));
+Footprint footprint() { return footprint; }
+
+/** Whether its reads have lately needed only summaries and what is in memory. */
+boolean isLikelyToNeedNoRuns() { return readsWithoutRuns >= STREAK; }
+
+void noteRead(boolean neededRuns) {
+  int streak = neededRuns || hasTimes ? 0 : Math.min(STREAK, readsWithoutRuns + 1);
+  if (streak != readsWithoutRuns) { readsWithoutRuns = streak; // A store for each read would take the line from other threads.
+  }
+}
+
+/** Call it when it has worked out something new that every read will use. */
+void renewFootprint() {
+  List<Object> used = new ArrayList<>(List.of(lookups, scans, storedTableIds, sourceIds, types, refs, inputIndexes, gatheredIndexes, derivations));
+  if (availability instanceof Availability known) { used.add(known); }
     for (Lookup lookup : lookups) {
       used.addAll(List.of(lookup, lookup.indexes, lookup.fields));
     }
     for (Scan scan : scans) {
-      used.add(scan);
+      used.addAll(List.of(scan, scan.indexes));
       scan.fold.addUsedTo(used);
       scan.results.addUsedTo(used);
     }
-    return new Footprint(used);
+    footprint = new Footprint(used);
   }
 
   /** A plan whose subject is the type of the first feature. Refuses unknown features. */
@@ -259,8 +278,7 @@ public final class Plan {
     Availability known = availability;
     if (known == null || !known.isFor(catalog)) {
       known = new Availability(catalog, subjects);
-      availability = known;
-    }
+      availability = known; renewFootprint(); }
     return known;
   }
 }

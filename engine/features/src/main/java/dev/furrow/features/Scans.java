@@ -17,11 +17,10 @@ final class Scans {
   private Plan.Scan[] scans = {};
   private int[] tableIds = {};
   private @Nullable Summary[] summaries = {};
-  private long start;
+  private long start; private boolean areWhole;
 
   /** Where a scan's windows end, for a read at {@code time}. */
-  static long end(Catalog catalog, Plan.Scan scan, long time, Sight sight) {
-    return catalog.history(scan.tableId()).windowEnd(time, sight.acceptedBy(), sight.importsBy());
+  static long end(Catalog catalog, int tableId, long time, Sight sight) { return catalog.history(tableId).windowEnd(time, sight.acceptedBy(), sight.importsBy());
   }
 
   void choose(Plan plan, Catalog catalog, ShardStore store, long time, Sight sight) {
@@ -31,13 +30,15 @@ final class Scans {
       summaries = new Summary[scans.length];
     }
     start = time;
-    boolean areWhole = true;
+    areWhole = true;
     for (int i = 0; i < scans.length; i++) {
-      long end = end(catalog, scans[i], time, sight);
+      long end = end(catalog, tableIds[i], time, sight);
       start = Math.min(start, scans[i].fold().start(end));
       Summary summary = plan.hasTimes ? null : store.summary(tableIds[i], end, sight);
       summaries[i] = summary;
-      areWhole &= summary == null || scans[i].fold().canUse(summary);
+      boolean isNew = summary != null && !scans[i].fold().hasMet(summary);
+areWhole &= summary == null || scans[i].fold().canUse(summary);
+if (isNew) { plan.renewFootprint(); }
     }
     if (!areWhole) {
       divide(plan);
@@ -60,7 +61,10 @@ final class Scans {
     summaries = chosen.toArray(new Summary[0]);
   }
 
-  /** Says that a scan needs nothing fetched. */
+  /** Whether they are the plan's own. */
+boolean areWhole() { return areWhole; }
+
+/** Says that a scan needs nothing fetched. */
   void spare(int index) {
     tableIds = tableIds.clone();
     tableIds[index] = View.NO_TABLE;

@@ -257,10 +257,7 @@ public final class Values implements Numbers {
     hasObjects = true;
   }
 
-  void setFrom(int index, Block block, int field, int row) {
-    if (block.isNull(field, row)) {
-      setNull(index, Status.MISSING);
-    } else if (types[index].kind() == FieldType.Kind.STRING) {
+  void setFrom(int index, FieldType type, Block block, int field, int row) { if (block.isNull(field, row)) { setNull(index, Status.MISSING); } else if (type.kind() == FieldType.Kind.STRING) {
       setText(index, block.text(field, row));
     } else {
       set(index, block.value(field, row));
@@ -273,7 +270,7 @@ public final class Values implements Numbers {
     block.row(row, lookup.fields(), indexes, bits, statuses);
     for (int i = 0; lookup.hasTexts() && i < indexes.length; i++) {
       if (types[indexes[i]].kind() == FieldType.Kind.STRING) {
-        setFrom(indexes[i], block, lookup.fields()[i], row);
+        setFrom(indexes[i], FieldType.STRING, block, lookup.fields()[i], row);
       }
     }
   }

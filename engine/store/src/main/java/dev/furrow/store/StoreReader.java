@@ -45,8 +45,8 @@ public interface StoreReader {
    * @param latestOf the tables on which {@link #latest} will be called with {@code to - 1}
    * @param eventsOf those on which {@link #events} will be called
    * @param summaries for each of those, any on which {@link #summarised} will be tried first
-   */
-  void prefetch(
+ * @return whether they need any run
+ */ boolean prefetch(
       ShardStore store,
       int[] latestOf,
       int[] eventsOf,
@@ -56,8 +56,14 @@ public interface StoreReader {
       long to,
       Sight sight);
 
-  /**
-   * Like {@link #events}, but the slices leave out the rows that the entity's record in a summary
+  /** Fetches only an entity's record. Returns false if it is already known to have none. */
+boolean prefetchRecord(Summary summary, EntityKey entity);
+
+/** Whether this thread's request has what an earlier {@link #prefetch} of it asked for. */
+boolean hasPrefetched();
+
+/**
+ * Like {@link #events}, but the slices leave out the rows that the entity's record in a summary
    * accounts for.
    *
    * @return null if it has no record, or if that does not hold for this read

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import dev.furrow.features.expr.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +10,7 @@ import java.util.List;
 final class Columns {
   private static final int LOWEST_SLOT = Measure.EVENT_TIME.slot();
 
-  private final List<Expr> columns = new ArrayList<>();
+  private final ObjectArrayList<Expr> columns = ObjectArrayList.wrap(new Expr[0]);
   private int[] bySlot = new int[0];
 
   /** Adds a column if it is new, after those that it is computed from, and returns its number. */
@@ -22,7 +23,7 @@ final class Columns {
       } else {
         column.variables().forEach(this::use);
       }
-      columns.add(column);
+      columns.add(column instanceof Expr.Variable ? Footprint.shared(column) : column);
     }
     return columns.indexOf(column);
   }
@@ -33,8 +34,7 @@ final class Columns {
 
   /** See {@link Footprint}. */
   void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, columns));
-    used.addAll(columns);
+    used.addAll(List.of(this, columns, columns.elements()));
   }
 
   int size() {

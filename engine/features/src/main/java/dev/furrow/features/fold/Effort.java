@@ -43,7 +43,7 @@ public final class Effort {
     spend(
         (long) rows
             * (PER_ROW
-                + plan.emptyCells().length
+                + plan.cellCount()
                 + PER_SET * plan.setCount()
                 + PER_PARTIAL * plan.partials().size()));
   }

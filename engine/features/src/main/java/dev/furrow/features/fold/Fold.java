@@ -379,7 +379,7 @@ public final class Fold {
   }
 
   private void clearResults() {
-    System.arraycopy(plan.emptyCells(), 0, cells, 0, plan.emptyCells().length);
+    plan.clear(cells);
     for (int window = 0; window < plan.windows().length; window++) {
       inWindow[window].clear();
     }
@@ -397,7 +397,7 @@ public final class Fold {
     Block block = slice.block();
     int from = slice.to();
     for (int window = 0; window < plan.windows().length; window++) {
-      boolean isNeeded = cover.needsRows(window, index) && mayChange(plan.steps(window), slice);
+      boolean isNeeded = cover.needsRows(window, index) && mayChange(window, slice);
       firstRows[window] =
           isNeeded
               ? Math.clamp(block.firstRowFrom(cover.start(window)), slice.from(), slice.to())
@@ -442,8 +442,7 @@ public final class Fold {
   }
 
   /** False once a window's measures only seek the newest rows, and have newer than these. */
-  private boolean mayChange(Steps steps, Slice slice) {
-    for (int run = 0; run < steps.end(); run = steps.end(run)) {
+  private boolean mayChange(int window, Slice slice) { Steps steps = plan.steps(); for (int run = plan.firstRun(window); run < plan.firstRun(window + 1); run = steps.end(run)) {
       for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {
         if (steps.accumulator(run).mayChange(cells[steps.cell(step)], slice)) {
           return true;
@@ -475,8 +474,7 @@ public final class Fold {
   }
 
   private void makeRoom() {
-    if (cells.length < plan.emptyCells().length) {
-      cells = new long[plan.emptyCells().length];
+    if (cells.length < plan.cellCount()) { cells = new long[plan.cellCount()];
     }
     int windows = plan.windows().length;
     if (firstRows.length < windows) {

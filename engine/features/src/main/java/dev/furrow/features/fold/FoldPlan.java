@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.Expr;
@@ -28,8 +30,17 @@ public final class FoldPlan {
   private final Circuit circuit;
   private final Window[] windows;
 
-  private final Steps[] steps;
-  private final long[] emptyCells;
+  private final List<List<Slot>> slots;
+private final Steps steps;
+
+/** Where each window's steps start, and then where the last one's end. */
+private final int[] firstRuns;
+
+private final int cellCount;
+
+/** The few cells that are not 0 over no rows, each followed by its value. */
+private final long[] presetCells;
+
   private final int setCount;
 
   /** For the cell of each set of strings, their column. */
@@ -42,24 +53,27 @@ public final class FoldPlan {
   /** Nearly always there is one layout, and this spares the map. Threads may race on it. */
   private Recent recent = new Recent(CheckpointLayout.EMPTY, new Reading[0]);
 
-  /** Likewise for summaries, of which the old and the new are in use while a node replaces them. */
-  private final SummaryLayout.@Nullable Use[] summaryUses = new SummaryLayout.Use[2];
+  // Likewise for summaries, of which the old and the new are in use while a node replaces them.
+private SummaryLayout.@Nullable Use newerUse;
+private SummaryLayout.@Nullable Use olderUse;
 
   private record Recent(CheckpointLayout layout, Reading[] readings) {}
 
   private FoldPlan(Builder builder) {
     columns = builder.columns;
     circuit = builder.circuit.build();
-    windows = builder.slots.keySet().toArray(Window[]::new);
-    steps =
-        builder.slots.values().stream()
-            .map(group -> Steps.filtering(List.copyOf(group.values())))
-            .toArray(Steps[]::new);
-    emptyCells = new long[builder.cellCount];
+    windows = builder.slots.keySet().stream().map(Footprint::shared).toArray(Window[]::new);
+    List<Steps> byWindow = builder.slots.values().stream().map(group -> Steps.filtering(List.copyOf(group.values()))).toList();
+slots = byWindow.stream().map(Steps::slots).toList();
+steps = new Steps(byWindow);
+firstRuns = new int[windows.length + 1];
+cellCount = builder.cellCount;
+long[] emptyCells = new long[cellCount];
     int sets = 0;
     List<Partials.Need> needs = new ArrayList<>();
-    for (int window = 0; window < steps.length; window++) {
-      for (Slot slot : steps[window].slots()) {
+    for (int window = 0; window < windows.length; window++) {
+firstRuns[window + 1] = firstRuns[window] + byWindow.get(window).end();
+for (Slot slot : slots.get(window)) {
         if (slot.kind() == Measure.Kind.DISTINCT) {
           emptyCells[slot.cell()] = sets++;
           if (slot.measure().column().type().equals(FieldType.STRING)) {
@@ -73,7 +87,8 @@ public final class FoldPlan {
         }
       }
     }
-    setCount = sets;
+    presetCells = IntStream.range(0, cellCount).filter(cell -> emptyCells[cell] != 0).boxed().flatMapToLong(cell -> LongStream.of(cell, emptyCells[cell])).toArray();
+setCount = sets;
     partials = List.copyOf(needs);
   }
 
@@ -88,13 +103,11 @@ public final class FoldPlan {
 
   /** See {@link Footprint}. */
   public void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, windows, steps, emptyCells, summaryUses));
-    used.addAll(List.of(windows));
+    used.addAll(List.of(this, windows, firstRuns, presetCells));
     columns.addUsedTo(used);
     circuit.addUsedTo(used);
-    for (Steps ofWindow : steps) {
-      ofWindow.addUsedTo(used);
-    }
+    steps.addUsedTo(used);
+if (newerUse instanceof SummaryLayout.Use use) { used.addAll(List.of(use, use.pages())); use.steps().addUsedTo(used); }
   }
 
   /** The earliest event time that a read at {@code time} needs. */
@@ -124,22 +137,24 @@ public final class FoldPlan {
     return useOf(summary).isComplete();
   }
 
-  SummaryLayout.Use useOf(Summary summary) {
-    SummaryLayout layout = SummaryLayout.of(summary);
-    for (SummaryLayout.Use known : summaryUses) {
-      if (known != null && known.layout().equals(layout)) {
-        return known;
-      }
-    }
-    SummaryLayout.Use use = layout.useFor(this);
-    summaryUses[1] = summaryUses[0];
-    summaryUses[0] = use;
-    return use;
-  }
+  /** Whether it already knows where a summary has its measures. */
+public boolean hasMet(Summary summary) { return knownUseOf(summary) != null; }
+
+SummaryLayout.Use useOf(Summary summary) {
+ SummaryLayout.Use use = knownUseOf(summary);
+ if (use == null) { use = SummaryLayout.of(summary).useFor(this); olderUse = newerUse; newerUse = use; }
+ return use;
+}
+
+private SummaryLayout.@Nullable Use knownUseOf(Summary summary) {
+ SummaryLayout layout = SummaryLayout.of(summary);
+ if (newerUse instanceof SummaryLayout.Use use && use.layout().equals(layout)) { return use; }
+ return olderUse instanceof SummaryLayout.Use use && use.layout().equals(layout) ? use : null;
+}
 
   private Reading[] findReadings(CheckpointLayout layout) {
     return IntStream.range(0, windows.length)
-        .mapToObj(window -> layout.readingOf(steps[window].slots(), windows[window].reach()))
+        .mapToObj(window -> layout.readingOf(slots.get(window), windows[window].reach()))
         .toArray(Reading[]::new);
   }
 
@@ -155,20 +170,26 @@ public final class FoldPlan {
     return windows;
   }
 
-  Steps steps(int window) {
-    return steps[window];
-  }
+  /** Those of all windows. */
+Steps steps() { return steps; }
+
+/** It is also where the steps of the window before end. */
+int firstRun(int window) { return firstRuns[window]; }
+
+List<Slot> slots(int window) { return slots.get(window); }
 
   boolean has(Measure.Kind kind) {
-    return Stream.of(steps)
-        .flatMap(one -> one.slots().stream())
+    return steps.slots().stream()
         .anyMatch(slot -> slot.kind() == kind);
   }
 
-  /** The cells of a fold over no rows. */
-  long[] emptyCells() {
-    return emptyCells;
-  }
+  int cellCount() { return cellCount; }
+
+/** Makes some cells those of a fold over no rows. */
+void clear(long[] cells) {
+ Arrays.fill(cells, 0, cellCount, 0);
+ for (int i = 0; i < presetCells.length; i += 2) { cells[(int) presetCells[i]] = presetCells[i + 1]; }
+}
 
   int setCount() {
     return setCount;

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -12,46 +13,30 @@ import java.util.function.IntFunction;
  * cache, and a read would wait for each object in turn.
  */
 public final class Footprint {
-  private static final int CACHE_LINE = 64;
+  private static final int INTS_PER_LINE = 16;
+private static final Interner<Object> SHARED = Interner.newWeakInterner();
 
-  private final Object[] objects;
-  private final int[][] ints;
-  private final long[][] longs;
-  private final Object[][] references;
+private final Object[] objects;
 
-  public Footprint(List<Object> used) {
-    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    objects = used.stream().filter(seen::add).toArray();
-    ints = only(int[].class, int[][]::new);
-    longs = only(long[].class, long[][]::new);
-    references = only(Object[].class, Object[][]::new);
-  }
+/** Shorter ones come with their first line, and those of their neighbours. */
+private final int[][] longArrays;
 
-  private <T> T[] only(Class<T> kind, IntFunction<T[]> array) {
-    return Arrays.stream(objects).filter(kind::isInstance).map(kind::cast).toArray(array);
-  }
-
-  /** Brings them into the cache all at once. The caller must keep the sum, or the loads go too. */
-  public long touch() {
-    long sum = 0;
-    for (Object object : objects) {
-      sum += object instanceof Footprint ? 1 : 0;
-    }
-    for (int[] array : ints) {
-      for (int i = array.length - 1; i > 0; i -= CACHE_LINE / Integer.BYTES) {
-        sum += array[i];
-      }
-    }
-    for (long[] array : longs) {
-      for (int i = array.length - 1; i > 0; i -= CACHE_LINE / Long.BYTES) {
-        sum += array[i];
-      }
-    }
-    for (Object[] array : references) {
-      for (int i = array.length - 1; i > 0; i -= CACHE_LINE / Integer.BYTES) {
-        sum += array[i] == null ? 1 : 0;
-      }
-    }
-    return sum;
-  }
+public Footprint(List<Object> used) {
+  Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+  objects = used.stream().filter(seen::add).toArray();
+  longArrays = Arrays.stream(objects).filter(object -> object instanceof int[] array && array.length > 2 * INTS_PER_LINE).toArray(int[][]::new);
 }
+
+/** The one object that all plans have for a value, and that so stays in the cache. */
+@SuppressWarnings("unchecked") // An equal record is of the same class.
+public static <T> T shared(T value) { return (T) SHARED.intern(value); }
+
+/** Brings them into the cache all at once. The caller must keep the sum, or the loads go too. */
+public long touch() {
+  long sum = 0;
+  for (Object object : objects) { sum += object instanceof Footprint ? 1 : 0; }
+  for (int[] array : longArrays) {
+    for (int i = 0; i < array.length; i += INTS_PER_LINE) { sum += array[i]; }
+  }
+  return sum;
+} }

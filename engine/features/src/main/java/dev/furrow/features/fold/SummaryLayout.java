@@ -93,7 +93,7 @@ public final class SummaryLayout {
     boolean isComplete = true;
     for (int i = 0; i < windows.length; i++) {
       Section section = sections.getOrDefault(windows[i], new Section(CheckpointLayout.EMPTY, 0));
-      Reading reading = section.pages().readingOf(plan.steps(i).slots(), windows[i].reach());
+      Reading reading = section.pages().readingOf(plan.slots(i), windows[i].reach());
       Steps steps = reading.steps();
       for (int run = 0; run < steps.end(); run = steps.end(run)) {
         for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {

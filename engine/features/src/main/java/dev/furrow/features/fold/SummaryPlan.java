@@ -30,7 +30,7 @@ public final class SummaryPlan {
     this.fields = fields.clone();
     List<CheckpointLayout> layouts = new ArrayList<>();
     for (int window = 0; window < plan.windows().length; window++) {
-      List<Slot> slots = plan.steps(window).slots();
+      List<Slot> slots = plan.slots(window);
       CheckpointLayout.Builder pageByPage = new CheckpointLayout.Builder();
       for (int first = 0; first < slots.size(); first += Page.MAX_WORDS) {
         List<Slot> page = slots.subList(first, Math.min(slots.size(), first + Page.MAX_WORDS));

@@ -152,8 +152,9 @@ public final class BlockView extends BlockHeader implements Block {
 
   private Columns load() {
     BlockSet.Slot slot = set.nextSlot(this);
-    // In a long body that is not cached, parsing would wait for each column in turn.
-    if (array != null && length <= PARSED_IN_PLACE) {
+    // In a long body that is not cached, parsing would wait for each column in turn. One
+    // without a part has just been copied.
+    if (array != null && (length <= PARSED_IN_PLACE || part == null)) {
       parse(array, (int) offset, slot);
     } else {
       // Room for the back is made now, so that fetching it does not move the front.

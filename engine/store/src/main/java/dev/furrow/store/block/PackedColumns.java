@@ -365,14 +365,20 @@ public final class PackedColumns extends Columns {
       super.copyRow(row, fields, places, values, nulls);
       return;
     }
-    for (int i = 0; i < fields.length; i++) {
-      int column = FIRST_FIELD + fields[i];
-      // A block of one row, as a stored view's mostly is, has nothing but least values.
-      values[places[i]] = size == 1 ? base(column) : packedCell(column, row);
-      long isAbsent = (columns[2 * column + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT;
-      nulls[places[i]] = (byte) (is(column, SOME_ABSENT) && !isPresent(column, row) ? 1 : isAbsent);
-    }
-  }
+    long[] parsed = columns;
+if (size == 1) {
+ // Such a block, as a stored view's mostly is, has nothing but least values.
+ for (int i = 0; i < fields.length; i++) {
+  int at = 2 * (FIRST_FIELD + fields[i]);
+  values[places[i]] = parsed[at];
+  nulls[places[i]] = (byte) ((parsed[at + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT);
+ }
+ return;
+}
+for (int i = 0; i < fields.length; i++) { int column = FIRST_FIELD + fields[i];
+ values[places[i]] = packedCell(column, row);
+ nulls[places[i]] = (byte) (is(column, SOME_ABSENT | ALL_ABSENT) && !isPresent(column, row) ? 1 : 0);
+} }
 
   @Override
   public boolean hasTexts() {

@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  * above its layout's number.
  */
 public final class PackedRows extends Columns {
-  private static final RowLayout[] NO_LAYOUTS = {};
+  private static final RowLayout[] NO_LAYOUTS = {}; private static final int NO_LAYOUT = -1; private static final int SEVERAL_LAYOUTS = -2;
 
   private final Buffer ownBytes = new Buffer();
   private final Buffer texts = new Buffer();
@@ -27,7 +27,10 @@ public final class PackedRows extends Columns {
   private int[] entries = {};
   private long[] times = {};
   private long[] scratch = {};
-  private int width;
+  /** The number of the whole's layout, or one of the two constants. */
+private int onlyLayout;
+
+private int width;
   private int size;
 
   /** That of the last row to arrive, or 0 for a part, whose rows have to be looked at. */
@@ -36,17 +39,19 @@ public final class PackedRows extends Columns {
   /** Where each span of rows with one layout ends. It is empty until that is worked out. */
   private final IntArrayList spanEnds = new IntArrayList();
 
-  // The word of presence bits that was last asked about, and those of its bits that every row has.
-  private int presenceWord;
-  private long everywhere;
+  // Those of a word of presence bits that every row has. A part may start with the whole's.
+private int presenceWord;
+private long everywhere;
+
+/** Those of a {@link BlockHeader} for the whole. */
+private int flags;
 
   /** Starts on rows that are then each {@linkplain #place placed}, in any order. */
   public void reset(RowLayout[] known, int newWidth, int mostRows) {
     whole = this;
     layouts = known;
     width = newWidth;
-    forgetRows();
-    ownBytes.truncate(0);
+    forgetRows(); flags = 0; presenceWord = 0; everywhere = -1; onlyLayout = NO_LAYOUT; ownBytes.truncate(0);
     if (texts.size() > 0) {
       texts.truncate(0);
       textPlaces.clear();
@@ -58,16 +63,28 @@ public final class PackedRows extends Columns {
     }
   }
 
-  /** Makes room for some rows of one layout, and returns where in {@link #array} they belong. */
-  public int place(int firstRow, int count, int layout) {
-    int rowBytes = layouts[layout].rowBytes();
-    int start = ownBytes.claim(count * rowBytes);
-    for (int i = 0; i < count; i++) {
-      entries[firstRow + i] = (start + i * rowBytes) << NUMBER_BITS | layout;
-    }
-    size += count;
-    return start;
-  }
+  /** Makes room for some rows, and returns where in {@link #array} they belong. */
+public int claim(int bytes) { return ownBytes.claim(bytes); }
+
+/** Gives the rows that were put there their places in the order of arrival. */
+public void place(int start, RowLayout layout, int firstRow, int count) {
+ byte[] bytes = ownBytes.bytes();
+ RowLayout.Cell time = layout.cell(TIME);
+RowLayout.Cell kind = layout.cell(KIND);
+RowLayout.Cell presence = layout.cell(width);
+long kinds = 0; long somewhere = 0; long all = -1;
+for (int row = firstRow, at = start; row < firstRow + count; row++, at += layout.rowBytes()) {
+  entries[row] = at << NUMBER_BITS | layout.number();
+  times[row] = time.of(bytes, at);
+  kinds |= kind.of(bytes, at);
+  long present = presence.of(bytes, at);
+  somewhere |= present; all &= present;
+}
+flags |= BlockHeader.flagsOf(kinds, somewhere);
+everywhere &= all;
+ size += count;
+ onlyLayout = onlyLayout == NO_LAYOUT || onlyLayout == layout.number() ? layout.number() : SEVERAL_LAYOUTS;
+}
 
   public byte[] array() {
     return whole.ownBytes.bytes();
@@ -82,14 +99,7 @@ public final class PackedRows extends Columns {
   /** Call it once all rows are in place, in order of arrival. They are nearly sorted already. */
   public void sort() {
     maxAccepted = cell(ACCEPTED, size - 1);
-    if (size == 1) {
-      times[0] = layoutOf(0).cell(array(), entries[0] >>> NUMBER_BITS, TIME);
-      return;
-    }
-    unpack(TIME, 0, size, times, 0);
-    if (spanEnds.size() > 1) {
-      spanEnds.clear();
-    }
+    
     for (int row = 1; row < size; row++) {
       if (times[row] <= times[row - 1]) {
         insert(row);
@@ -98,17 +108,15 @@ public final class PackedRows extends Columns {
   }
 
   private void insert(int row) {
-    int low = 0;
-    for (int high = row; low < high; ) {
+    long time = times[row]; int low = 0; for (int high = row; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (compareIdentities(middle, this, row) <= 0) {
+      if (times[middle] < time || (times[middle] == time && compareIds(middle, this, row) <= 0)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    int entry = entries[row];
-    long time = times[row];
+    flags |= low > 0 && sameIdentity(low - 1, row) ? BlockHeader.REPEATS : 0; int entry = entries[row];
     System.arraycopy(entries, low, entries, low + 1, row - low);
     System.arraycopy(times, low, times, low + 1, row - low);
     entries[low] = entry;
@@ -119,7 +127,7 @@ public final class PackedRows extends Columns {
   public void startPartOf(PackedRows other) {
     if (!other.equals(this)) {
       reset(other.layouts, other.width, other.size);
-      whole = other;
+      whole = other; onlyLayout = other.onlyLayout; presenceWord = other.presenceWord; everywhere = other.everywhere;
     }
     forgetRows();
   }
@@ -127,7 +135,6 @@ public final class PackedRows extends Columns {
   private void forgetRows() {
     size = 0;
     maxAccepted = 0;
-    presenceWord = -1;
     spanEnds.clear();
   }
 
@@ -148,20 +155,26 @@ public final class PackedRows extends Columns {
     for (int row = maxAccepted == 0 ? unpackDistinct(ACCEPTED) - 1 : -1; row >= 0; row--) {
       header.maxAccepted = Math.max(header.maxAccepted, scratch[row]);
     }
-    header.flags = BlockHeader.flagsOf(union(KIND), union(width));
-    for (int row = 1; row < size; row++) {
-      header.flags |= sameIdentity(row - 1, row) ? BlockHeader.REPEATS : 0;
-    }
-  }
+    header.flags = maxAccepted != 0 || whole.flags == 0 ? whole.flags : findFlags(); }
+
+private int findFlags() {
+ int found = BlockHeader.flagsOf(union(KIND), union(width));
+ for (int row = nextTie(0, size); row < size; row = nextTie(row, size)) { found |= sameIdentity(row - 1, row) ? BlockHeader.REPEATS : 0; }
+ return found;
+}
+
+@Override
+public int nextTie(int after, int to) {
+ int row = after + 1;
+ while (row < to && times[row] != times[row - 1]) { row++; }
+ return row;
+}
 
   public boolean sameIdentity(int row, int other) {
     return times[row] == times[other] && compareIds(row, this, other) == 0;
   }
 
   private long union(int column) {
-    if (size == 1) {
-      return cell(column, 0);
-    }
     long bits = 0;
     for (int row = unpackDistinct(column) - 1; row >= 0; row--) {
       bits |= scratch[row];
@@ -187,7 +200,7 @@ public final class PackedRows extends Columns {
     }
   }
 
-  private int spanEnd(int span) {
+  private int spanEnd(int span) { if (onlyLayout != SEVERAL_LAYOUTS) { return size; }
     if (spanEnds.isEmpty()) {
       for (int row = 1; row < size; row++) {
         if (((entries[row] ^ entries[row - 1]) & LAST_NUMBER) != 0) {

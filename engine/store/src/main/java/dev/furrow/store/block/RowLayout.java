@@ -169,11 +169,14 @@ public final class RowLayout {
     return bytes[row] & ((1 << MARK_BITS) - 1);
   }
 
-  long cell(byte[] bytes, int row, int column) {
-    int place = places[column];
-    long word = Buffer.longAt(bytes, row + (place >>> 3));
-    return bases[column] + ((word >>> (place & 7)) & masks[column]);
-  }
+  /** Where a column is in each row. */
+record Cell(int at, int shift, long mask, long base) {
+ long of(byte[] bytes, int row) { return base + ((Buffer.longAt(bytes, row + at) >>> shift) & mask); }
+}
+
+Cell cell(int column) { return new Cell(places[column] >>> 3, places[column] & 7, masks[column], bases[column]); }
+
+long cell(byte[] bytes, int row, int column) { return cell(column).of(bytes, row); }
 
   /** Unpacks one row, to every {@code step}th place. */
   void unpack(byte[] bytes, int row, long[] cells, int start, int step) {
@@ -184,26 +187,12 @@ public final class RowLayout {
 
   /** Copies a column of some {@linkplain PackedRows entries} that have this layout. */
   void copy(byte[] bytes, int[] entries, int from, int to, int column, long[] target, int offset) {
-    long base = bases[column];
-    long mask = masks[column];
-    int at = places[column] >>> 3;
-    int shift = places[column] & 7;
-    for (int i = from; i < to; i++) {
-      long word = Buffer.longAt(bytes, (entries[i] >>> NUMBER_BITS) + at);
-      target[offset + i - from] = base + ((word >>> shift) & mask);
-    }
+    Cell cell = cell(column); for (int i = from; i < to; i++) { target[offset + i - from] = cell.of(bytes, entries[i] >>> NUMBER_BITS); }
   }
 
   /** The same, for a column whose range is {@linkplain #isWithin within} that of an int. */
   void copy(byte[] bytes, int[] entries, int from, int to, int column, int[] target, int offset) {
-    int base = (int) bases[column];
-    int mask = (int) masks[column];
-    int at = places[column] >>> 3;
-    int shift = places[column] & 7;
-    for (int i = from; i < to; i++) {
-      long word = Buffer.longAt(bytes, (entries[i] >>> NUMBER_BITS) + at);
-      target[offset + i - from] = base + ((int) (word >>> shift) & mask);
-    }
+    Cell cell = cell(column); for (int i = from; i < to; i++) { target[offset + i - from] = (int) cell.of(bytes, entries[i] >>> NUMBER_BITS); }
   }
 
   /** Whether every value that a column has room for is in {@code [least, end)}. */

@@ -34,7 +34,8 @@ public final class EntityCache {
   private static final int TAG = -2 * STRIPE_BYTES;
   private static final VarHandle SLOT = ValueLayout.JAVA_INT.varHandle();
 
-  private static final int SLOTS = 16;
+  private static final long BOTH_HALVES = (1L << Integer.SIZE) | 1;
+private static final int SLOTS = 16;
   private static final int BUCKET_BYTES = SLOTS * Integer.BYTES;
 
   /** A slot for each 80 bytes, which leaves a third free if the entries are rows of 20 values. */
@@ -80,24 +81,34 @@ public final class EntityCache {
     return (long) stripes.length * (stripeBytes - buckets * BUCKET_BYTES);
   }
 
-  /** Reads, only to bring them into the processor's cache all at once, some owners' entries. */
-  public long touch(long[] owners, int count, EntityKey entity) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      long mixed = mix(owners[i], entity.hash());
-      sum += slotAt(startOf(mixed) + bucketOf(mixed, 0));
-    }
-    for (int i = 0; i < count; i++) {
-      long mixed = mix(owners[i], entity.hash());
-      long bucket = startOf(mixed) + bucketOf(mixed, 0);
-      int likely = Integer.numberOfTrailingZeros(tagged(bucket, tagOf(mixed))) & (SLOTS - 1);
-      int offset = slotAt(bucket + (long) Integer.BYTES * likely) & OFFSET;
-      long entry = startOf(mixed) + Math.min(offset, stripeBytes - 2 * BUCKET_BYTES);
-      sum += headerAt(entry) + headerAt(entry + BUCKET_BYTES);
-      sum += headerAt(entry + 2 * BUCKET_BYTES - Long.BYTES);
-    }
-    return sum;
+  /**
+ * Brings some owners' entries into the processor's cache all at once. Returns a bit for each of the first 64 that it has seen. That is only a hint, and others may be there too.
+ */
+public long touch(long[] owners, int count, EntityKey entity) {
+  int touchedCount = Math.min(count, Long.SIZE);
+  long[] places = new long[touchedCount];
+  // The loops that wait for memory are short, so that the processor waits for all at once.
+  long sum = 0;
+  for (int i = 0; i < touchedCount; i++) {
+    long mixed = mix(owners[i], entity.hash());
+    places[i] = startOf(mixed) + bucketOf(mixed, 0);
+    sum += slotAt(places[i]) + stripes[stripeOf(mixed)].lock.tryOptimisticRead();
   }
+  for (int i = 0; i < touchedCount; i++) {
+    long mixed = mix(owners[i], entity.hash());
+    int likely = Integer.numberOfTrailingZeros(tagged(places[i], tagOf(mixed))) & (SLOTS - 1);
+    int offset = slotAt(places[i] + (long) Integer.BYTES * likely) & OFFSET;
+    places[i] = startOf(mixed) + Math.min(offset, stripeBytes - 2 * BUCKET_BYTES);
+  }
+  for (long entry : places) {
+    sum += headerAt(entry) + headerAt(entry + BUCKET_BYTES) + headerAt(entry + 2 * BUCKET_BYTES - Long.BYTES);
+  }
+  long seen = 0;
+  for (int i = 0; i < touchedCount; i++) {
+    seen |= headerAt(places[i]) >>> LENGTH_BITS == nameOf(owners[i], entity) ? 1L << i : 0;
+  }
+  return sum == Long.MIN_VALUE ? 0 : seen; // The sum is used so that its loads are kept.
+}
 
   /** Whether {@link #find} would hit just now. It is only a hint. */
   public boolean has(long owner, EntityKey entity) {
@@ -176,13 +187,14 @@ public final class EntityCache {
 
   /** A bit for each of a bucket's slots that has a tag, found without a branch. */
   private int tagged(long bucket, int tag) {
-    int found = 0;
-    for (int i = 0; i < SLOTS; i++) {
-      int difference = (slotAt(bucket + (long) Integer.BYTES * i) ^ tag) & TAG;
-      found |= ((difference >>> 1) - 1) >>> 31 << i;
-    }
-    return found;
-  }
+    long tags = Integer.toUnsignedLong(tag) * BOTH_HALVES;
+long found = 0;
+for (int pair = 0; pair < SLOTS / 2; pair++) {
+  long differences = (headerAt(bucket + (long) Long.BYTES * pair) ^ tags) & (Integer.toUnsignedLong(TAG) * BOTH_HALVES);
+  // Only a half that is zero leaves its top bit standing.
+  found |= ((((BOTH_HALVES << 31) - (differences >>> 1)) >>> 31) & BOTH_HALVES) << (2 * pair);
+}
+return (int) (found | (found >>> 31)) & ((1 << SLOTS) - 1); }
 
   private long startOf(long mixed) {
     return (long) stripeOf(mixed) * stripeBytes;

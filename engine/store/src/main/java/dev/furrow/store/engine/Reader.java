@@ -172,7 +172,16 @@ public final class Reader implements StoreReader {
   }
 
   @Override
-  public void prefetch(
+  public boolean prefetchRecord(Summary summary, EntityKey entity) {
+prefetcher.begin();
+return prefetcher.addSummary(((SummaryRun) summary).recordsOf(entity.hash()), entity);
+}
+
+@Override
+public boolean hasPrefetched() { prefetcher.begin(); return prefetcher.isComplete(); }
+
+@Override
+public boolean prefetch(
       ShardStore store,
       int[] latestOf,
       int[] eventsOf,
@@ -181,9 +190,7 @@ public final class Reader implements StoreReader {
       long from,
       long to,
       Sight sight) {
-    if (!prefetcher.begin()) {
-      return;
-    }
+    prefetcher.begin();
     FolderStore folder = (FolderStore) store;
     Cached own = cached();
     owners = LongArrays.grow(owners, latestOf.length);
@@ -194,9 +201,7 @@ public final class Reader implements StoreReader {
       owners[i] = edition == null ? 0 : edition.owner();
       touched += edition == null ? table.touch() : 0;
     }
-    if (own != null) {
-      touched += own.cache.touch(owners, latestOf.length, entity);
-    }
+    long seen = own == null ? 0 : own.cache.touch(owners, latestOf.length, entity);
     for (int i = 0; i < eventsOf.length; i++) {
       Table table = folder.tableAt(eventsOf[i], sight);
       long since = EventFinder.EVER;
@@ -210,13 +215,14 @@ public final class Reader implements StoreReader {
       expect(table, from, to, adapted, since, Want.ALL_BLOCKS);
     }
     for (int i = 0; i < latestOf.length; i++) {
-      if (own == null || owners[i] == 0 || !own.cache.has(owners[i], entity)) {
+      boolean wasSeen = i < Long.SIZE && (seen >>> i & 1) != 0;
+if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entity))) {
         Want want = owners[i] == 0 ? Want.NEWEST_BLOCK : Want.NEWEST_BLOCK_ONCE;
         expect(
             folder.tableAt(latestOf[i], sight), Times.BEGINNING, to, sight, EventFinder.EVER, want);
       }
     }
-    prefetcher.fetch(entity);
+    return prefetcher.fetch(entity);
   }
 
   /** Adds the runs that loads have changed since a summary, unless they changed too much of it. */

@@ -48,15 +48,15 @@ public final class Fetch extends Extents {
       using(
           () -> {
             prefetch.run();
-            return this;
-          });
-      isComplete = true;
+            return this; });
     } finally {
       isPreparing = false;
     }
   }
 
-  boolean isComplete() {
+  void noteAllListed() { isComplete |= isPreparing; }
+
+boolean isComplete() {
     return isComplete;
   }
 

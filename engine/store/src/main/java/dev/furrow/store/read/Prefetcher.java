@@ -39,7 +39,7 @@ public final class Prefetcher {
   private @Nullable Fetch fetch;
   private int count;
   private int inMemory;
-  private boolean isOnDisk;
+  private boolean hasRuns; private boolean isOnDisk;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long touched;
@@ -48,19 +48,16 @@ public final class Prefetcher {
     this.mayWait = mayWait;
   }
 
-  /** Returns false if this thread's request has already fetched all that it needs. */
-  public boolean begin() {
-    clear();
-    fetch = Extents.current() instanceof Fetch current ? current : null;
-    if (fetch == null) {
-      return true;
-    }
-    fetch.takeRanges(!mayWait);
-    return !fetch.isComplete();
-  }
+  public void begin() {
+ clear();
+ fetch = Extents.current() instanceof Fetch current ? current : null;
+ if (fetch != null) { fetch.takeRanges(!mayWait); }
+}
 
-  public void clear() {
-    count = 0;
+/** Whether this thread's request has already fetched all that it needs. */
+public boolean isComplete() { return fetch != null && fetch.isComplete(); }
+
+  public void clear() { count = 0; hasRuns = false;
     Arrays.fill(memTables, 0, inMemory, null); // or a flushed one would stay alive
     inMemory = 0;
   }
@@ -81,25 +78,24 @@ public final class Prefetcher {
   public void add(Part part, Want want) {
     if (part instanceof Run run && !run.isArchived() && count < MAX_PARTS) {
       wants[count] = want;
-      runs[count++] = run;
+      runs[count++] = run; hasRuns = true;
     } else if (part instanceof MemTable memTable && inMemory < MAX_PARTS) {
       memTables[inMemory++] = memTable;
     }
   }
 
   /**
-   * Fetches what was added, and forgets it.
+   * Fetches what was added, forgets it, and returns whether there was a run among it.
    *
    * @throws NotResidentException if this may not wait, and the read is sure to need the disk
    */
-  public void fetch(EntityKey entity) {
+  public boolean fetch(EntityKey entity) {
     try {
       findFiles(entity.hash());
       if (fetch != null) {
         leaveTo(fetch, entity);
       }
-      touch(entity.hash());
-    } finally {
+      if (count > 0 || inMemory > 1) { touch(entity.hash()); } if (fetch != null) { fetch.noteAllListed(); } return hasRuns; } finally {
       clear();
     }
   }
