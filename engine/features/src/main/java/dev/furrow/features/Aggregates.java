@@ -82,7 +82,7 @@ boolean prefetchRecords(Read read, Sight sight) {
       long end = Scans.end(read.catalog(), scan.tableId(), read.time(), sight);
       Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
       Summary summary = mode == Modes.AS_SERVED ? scans.summaries()[index] : null;
-      if (modes.count(scan.indexes(), mode) > 0) {
+      if (modes.count(scan.places(), mode) > 0) {
         if (!foldLive(stretch, read, sight)
             && (summary == null || !foldSummary(summary, stretch, read, sight))) {
           foldRows(stretch, read, sight);

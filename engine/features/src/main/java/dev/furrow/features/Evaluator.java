@@ -274,7 +274,7 @@ if (!plan.isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) { 
       expectArchived(read, sight);
     }
     Scans scans = aggregates.choose(read, sight);
-if (reader.hasPrefetched()) { return; }
+if (reader.hasPrefetched(read.entity())) { return; }
 boolean needsRuns = true;
 try {
 needsRuns = reader.prefetch(read.store(), read.plan().storedTableIds, scans.tableIds(), scans.summaries(), read.entity(), scans.start(), read.time() + 1, sight);

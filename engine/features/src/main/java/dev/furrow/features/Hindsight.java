@@ -74,9 +74,7 @@ final class Hindsight {
 
   private void setModes(int field, byte mode, Modes modes) {
     for (Availability.Group group : toSimulate) {
-      for (int i = 0; group.need().field() == field && i < group.indexes().length; i++) {
-        modes.set(group.indexes()[i], mode);
-      }
+      if (group.need().field() == field) { modes.set(group.places(), mode); }
     }
   }
 }

@@ -13,7 +13,8 @@ final class Modes {
   static final byte NOT_AT_ALL = 3;
 
   private final Values values;
-  private byte[] modes = {};
+  // The two bits of each value's mode.
+private long[] low = {}; private long[] high = {};
 
   /** As they nearly always are. */
   private boolean allAsServed = true;
@@ -23,23 +24,21 @@ final class Modes {
   }
 
   void reset(Plan plan) {
-    if (modes.length < plan.types.length) {
-      modes = new byte[plan.types.length];
-    }
+    if (Long.SIZE * low.length < plan.types.length) { low = new long[Math.ceilDiv(plan.types.length, Long.SIZE)]; high = new long[low.length]; }
     if (!allAsServed) {
-      Arrays.fill(modes, AS_SERVED);
+      Arrays.fill(low, 0); Arrays.fill(high, 0);
       allAsServed = true;
     }
   }
 
   byte of(int index) {
-    return allAsServed ? AS_SERVED : modes[index];
+    return allAsServed ? AS_SERVED : (byte) (((low[index >> 6] >>> index) & 1) | ((high[index >> 6] >>> index) & 1) << 1);
   }
 
   void set(int index, byte mode) {
-    modes[index] = mode;
-    allAsServed &= mode == AS_SERVED;
-  }
+    long changes = of(index) ^ mode; low[index >> 6] ^= (changes & 1) << index; high[index >> 6] ^= (changes >> 1) << index; allAsServed &= mode == AS_SERVED; }
+
+void set(Places places, byte mode) { places.setIn(low, (mode & 1) != 0); places.setIn(high, (mode & 2) != 0); allAsServed &= mode == AS_SERVED; }
 
   /** Gives a group a mode and the marks that go with it, unless its gaps leave nothing to read. */
   void assign(Availability.Group group, byte wanted, GapEffect effect) {
@@ -47,28 +46,19 @@ final class Modes {
     if (mode == AS_SERVED && effect == GapEffect.NONE) {
       return;
     }
-    for (int index : group.indexes()) {
-      set(index, mode);
-      if (mode == SIMULATED) {
-        values.markSimulated(index);
-      } else if (mode == NOT_AT_ALL) {
-        values.setNull(index, Status.NOT_AVAILABLE);
-      }
-    }
+    set(group.places(), mode); if (mode == SIMULATED) { values.markSimulated(group.places()); } else if (mode == NOT_AT_ALL) { values.setNulls(group.indexes(), Status.NOT_AVAILABLE); }
     if (effect == GapEffect.DEGRADED) {
       values.markDegraded(group.indexes());
     }
   }
 
   /** How many of some values have a mode. */
-  int count(int[] indexes, byte mode) {
+  int count(Places places, byte mode) {
     if (allAsServed) {
-      return mode == AS_SERVED ? indexes.length : 0;
+      return mode == AS_SERVED ? places.size() : 0;
     }
     int count = 0;
-    for (int index : indexes) {
-      count += modes[index] == mode ? 1 : 0;
-    }
+    for (int i = 0; i < places.words().length; i++) { int word = places.words()[i]; long others = (low[word] ^ -(mode & 1)) | (high[word] ^ -(mode >> 1)); count += Long.bitCount(places.masks()[i] & ~others); }
     return count;
   }
 }

@@ -45,7 +45,9 @@ private static final int STREAK = 9;
    *
    * @param hasTexts whether any is a string
    */
-  record Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts) {
+  record Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts, Places places) { Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts) { this(tableId, ttl, indexes, fields, hasTexts, Places.of(indexes)); }
+
+
     /** The same for only some of the places. */
     Lookup only(IntPredicate wanted) {
 
@@ -64,8 +66,7 @@ private static final int STREAK = 9;
   record Scan(
       int tableId,
       FoldPlan fold,
-      int[] indexes,
-      List<Window> windows,
+      int[] indexes, Places places, List<Window> windows,
       AggregateResults results,
       FoldPlan timesFold,
       List<TimeCells> times) {}
@@ -162,10 +163,10 @@ void renewFootprint() {
   List<Object> used = new ArrayList<>(List.of(lookups, scans, storedTableIds, sourceIds, types, refs, inputIndexes, gatheredIndexes, derivations));
   if (availability instanceof Availability known) { used.add(known); }
     for (Lookup lookup : lookups) {
-      used.addAll(List.of(lookup, lookup.indexes, lookup.fields));
+      used.addAll(List.of(lookup, lookup.indexes, lookup.fields, lookup.places));
     }
     for (Scan scan : scans) {
-      used.addAll(List.of(scan, scan.indexes));
+      used.addAll(List.of(scan, scan.places));
       scan.fold.addUsedTo(used);
       scan.results.addUsedTo(used);
     }

@@ -400,10 +400,7 @@ final class PlanCompiler {
         times.add(new Plan.TimeCells(member.index(), eventTime, acceptedAt));
       }
     }
-    return new Plan.Scan(
-        tableId,
-        fold.build(),
-        members.stream().mapToInt(Division.Member::index).toArray(),
+    int[] indexes = members.stream().mapToInt(Division.Member::index).toArray(); return new Plan.Scan(tableId, fold.build(), indexes, Places.of(indexes),
         members.stream().map(Division.Member::window).toList(),
         new AggregateResults(results),
         timesFold.build(),

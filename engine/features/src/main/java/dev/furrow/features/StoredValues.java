@@ -10,7 +10,7 @@ record StoredValues(StoreReader reader, Values values, Modes modes) {
   boolean read(Read read, UpgradeRules rules, Sight sight, byte mode) {
     boolean metARow = false;
     for (Plan.Lookup all : read.plan().lookups) {
-      int wanted = modes.count(all.indexes(), mode);
+      int wanted = modes.count(all.places(), mode);
       if (wanted > 0) {
         Plan.Lookup lookup =
             wanted == all.indexes().length ? all : all.only(index -> modes.of(index) == mode);

@@ -1,5 +1,8 @@
 package dev.furrow.features;
 
+import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.block.Columns;
+import java.nio.LongBuffer;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -39,7 +42,7 @@ public final class Values implements Numbers {
   private int size;
   private byte[] statuses = {};
   private long[] bits = {};
-  private boolean[] simulated = {};
+  private long[] simulated = {};
   private boolean[] degraded = {};
   private long[] eventTimes = {};
   private long[] acceptanceTimes = {};
@@ -120,7 +123,22 @@ public final class Values implements Numbers {
     return bits[index];
   }
 
-  /** A present string. */
+  /** Copies the {@link #bits} of all values, which are undefined for those that have none. */
+public void copyBits(LongBuffer target, int at) { target.put(at, bits, 0, size); }
+
+/** Whether every present value {@link #hasBits}. */
+public boolean haveAllBits() { return !hasObjects; }
+
+/** The first value from one on that is not present, or else at least {@link #size}. */
+public int nextNull(int from) {
+ for (int index = from; index < size; index += Long.BYTES) {
+  long eight = Buffer.paddedLongAt(statuses, index, size - index); // PRESENT is 0.
+  if (eight != 0) { return index + Long.numberOfTrailingZeros(eight) / Byte.SIZE; }
+ }
+ return size;
+}
+
+/** A present string. */
   public String text(int index) {
     return (String) Objects.requireNonNull(objects[index]);
   }
@@ -167,15 +185,13 @@ public final class Values implements Numbers {
 
   /** In training: whether this is what serving would have seen, rather than what it saw. */
   public boolean isSimulated(int index) {
-    return simulated[index];
+    return ((simulated[index >> 6] >>> index) & 1) != 0;
   }
 
   /** How many of the values are {@linkplain #isSimulated simulated}. */
   public int simulatedCount() {
     int count = 0;
-    for (int index = 0; hasSimulated && index < size; index++) {
-      count += simulated[index] ? 1 : 0;
-    }
+    for (int word = 0; hasSimulated && Long.SIZE * word < size; word++) { count += Long.bitCount(simulated[word] & Columns.rowBits(size, word)); }
     return count;
   }
 
@@ -202,7 +218,7 @@ public final class Values implements Numbers {
       Arrays.fill(objects, 0, types.length, null);
     }
     if (hasSimulated) {
-      Arrays.fill(simulated, 0, types.length, false);
+      Arrays.fill(simulated, 0);
     }
     hasObjects = false;
     textLength = 0;
@@ -216,7 +232,7 @@ public final class Values implements Numbers {
     if (bits.length < types.length) {
       statuses = new byte[types.length];
       bits = new long[types.length];
-      simulated = new boolean[types.length];
+      simulated = new long[Math.ceilDiv(types.length, Long.SIZE)];
       degraded = new boolean[types.length];
       eventTimes = new long[types.length];
       acceptanceTimes = new long[types.length];
@@ -307,9 +323,9 @@ public final class Values implements Numbers {
   }
 
   void markSimulated(int index) {
-    simulated[index] = true;
-    hasSimulated = true;
-  }
+    simulated[index >> 6] |= 1L << index; hasSimulated = true; }
+
+void markSimulated(Places places) { places.setIn(simulated, true); hasSimulated = true; }
 
   void markDegraded(int[] indexes) {
     for (int index : indexes) {
@@ -326,7 +342,7 @@ public final class Values implements Numbers {
   void inherit(int index, int used) {
     eventTimes[index] = Math.max(eventTimes[index], eventTimes[used]);
     acceptanceTimes[index] = Math.max(acceptanceTimes[index], acceptanceTimes[used]);
-    simulated[index] |= simulated[used];
+    simulated[index >> 6] |= isSimulated(used) ? 1L << index : 0;
     degraded[index] |= degraded[used];
   }
 

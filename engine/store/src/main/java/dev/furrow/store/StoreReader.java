@@ -59,8 +59,8 @@ public interface StoreReader {
   /** Fetches only an entity's record. Returns false if it is already known to have none. */
 boolean prefetchRecord(Summary summary, EntityKey entity);
 
-/** Whether this thread's request has what an earlier {@link #prefetch} of it asked for. */
-boolean hasPrefetched();
+/** Whether it still has what an earlier {@link #prefetch} of an entity asked for. */
+boolean hasPrefetched(EntityKey entity);
 
 /**
  * Like {@link #events}, but the slices leave out the rows that the entity's record in a summary

@@ -376,9 +376,9 @@ if (size == 1) {
  return;
 }
 for (int i = 0; i < fields.length; i++) { int column = FIRST_FIELD + fields[i];
+ boolean isNull = is(column, SOME_ABSENT | ALL_ABSENT) && !isPresent(column, row);
  values[places[i]] = packedCell(column, row);
- nulls[places[i]] = (byte) (is(column, SOME_ABSENT | ALL_ABSENT) && !isPresent(column, row) ? 1 : 0);
-} }
+ nulls[places[i]] = (byte) (isNull ? 1 : 0); } }
 
   @Override
   public boolean hasTexts() {

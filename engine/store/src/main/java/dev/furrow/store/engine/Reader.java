@@ -54,7 +54,11 @@ public final class Reader implements StoreReader {
   private final boolean residentOnly;
   private @Nullable Cached cached;
   private long[] owners = {};
-  private boolean wasCached;
+  private boolean wasCached; private boolean stays;
+
+/** For one that stays: the last entity, if all that was fetched of it was in memory. */
+private @Nullable EntityKey atHand;
+
   private EventFinder events;
   private ChangeFinder changes;
   private ValueFinder latest;
@@ -92,7 +96,10 @@ public final class Reader implements StoreReader {
     makeFinders();
   }
 
-  /** Has it keep the latest rows of views in a cache, and look for them there. */
+  /** For a thread that reads an entity many times in a row. It keeps the views' bytes meanwhile. */
+public Reader staying() { stays = true; return this; }
+
+/** Has it keep the latest rows of views in a cache, and look for them there. */
   public Reader caching(EntityCache cache, BooleanSupplier isWanted) {
     cached = new Cached(cache, new LatestRows(cache), isWanted);
     return this;
@@ -178,7 +185,7 @@ return prefetcher.addSummary(((SummaryRun) summary).recordsOf(entity.hash()), en
 }
 
 @Override
-public boolean hasPrefetched() { prefetcher.begin(); return prefetcher.isComplete(); }
+public boolean hasPrefetched(EntityKey entity) { prefetcher.begin(); return prefetcher.isComplete() || entity.equals(atHand); }
 
 @Override
 public boolean prefetch(
@@ -222,7 +229,7 @@ if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entit
             folder.tableAt(latestOf[i], sight), Times.BEGINNING, to, sight, EventFinder.EVER, want);
       }
     }
-    return prefetcher.fetch(entity);
+    boolean needsRuns = prefetcher.fetch(entity); if (stays) { atHand = prefetcher.wasOnDisk() ? null : entity; } return needsRuns;
   }
 
   /** Adds the runs that loads have changed since a summary, unless they changed too much of it. */
@@ -310,8 +317,7 @@ if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entit
   public @Nullable Slice latest(
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
-    wasCached = false;
-    if (!(cached() instanceof Cached own
+    wasCached = false; if (stays) { latest.stayWith(entity); } if (!(cached() instanceof Cached own
         && table.edition(eventTime, sight) instanceof Edition edition)) {
       return latest.find(table, entity, eventTime, sight, onLongWork);
     }

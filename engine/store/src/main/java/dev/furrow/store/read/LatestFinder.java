@@ -133,7 +133,10 @@ public final class LatestFinder {
     return walkBack(onLongWork);
   }
 
-  /** See {@link BlockSet#release}. */
+  /** See {@link BlockSet#stayWith}. */
+void stayWith(EntityKey entity) { blocks.stayWith(entity); }
+
+/** See {@link BlockSet#release}. */
   public long release() {
     return blocks.release() + visibility.heldBytes();
   }

@@ -100,7 +100,10 @@ public boolean isComplete() { return fetch != null && fetch.isComplete(); }
     }
   }
 
-  private void findFiles(long hash) {
+  /** Whether the last {@link #fetch} had to ask the disk. */
+public boolean wasOnDisk() { return isOnDisk; }
+
+private void findFiles(long hash) {
     for (int i = 0; i < count; i++) {
       if (runs[i] instanceof Run run) {
         SegmentFile segment = run.fileOf(hash);

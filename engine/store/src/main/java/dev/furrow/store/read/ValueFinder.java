@@ -38,7 +38,10 @@ public final class ValueFinder {
     steps = new StepFinder(residentOnly);
   }
 
-  /** As {@link LatestFinder#find}. */
+  /** See {@link LatestFinder#stayWith}. */
+public void stayWith(EntityKey entity) { latest.stayWith(entity); }
+
+/** As {@link LatestFinder#find}. */
   public @Nullable Slice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
     hasMetDeletion = false;

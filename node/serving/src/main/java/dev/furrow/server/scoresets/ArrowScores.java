@@ -64,10 +64,10 @@ final class ArrowScores {
             .toList();
   }
 
-  static byte[] encode(ScoreSet set, TableSchema schema, RowBatch keys, Supplier<ScoredRow> next) {
+  static byte[] encode(ScoreSet set, TableSchema schema, RowBatch keys, List<ScoredRow> rows) {
     try (BufferAllocator memory = new RootAllocator()) {
       ArrowScores batch =
-          new ArrowScores(memory, Stream.generate(next).limit(keys.size()).toList());
+          new ArrowScores(memory, rows);
       try {
         if (set.all() != null) {
           batch.addKeys(schema, keys);

@@ -223,7 +223,7 @@ public final class ScoreSetRoutes implements RouteGroup {
                   .background()
                   .run(
                       request.ticket(),
-                      () -> ArrowScores.encode(set, job.keys(), keys, scored.nextRow()))));
+                      () -> ArrowScores.encode(set, job.keys(), keys, scored.rows().get()))));
     }
   }
 

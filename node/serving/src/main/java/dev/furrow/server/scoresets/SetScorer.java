@@ -1,5 +1,6 @@
 package dev.furrow.server.scoresets;
 
+import dev.furrow.server.training.Share;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
@@ -49,13 +50,12 @@ import java.util.function.Supplier;
  */
 final class SetScorer {
   /**
-   * @param nextRow gives the keys' rows in order, one at each call
+   * @param rows decodes the keys' rows, in order
    * @param others what was gathered for each; empty if the plan has no parts
    */
-  record Scored(Supplier<ScoredRow> nextRow, List<Others> others) {}
+  record Scored(Supplier<List<ScoredRow>> rows, List<Others> others) {}
 
-  /** Some of a piece's keys, all of one shard, with what was gathered for them. */
-  private record Share(RowBatch.Builder keys, Bytes.Writer others) {}
+  
 
   private final Timeline timeline;
   private final FairPool threads;
@@ -85,56 +85,28 @@ final class SetScorer {
     return Rerouting.call(timeline, map -> score(map, set, keys, found, ticket));
   }
 
-  private Scored score(
-      ShardMap map, ScoreSet set, RowBatch keys, List<Others> found, Ticket ticket) {
-    int[] shardOfRow = new int[keys.size()];
-    Map<Integer, Share> shares = new HashMap<>();
-    for (int row = 0; row < keys.size(); row++) {
-      shardOfRow[row] = map.shardOf(keys.entityHash(row));
-      Share share =
-          shares.computeIfAbsent(
-              shardOfRow[row],
-              _ -> new Share(new RowBatch.Builder(keys.types()), new Bytes.Writer()));
-      share.keys().add(keys, row);
-      if (!found.isEmpty()) {
-        found.get(row).writeTo(share.others());
-      }
-    }
-    Bytes.Reader[] answers = ask(set, shares, ticket.forAttempt());
-    PrimitiveIterator.OfInt shards = Arrays.stream(shardOfRow).iterator();
-    return new Scored(() -> ScoredRow.readFrom(answers[shards.nextInt()]), found);
-  }
+  private Scored score(ShardMap map, ScoreSet set, RowBatch keys, List<Others> found, Ticket ticket) {
+List<Share> shares = Share.of(keys, map);
+byte[] head = Json.bytes(set);
+List<byte[]> answers = Share.askAll(shares, ticket, share -> inShard.on(share.shard(), set.asOf(), share.request(head, keys, found)));
+return new Scored(() -> inOrder(shares, answers, keys.size()), found);
+}
 
-  private List<Others> gather(ScoreSet set, Plan plan, RowBatch keys, Ticket ticket) {
+private static List<ScoredRow> inOrder(List<Share> shares, List<byte[]> answers, int count) {
+ ScoredRow[] rows = new ScoredRow[count];
+ for (int i = 0; i < shares.size(); i++) {
+  Bytes.Reader answer = new Bytes.Reader(answers.get(i));
+  for (int row : shares.get(i).rows()) { rows[row] = ScoredRow.readFrom(answer); }
+ }
+ return List.of(rows);
+}
+
+private List<Others> gather(ScoreSet set, Plan plan, RowBatch keys, Ticket ticket) {
     List<Gatherer.Ask> asks =
         Labels.asks(plan, keys).stream()
             .map(ask -> new Gatherer.Ask(ask.entity(), ask.entities(), set.eventTime(), set.asOf()))
             .toList();
     return gatherer.forScoreSet(plan, asks, set.asOf(), ticket);
-  }
-
-  private Bytes.Reader[] ask(ScoreSet set, Map<Integer, Share> shares, Ticket call) {
-    byte[] head = Json.bytes(set);
-    Bytes.Reader[] answers = new Bytes.Reader[timeline.shardMap().idLimit()];
-    List<CompletableFuture<Bytes.Reader>> asked = new ArrayList<>();
-    try {
-      shares.forEach(
-          (shard, share) -> {
-            byte[] body =
-                new Bytes.Writer()
-                    .sized(head)
-                    .sized(share.keys().build().encode())
-                    .sized(share.others().toArray())
-                    .toArray();
-            asked.add(
-                call.call(() -> inShard.on(shard, set.asOf(), body))
-                    .thenApply(bytes -> answers[shard] = new Bytes.Reader(bytes)));
-          });
-      Futures.awaitAll(asked);
-      return answers;
-    } finally {
-      call.cancel(); // Once one shard has refused, the others work for nobody.
-    }
   }
 
   private CompletableFuture<byte[]> scoreHere(

@@ -54,7 +54,7 @@ public final class Evaluators {
     Gauge.builder("furrow.busy.bytes", busyKeys::bytes).register(metrics);
     FunctionCounter.builder("furrow.busy.scans", busyKeys, BusyKeys::scans).register(metrics);
     this.workers = workers;
-    waiting = ThreadLocal.withInitial(() -> new Evaluator(Reader.waiting()));
+    waiting = ThreadLocal.withInitial(() -> new Evaluator(Reader.waiting().staying()));
     light =
         ThreadLocal.withInitial(
             () ->

@@ -1,5 +1,6 @@
 package dev.furrow.server.training;
 
+import java.util.Arrays;
 import static dev.furrow.core.TrainingColumns.DEGRADED;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
@@ -50,12 +51,9 @@ public final class ArrowRows {
     this.width = width;
     long bitmap = Math.ceilDiv(rows.size(), Byte.SIZE);
     long numbers = (long) rows.size() * Long.BYTES;
-    for (int column = 0; column < width; column++) {
-      if (rows.type(column) == ColumnType.STRING) {
-        addColumn(
-            rows.nulls(column), bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
+    int[] nulls = new int[width]; rows.forEachNull((_, column) -> nulls[column]++); for (int column = 0; column < width; column++) { if (rows.type(column) == ColumnType.STRING) { addColumn(nulls[column], bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
       } else {
-        addColumn(rows.nulls(column), bitmap, numbers);
+        addColumn(nulls[column], bitmap, numbers);
       }
     }
     addColumn(0, 0, numbers);
@@ -118,14 +116,16 @@ public final class ArrowRows {
             .map(buffer -> body.slice((int) buffer.getOffset(), (int) buffer.getSize()))
             .map(place -> place.order(ByteOrder.LITTLE_ENDIAN))
             .iterator();
-    for (int column = 0; column < width; column++) {
-      rows.copyValidity(column, places.next());
-      if (rows.type(column) == ColumnType.STRING) {
-        fillTexts(column, places.next(), places.next());
-      } else {
-        rows.copyNumbers(column, places.next());
-      }
-    }
+    byte[] bytes = body.array();
+int[] validities = new int[width]; int[] numbers = new int[width];
+for (int column = 0; column < width; column++) {
+ ByteBuffer validity = places.next();
+ validities[column] = validity.arrayOffset();
+ Arrays.fill(bytes, validities[column], validities[column] + validity.capacity(), (byte) -1);
+ if (rows.type(column) == ColumnType.STRING) { fillTexts(column, places.next(), places.next()); } else { numbers[column] = places.next().arrayOffset(); }
+}
+rows.forEachNull((row, column) -> bytes[validities[column] + (row >> 3)] &= (byte) ~(1 << (row & 7)));
+rows.copyNumbers(bytes, numbers);
     ByteBuffer simulated = skipValidity(places);
     for (int row = 0; row < rows.size(); row++) {
       simulated.putLong(rows.simulated(row));

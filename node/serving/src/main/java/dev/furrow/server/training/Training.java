@@ -81,7 +81,7 @@ public final class Training {
     this.timeline = timeline;
     this.workers = workers;
     this.evaluators = evaluators;
-    inShard = calls.cancellable("training-columns", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
+    inShard = calls.cancellable("training-rows", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
   }
 
   /** The newest, with the recipe's draft. */
@@ -158,42 +158,8 @@ public final class Training {
 
   private TrainingRows askAll(
       ShardMap map, Recipe recipe, Plan plan, byte[] head, RowBatch labels, List<Others> found) {
-    int[] shardOfRow = new int[labels.size()];
-    Arrays.setAll(shardOfRow, row -> map.shardOf(labels.entityHash(row)));
-    Map<Integer, Bytes.Writer> others = byShard(found, shardOfRow);
-    List<CompletableFuture<byte[]>> answers = new ArrayList<>();
-    Ticket call = Ticket.current().forAttempt();
-    try {
-      call.run(
-          () -> {
-            for (RowBatch part : labels.splitByShard(map)) {
-              int shard = answers.size();
-              answers.add(
-                  ask(shard, recipe, head, part, others.getOrDefault(shard, new Bytes.Writer())));
-            }
-          });
-      return new TrainingRows(plan, Futures.awaitAll(answers), shardOfRow, found);
-    } finally {
-      call.cancel(); // Once one shard has refused, the others work for nobody.
-    }
-  }
-
-  private static Map<Integer, Bytes.Writer> byShard(List<Others> found, int[] shardOfRow) {
-    Map<Integer, Bytes.Writer> byShard = new HashMap<>();
-    for (int row = 0; row < found.size(); row++) {
-      found.get(row).writeTo(byShard.computeIfAbsent(shardOfRow[row], _ -> new Bytes.Writer()));
-    }
-    return byShard;
-  }
-
-  private CompletableFuture<byte[]> ask(
-      int shard, Recipe recipe, byte[] head, RowBatch part, Bytes.Writer others) {
-    return part.size() == 0
-        ? CompletableFuture.completedFuture(Transport.EMPTY)
-        : inShard.on(
-            shard,
-            recipe.snapshot(),
-            new Bytes.Writer().sized(head).sized(part.encode()).sized(others.toArray()).toArray());
+    List<Share> shares = Share.of(labels, map); List<byte[]> answers = Share.askAll(shares, Ticket.current(), share -> inShard.on(share.shard(), recipe.snapshot(), share.request(head, labels, found)));
+return new TrainingRows(plan, shares, answers, found);
   }
 
   private CompletableFuture<byte[]> evaluateHere(

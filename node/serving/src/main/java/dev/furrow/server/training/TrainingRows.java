@@ -1,5 +1,8 @@
 package dev.furrow.server.training;
 
+
+import dev.furrow.core.FieldType;
+import java.nio.LongBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Bytes;
@@ -17,84 +20,72 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Evaluated rows in the labels' order, read in place from what the shards sent. A shard's answer is
- * columns, and then their texts. A column is a byte for each row that says if it is null, and then
- * eight bytes for each. After the features' comes one more, of each row's count of simulated
- * values, whose bytes say if the row is stale, degraded or unknown.
+ * Evaluated rows in the labels' order, read in place from what the shards sent. A shard's answer is rows of words, and then their texts. A row has a word for each feature, which is 0 for a null; one with its count of simulated values above three flags; and a bitmap of its nulls.
  */
 public final class TrainingRows {
-  private static final int CELL_BYTES = 1 + Long.BYTES;
+  
   private static final int STALE = 1;
   private static final int DEGRADED = 2;
   private static final int UNKNOWN = 4;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int FLAG_BITS = 3;
 
-  /** One shard's answer, and the label of each of its rows. */
-  private record Answer(byte[] bytes, int[] labels) {
-    int flagAt(int index, int column) {
-      return column * labels.length * CELL_BYTES + index;
-    }
+/** So many rows are turned into columns at a time, within the processor's cache. */
+private static final int TILE_ROWS = 16;
 
-    int bitsAt(int index, int column) {
-      return flagAt(labels.length, column) + index * Long.BYTES;
-    }
+private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+private final ColumnType[] types;
+private final List<Others> others;
+
+// For each label, its shard's answer and where in that its row starts.
+private final byte[][] answers;
+private final int[] starts;
+
+TrainingRows(Plan plan, List<Share> shares, List<byte[]> answersByShare, List<Others> others) {
+ this.others = others;
+ types = typesOf(plan);
+ starts = new int[shares.stream().mapToInt(share -> share.rows().length).sum()];
+ answers = new byte[starts.length][];
+ for (int share = 0; share < shares.size(); share++) {
+  int[] rows = shares.get(share).rows();
+  for (int index = 0; index < rows.length; index++) {
+   answers[rows[index]] = answersByShare.get(share);
+   starts[rows[index]] = index * wordsPerRow(types.length) * Long.BYTES;
   }
+ }
+}
 
-  private final ColumnType[] types;
-  private final Answer[] answers;
-  private final List<Others> others;
-  private final int[] shardOfRow;
-  private final int[] indexOfRow;
+private static int wordsPerRow(int columns) { return columns + 1 + Math.ceilDiv(columns, Long.SIZE); }
 
-  /**
-   * @param shardOfRow for each label, the index of the answer that holds it
-   */
-  TrainingRows(Plan plan, List<byte[]> answersByShard, int[] shardOfRow, List<Others> others) {
-    this.others = others;
-    this.types = typesOf(plan);
-    this.shardOfRow = shardOfRow;
-    indexOfRow = new int[shardOfRow.length];
-    int[] counts = new int[answersByShard.size()];
-    for (int row = 0; row < shardOfRow.length; row++) {
-      indexOfRow[row] = counts[shardOfRow[row]]++;
-    }
-    answers = new Answer[counts.length];
-    Arrays.setAll(answers, shard -> new Answer(answersByShard.get(shard), new int[counts[shard]]));
-    for (int row = 0; row < shardOfRow.length; row++) {
-      answers[shardOfRow[row]].labels()[indexOfRow[row]] = row;
-    }
-  }
-
-  /** What was gathered for each row; empty if the plan has no parts. */
+/** What was gathered for each row; empty if the plan has no parts. */
   List<Others> others() {
     return others;
   }
 
   public int size() {
-    return shardOfRow.length;
+    return starts.length;
   }
 
   /** How many of the row's values are what serving would have seen, not what it saw. */
   public int simulated(int row) {
-    return (int) bits(row, types.length);
+    return (int) (bits(row, types.length) >>> FLAG_BITS);
   }
 
   /** Whether serving would have refused the row, because a feed lagged. */
   public boolean isStale(int row) {
-    return (flags(row, types.length) & STALE) != 0;
+    return (bits(row, types.length) & STALE) != 0;
   }
 
   /**
    * Whether one of the row's values may lack rows, or is from a batch view that had missed a load.
    */
   public boolean isDegraded(int row) {
-    return (flags(row, types.length) & DEGRADED) != 0;
+    return (bits(row, types.length) & DEGRADED) != 0;
   }
 
   /** Whether no table had any row of the entity, even by the snapshot. */
   public boolean isUnknown(int row) {
-    return (flags(row, types.length) & UNKNOWN) != 0;
+    return (bits(row, types.length) & UNKNOWN) != 0;
   }
 
   /** What a model gets: NaN for a null or a string. */
@@ -110,14 +101,14 @@ public final class TrainingRows {
   }
 
   public boolean isPresent(int row, int column) {
-    return flags(row, column) == 0;
+    return ((nullsFrom(row, column) >>> column) & 1) == 0;
   }
 
   /** A text, which is empty if it is null. */
   public byte[] utf8(int row, int column) {
     int start = (int) (bits(row, column) >>> Integer.SIZE);
     return Arrays.copyOfRange(
-        answers[shardOfRow[row]].bytes(), start, start + textLength(row, column));
+        answers[row], start, start + textLength(row, column));
   }
 
   int textLength(int row, int column) {
@@ -128,56 +119,37 @@ public final class TrainingRows {
     return types[column];
   }
 
-  int nulls(int column) {
-    int nulls = 0;
-    for (Answer answer : answers) {
-      byte[] bytes = answer.bytes();
-      for (int at = answer.flagAt(0, column), end = answer.bitsAt(0, column); at < end; at++) {
-        nulls += bytes[at];
-      }
-    }
-    return nulls;
-  }
+  interface CellVisitor { void visit(int row, int column); }
 
-  /** Fills a buffer on the heap with a bit for each row, which is set unless it is null. */
-  void copyValidity(int column, ByteBuffer target) {
-    byte[] bitmap = target.array();
-    int start = target.arrayOffset();
-    Arrays.fill(bitmap, start, start + target.capacity(), (byte) -1);
-    for (Answer answer : answers) {
-      int[] labels = answer.labels();
-      for (int index = 0, at = answer.flagAt(0, column); index < labels.length; index++) {
-        if (answer.bytes()[at + index] != 0) {
-          bitmap[start + (labels[index] >> 3)] &= (byte) ~(1 << (labels[index] & 7));
-        }
-      }
-    }
+void forEachNull(CellVisitor visitor) {
+ for (int row = 0; row < size(); row++) {
+  for (int first = 0; first < types.length; first += Long.SIZE) {
+   for (long rest = nullsFrom(row, first); rest != 0; rest &= rest - 1) { visitor.visit(row, first + Long.numberOfTrailingZeros(rest)); }
   }
+ }
+}
 
-  /** Fills a buffer on the heap with eight bytes for each row. */
-  void copyNumbers(int column, ByteBuffer target) {
-    byte[] numbers = target.array();
-    int start = target.arrayOffset();
-    for (Answer answer : answers) {
-      int[] labels = answer.labels();
-      for (int index = 0, at = answer.bitsAt(0, column); index < labels.length; index++) {
-        long bits = (long) LONGS.get(answer.bytes(), at + index * Long.BYTES);
-        LONGS.set(numbers, start + labels[index] * Long.BYTES, bits);
-      }
-    }
+/** Writes eight bytes for each row of each column that is no text, from that column's place on. */
+void copyNumbers(byte[] target, int[] places) {
+ int rowBytes = types.length * Long.BYTES;
+ byte[] tile = new byte[TILE_ROWS * rowBytes];
+ for (int first = 0; first < size(); first += TILE_ROWS) {
+  int count = Math.min(TILE_ROWS, size() - first);
+  for (int i = 0; i < count; i++) { System.arraycopy(answers[first + i], starts[first + i], tile, i * rowBytes, rowBytes); }
+  for (int column = 0; column < types.length; column++) {
+   int from = column * Long.BYTES;
+   int to = places[column] + first * Long.BYTES;
+   for (int i = 0; types[column] != ColumnType.STRING && i < count; i++) { LONGS.set(target, to + i * Long.BYTES, (long) LONGS.get(tile, from + i * rowBytes)); }
   }
+ }
+}
 
-  private byte flags(int row, int column) {
-    Answer answer = answers[shardOfRow[row]];
-    return answer.bytes()[answer.flagAt(indexOfRow[row], column)];
-  }
+/** The word of a row's bitmap that has a column. */
+private long nullsFrom(int row, int column) { return bits(row, types.length + 1 + column / Long.SIZE); }
 
-  private long bits(int row, int column) {
-    Answer answer = answers[shardOfRow[row]];
-    return (long) LONGS.get(answer.bytes(), answer.bitsAt(indexOfRow[row], column));
-  }
+private long bits(int row, int word) { return (long) LONGS.get(answers[row], starts[row] + word * Long.BYTES); }
 
-  private static ColumnType[] typesOf(Plan plan) {
+private static ColumnType[] typesOf(Plan plan) {
     return IntStream.range(0, plan.size())
         .mapToObj(i -> ColumnType.of(plan.type(i)))
         .toArray(ColumnType[]::new);
@@ -187,7 +159,12 @@ public final class TrainingRows {
   static final class Writer {
     private final Plan plan;
     private final ColumnType[] types;
-    private final Answer answer;
+    
+/** The columns that don't hold a value's own bits. */
+private final int[] converted;
+
+private final int[] allColumns;
+private final byte[] answer; private final LongBuffer words;
     private final long maxTextBytes;
     private final Bytes.Writer texts = new Bytes.Writer();
 
@@ -195,22 +172,26 @@ public final class TrainingRows {
       this.maxTextBytes = maxTextBytes;
       this.plan = plan;
       types = typesOf(plan);
-      answer = new Answer(new byte[rowCount * (types.length + 1) * CELL_BYTES], new int[rowCount]);
-    }
+      allColumns = IntStream.range(0, types.length).toArray();
+converted = Arrays.stream(allColumns).filter(i -> types[i] != ColumnType.LONG && !plan.type(i).equals(FieldType.DOUBLE)).toArray();
+answer = new byte[rowCount * wordsPerRow(types.length) * Long.BYTES];
+words = ByteBuffer.wrap(answer).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+}
 
-    void set(int row, Values values, boolean stale, boolean degraded, boolean unknown) {
-      byte[] bytes = answer.bytes();
-      for (int column = 0; column < types.length; column++) {
-        if (values.isPresent(column)) {
-          LONGS.set(bytes, answer.bitsAt(row, column), bits(values, column));
-        } else {
-          bytes[answer.flagAt(row, column)] = 1;
-        }
-      }
-      LONGS.set(bytes, answer.bitsAt(row, types.length), (long) values.simulatedCount());
-      bytes[answer.flagAt(row, types.length)] =
-          (byte) ((stale ? STALE : 0) | (degraded ? DEGRADED : 0) | (unknown ? UNKNOWN : 0));
-    }
+void set(int row, Values values, boolean stale, boolean degraded, boolean unknown) {
+ int start = row * wordsPerRow(types.length);
+ int width = types.length;
+ values.copyBits(words, start);
+ for (int column : values.haveAllBits() ? converted : allColumns) {
+  if (values.isPresent(column)) { words.put(start + column, bits(values, column)); }
+ }
+ for (int column = values.nextNull(0); column < width; column = values.nextNull(column + 1)) {
+  int nulls = start + width + 1 + column / Long.SIZE;
+  words.put(start + column, 0).put(nulls, words.get(nulls) | 1L << column);
+ }
+ int flags = (stale ? STALE : 0) | (degraded ? DEGRADED : 0) | (unknown ? UNKNOWN : 0);
+ words.put(start + width, (long) values.simulatedCount() << FLAG_BITS | flags);
+}
 
     private long bits(Values values, int column) {
       return switch (types[column]) {
@@ -226,7 +207,7 @@ public final class TrainingRows {
         }
         case STRING -> {
           byte[] text = values.text(column).getBytes(UTF_8);
-          long start = (long) answer.bytes().length + texts.size();
+          long start = (long) answer.length + texts.size();
           if (texts.size() + text.length > maxTextBytes) {
             throw new FurrowException(
                 ErrorCode.TOO_LARGE,
@@ -240,10 +221,10 @@ public final class TrainingRows {
 
     byte[] finish() {
       if (texts.size() == 0) {
-        return answer.bytes();
+        return answer;
       }
-      return ByteBuffer.allocate(answer.bytes().length + texts.size())
-          .put(answer.bytes())
+      return ByteBuffer.allocate(answer.length + texts.size())
+          .put(answer)
           .put(texts.toArray())
           .array();
     }
