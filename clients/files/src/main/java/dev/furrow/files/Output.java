@@ -75,7 +75,9 @@ final class Output {
     }
   }
 
-  boolean isCsv() {
+  Path folder() { return target.resolveSibling("."); }
+
+boolean isCsv() {
     return format == Format.CSV;
   }
 

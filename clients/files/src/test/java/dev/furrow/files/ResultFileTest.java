@@ -162,14 +162,7 @@ class ResultFileTest {
 
   private static byte[] piece(FieldVector column, int rows) {
     column.setValueCount(rows);
-    var bytes = new ByteArrayOutputStream();
-    try (var batch = VectorSchemaRoot.of(column);
-        var writer = new ArrowStreamWriter(batch, null, bytes)) {
-      writer.writeBatch();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
+    return LabelOrderTest.stream(VectorSchemaRoot.of(column));
   }
 
   private static void addEvent(

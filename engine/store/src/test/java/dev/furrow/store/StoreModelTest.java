@@ -121,7 +121,7 @@ class StoreModelTest {
       harness.tick(0);
       model = new NaiveTable(TABLE, harness.loads);
       Reader reader =
-          cache == null ? Reader.waiting() : Reader.waiting().caching(cache, () -> true);
+          cache == null ? Reader.waiting().staying() : Reader.waiting().caching(cache, () -> true);
       checks = new ModelChecks(TABLE, model, rows, reader);
       if (cache != null) {
         harness.tick(Math.max(0, RandomRows.TIMES.to() - harness.now)); // or nothing is filled

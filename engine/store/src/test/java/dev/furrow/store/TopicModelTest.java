@@ -37,7 +37,7 @@ class TopicModelTest {
 
   private record Question(int entity, long time, long asOf) {}
 
-  private final StoreReader reader = Reader.waiting();
+  private final StoreReader reader = Reader.waiting().staying();
   private final Map<Question, Answer> answers = new LinkedHashMap<>();
   private Harness harness;
   private long offset;

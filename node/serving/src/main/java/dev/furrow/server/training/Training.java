@@ -1,5 +1,7 @@
 package dev.furrow.server.training;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.ByteBuffer;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
@@ -59,6 +61,7 @@ public final class Training {
   private static final int BYTES_PER_TEXT = 256;
 
   private static final int ROWS_AHEAD = 16;
+private static final long RECIPE_BYTES = 256 << 10;
 
   private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject, String draft) {}
 
@@ -70,6 +73,9 @@ public final class Training {
   private final Gatherer gatherer;
   private final ShardCall<byte[], byte[]> inShard;
   private final Cache<Columns, Compiled> compiled = PlanCaches.create(Compiled::plan);
+
+/** By their JSON, which each shard gets with each piece. */
+private final Cache<ByteBuffer, Recipe> recipes = Caffeine.newBuilder().maximumWeight(RECIPE_BYTES).<ByteBuffer, Recipe>weigher((json, _) -> json.capacity()).build();
 
   public Training(
       Timeline timeline,
@@ -191,7 +197,7 @@ return new TrainingRows(plan, shares, answers, found);
       Bytes.Reader head = new Bytes.Reader(request.sized());
       int labelsInCall = head.count();
       findUnknown = head.count() != 0;
-      recipe = Json.read(head.sized(), Recipe.class);
+      recipe = recipes.get(ByteBuffer.wrap(head.sized()), json -> Json.read(json.array(), Recipe.class));
       catalog = catalog(recipe);
       // The node that asks may have seen the snapshot, and not yet heard that it was lost.
       catalog.cluster().requireKnown(recipe.snapshot());
