@@ -7,14 +7,23 @@ import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/** Visits the entities that a memory table had when the cursor was made. */
+/** Visits the entities that a memory table had when the cursor was made, and perhaps later ones. */
 final class MemTableCursor implements Part.Cursor {
-  private final MemTable table;
+  private static final long END = 1L << Integer.SIZE;
+
+/** One that has skipped wants only a page of keys, and sorts so many at first. */
+private static final int FIRST_STRETCH = 1 << 14;
+
+private final MemTable table;
   private final Entities entities;
   private final Chunks chunks;
 
   /** Each is the high half of a hash, and an entity. */
-  private final long[] entries;
+  private long[] entries = {};
+
+/** The least high half that comes after those. */
+private long restFrom;
+
 
   private final Buffer key = new Buffer();
   private final long[] upcoming = new long[32];
@@ -27,8 +36,13 @@ final class MemTableCursor implements Part.Cursor {
     this.table = table;
     this.entities = entities;
     this.chunks = chunks;
-    entries = entities.entries();
-    flipSigns(); // so that a signed sort gives the unsigned order
+    }
+
+private void takeStretch() {
+long end = restFrom == 0 ? END : entities.endOfRange(restFrom, FIRST_STRETCH + 2L * entries.length);
+entries = restFrom == 0 ? entities.entries() : entities.entriesBetween(restFrom, end);
+restFrom = end; index = 0;
+flipSigns(); // so that a signed sort gives the unsigned order
     Arrays.sort(entries);
     flipSigns();
     orderTies();
@@ -66,9 +80,7 @@ final class MemTableCursor implements Part.Cursor {
 
   @Override
   public boolean next() {
-    if (++index >= entries.length) {
-      return false;
-    }
+    for (index++; index >= entries.length; takeStretch()) { if (restFrom == END) { return false; } }
     if (index % upcoming.length == 0) {
       prefetch(Math.min(upcoming.length, entries.length - index));
     }
@@ -78,9 +90,7 @@ final class MemTableCursor implements Part.Cursor {
 
   @Override
   public void skipTowards(long hash) {
-    while (index + 1 < entries.length && entries[index + 1] >>> 32 < hash >>> 32) {
-      index++;
-    }
+    restFrom = hash >>> Integer.SIZE;
   }
 
   /** Walks the next entities' chunks abreast, so that the processor waits for many at once. */
