@@ -13,7 +13,9 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a training set's columns into rows of bytes, and back. A row is its label and its length; a word for each column, which for a text is its place in the row and its length; a bitmap of its nulls; and its texts.
+ * Turns a training set's columns into rows of bytes, and back. A row is its label and its length; a
+ * word for each column, which for a text is its place in the row and its length; a bitmap of its
+ * nulls; and its texts.
  */
 final class FlatRows {
   /** So many rows are turned at a time, within the processor's cache. */
@@ -26,7 +28,9 @@ final class FlatRows {
     int[] starts = new int[batch.getRowCount() + 1];
     Arrays.fill(starts, 1, starts.length, textsAt(batch));
     for (FieldVector vector : batch.getFieldVectors()) {
-      for (int row = 0; vector instanceof VarCharVector texts && row < batch.getRowCount(); row++) { starts[row + 1] += texts.getValueLength(row); }
+      for (int row = 0; vector instanceof VarCharVector texts && row < batch.getRowCount(); row++) {
+        starts[row + 1] += texts.getValueLength(row);
+      }
     }
     Arrays.parallelPrefix(starts, Math::addExact);
     return starts;
@@ -38,11 +42,16 @@ final class FlatRows {
     int[] textEnds = new int[labels.length];
     Arrays.fill(textEnds, textsAt(batch));
     byte[] noNulls = new byte[textsAt(batch) - nullsAt];
-    forEachTile(batch, (numbers, word, from, to) -> {
-      for (int row = from; row < to; row++) { out.putLong(starts[row] + word, numbers.get(row)); }
-    });
+    forEachTile(
+        batch,
+        (numbers, word, from, to) -> {
+          for (int row = from; row < to; row++) {
+            out.putLong(starts[row] + word, numbers.get(row));
+          }
+        });
     for (int row = 0; row < labels.length; row++) {
-      out.putLong(starts[row], pair(labels[row], starts[row + 1] - starts[row])).put(starts[row] + nullsAt, noNulls);
+      out.putLong(starts[row], pair(labels[row], starts[row + 1] - starts[row]))
+          .put(starts[row] + nullsAt, noNulls);
     }
     for (int column = 0; column < vectors.size(); column++) {
       FieldVector vector = vectors.get(column);
@@ -57,7 +66,8 @@ final class FlatRows {
           out.putLong(start + wordAt(column), flags.get(row));
         } else if (vector instanceof VarCharVector texts) {
           byte[] text = texts.get(row);
-          out.putLong(start + wordAt(column), pair(textEnds[row], text.length)).put(start + textEnds[row], text);
+          out.putLong(start + wordAt(column), pair(textEnds[row], text.length))
+              .put(start + textEnds[row], text);
           textEnds[row] += text.length;
         }
       }
@@ -67,17 +77,27 @@ final class FlatRows {
   /** Fills a root with the rows of so many labels from one on, which a buffer has in any order. */
   static void read(ByteBuffer in, int firstLabel, int count, VectorSchemaRoot batch) {
     int[] starts = new int[count];
-    for (int at = 0; at < in.limit(); at += (int) in.getLong(at)) { starts[firstOf(in.getLong(at)) - firstLabel] = at; }
+    for (int at = 0; at < in.limit(); at += (int) in.getLong(at)) {
+      starts[firstOf(in.getLong(at)) - firstLabel] = at;
+    }
     List<FieldVector> vectors = batch.getFieldVectors();
-    for (int column = 0; column < vectors.size(); column++) { begin(vectors.get(column), in, starts, wordAt(column)); }
+    for (int column = 0; column < vectors.size(); column++) {
+      begin(vectors.get(column), in, starts, wordAt(column));
+    }
     batch.setRowCount(count);
-    forEachTile(batch, (numbers, word, from, to) -> {
-      for (int row = from; row < to; row++) { numbers.put(row, in.getLong(starts[row] + word)); }
-    });
+    forEachTile(
+        batch,
+        (numbers, word, from, to) -> {
+          for (int row = from; row < to; row++) {
+            numbers.put(row, in.getLong(starts[row] + word));
+          }
+        });
     for (int row = 0; row < count; row++) {
       for (int first = 0; first < vectors.size(); first += Long.SIZE) {
         long nulls = in.getLong(starts[row] + wordAt(vectors.size() + first / Long.SIZE));
-        for (; nulls != 0; nulls &= nulls - 1) { vectors.get(first + Long.numberOfTrailingZeros(nulls)).setNull(row); }
+        for (; nulls != 0; nulls &= nulls - 1) {
+          vectors.get(first + Long.numberOfTrailingZeros(nulls)).setNull(row);
+        }
       }
     }
   }
@@ -93,33 +113,57 @@ final class FlatRows {
         byte[] text = new byte[(int) value];
         in.get(starts[row] + firstOf(value), text);
         texts.setSafe(row, text);
-      } else { ((BitVector) vector).set(row, (int) value); }
+      } else {
+        ((BitVector) vector).set(row, (int) value);
+      }
     }
   }
 
-  private interface TileCopy { void copy(LongBuffer numbers, int word, int from, int to); }
+  private interface TileCopy {
+    void copy(LongBuffer numbers, int word, int from, int to);
+  }
 
   private static void forEachTile(VectorSchemaRoot batch, TileCopy action) {
     int rows = batch.getRowCount();
     @Nullable LongBuffer[] columns = new LongBuffer[batch.getFieldVectors().size()];
     for (int column = 0; column < columns.length; column++) {
       FieldVector vector = batch.getVector(column);
-      if (holdsWords(vector)) { columns[column] = vector.getDataBuffer().nioBuffer(0, rows * Long.BYTES).order(ByteOrder.nativeOrder()).asLongBuffer(); }
+      if (holdsWords(vector)) {
+        columns[column] =
+            vector
+                .getDataBuffer()
+                .nioBuffer(0, rows * Long.BYTES)
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer();
+      }
     }
     for (int from = 0; from < rows; from += TILE_ROWS) {
       for (int column = 0; column < columns.length; column++) {
-        if (columns[column] instanceof LongBuffer numbers) { action.copy(numbers, wordAt(column), from, Math.min(rows, from + TILE_ROWS)); }
+        if (columns[column] instanceof LongBuffer numbers) {
+          action.copy(numbers, wordAt(column), from, Math.min(rows, from + TILE_ROWS));
+        }
       }
     }
   }
 
-  private static boolean holdsWords(FieldVector vector) { return vector instanceof BaseFixedWidthVector fixed && fixed.getTypeWidth() == Long.BYTES; }
+  private static boolean holdsWords(FieldVector vector) {
+    return vector instanceof BaseFixedWidthVector fixed && fixed.getTypeWidth() == Long.BYTES;
+  }
 
-  private static int wordAt(int column) { return Long.BYTES * (1 + column); }
+  private static int wordAt(int column) {
+    return Long.BYTES * (1 + column);
+  }
 
-  private static int textsAt(VectorSchemaRoot batch) { int columns = batch.getFieldVectors().size(); return wordAt(columns + Math.ceilDiv(columns, Long.SIZE)); }
+  private static int textsAt(VectorSchemaRoot batch) {
+    int columns = batch.getFieldVectors().size();
+    return wordAt(columns + Math.ceilDiv(columns, Long.SIZE));
+  }
 
-  private static long pair(int first, int second) { return (long) first << Integer.SIZE | second; }
+  private static long pair(int first, int second) {
+    return (long) first << Integer.SIZE | second;
+  }
 
-  private static int firstOf(long pair) { return (int) (pair >>> Integer.SIZE); }
+  private static int firstOf(long pair) {
+    return (int) (pair >>> Integer.SIZE);
+  }
 }

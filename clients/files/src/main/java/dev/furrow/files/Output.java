@@ -75,9 +75,11 @@ final class Output {
     }
   }
 
-  Path folder() { return target.resolveSibling("."); }
+  Path folder() {
+    return target.resolveSibling(".");
+  }
 
-boolean isCsv() {
+  boolean isCsv() {
     return format == Format.CSV;
   }
 

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
- * Puts the rows of a regrouped stretch back in their labels' order, by way of a file that has no name. Each batch that it gives has one chunk of each piece that it took.
+ * Puts the rows of a regrouped stretch back in their labels' order, by way of a file that has no
+ * name. Each batch that it gives has one chunk of each piece that it took.
  */
 final class RowSpool implements Closeable {
   private record Chunk(long offset, int bytes) {}
@@ -32,10 +33,12 @@ final class RowSpool implements Closeable {
   private int givenBatches;
 
   RowSpool(Path folder, int rows, int batchRows) throws IOException {
-    file = FileChannel.open(Files.createTempFile(folder, ".", ".tmp"), READ, WRITE, DELETE_ON_CLOSE);
+    file =
+        FileChannel.open(Files.createTempFile(folder, ".", ".tmp"), READ, WRITE, DELETE_ON_CLOSE);
     this.rows = rows;
     this.batchRows = batchRows;
-    batches = Stream.<List<Chunk>>generate(ArrayList::new).limit(Math.ceilDiv(rows, batchRows)).toList();
+    batches =
+        Stream.<List<Chunk>>generate(ArrayList::new).limit(Math.ceilDiv(rows, batchRows)).toList();
   }
 
   /** Takes the rows of some labels, which ascend. */
@@ -46,38 +49,57 @@ final class RowSpool implements Closeable {
     long offset = file.position();
     for (int from = 0, to = 0; from < labels.length; from = to) {
       int batch = labels[from] / batchRows;
-      while (to < labels.length && labels[to] / batchRows == batch) { to++; }
+      while (to < labels.length && labels[to] / batchRows == batch) {
+        to++;
+      }
       batches.get(batch).add(new Chunk(offset + starts[from], starts[to] - starts[from]));
     }
-    while (bytes.hasRemaining()) { file.write(bytes); }
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
+    }
     takenRows += labels.length;
   }
 
   /** Whether it has taken all its rows, and not yet given them all. */
-  boolean canGive() { return takenRows == rows && givenBatches < batches.size(); }
+  boolean canGive() {
+    return takenRows == rows && givenBatches < batches.size();
+  }
 
   /** Fills a root with the next rows. After the last it closes. */
   void give(VectorSchemaRoot batch) throws IOException {
     List<Chunk> chunks = batches.get(givenBatches);
-    ByteBuffer bytes = room(Math.toIntExact(chunks.stream().mapToLong(Chunk::bytes).sum())).limit(0);
+    ByteBuffer bytes =
+        room(Math.toIntExact(chunks.stream().mapToLong(Chunk::bytes).sum())).limit(0);
     for (Chunk chunk : chunks) {
       bytes.limit(bytes.limit() + chunk.bytes());
       while (bytes.hasRemaining()) {
-        if (file.read(bytes, chunk.offset() + chunk.bytes() - bytes.remaining()) < 0) { throw new EOFException("the scratch file was cut short"); }
+        if (file.read(bytes, chunk.offset() + chunk.bytes() - bytes.remaining()) < 0) {
+          throw new EOFException("the scratch file was cut short");
+        }
       }
     }
     int first = givenBatches++ * batchRows;
     FlatRows.read(bytes, first, Math.min(batchRows, rows - first), batch);
-    if (!canGive()) { close(); }
+    if (!canGive()) {
+      close();
+    }
   }
 
-  boolean isOpen() { return file.isOpen(); }
+  boolean isOpen() {
+    return file.isOpen();
+  }
 
   private ByteBuffer room(int bytes) {
-    if (buffer.capacity() < bytes) { buffer = ByteBuffer.allocateDirect(Math.max(bytes, bytes + bytes / 8)).order(ByteOrder.nativeOrder()); }
+    if (buffer.capacity() < bytes) {
+      buffer =
+          ByteBuffer.allocateDirect(Math.max(bytes, bytes + bytes / 8))
+              .order(ByteOrder.nativeOrder());
+    }
     return buffer.clear().limit(bytes);
   }
 
   @Override
-  public void close() throws IOException { file.close(); }
+  public void close() throws IOException {
+    file.close();
+  }
 }

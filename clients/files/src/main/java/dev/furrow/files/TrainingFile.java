@@ -1,11 +1,11 @@
 package dev.furrow.files;
 
-import dev.furrow.core.rows.RowBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ScoreColumns;
+import dev.furrow.core.rows.RowBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class TrainingFile implements AutoCloseable {
   private static final int LEAST_LABEL_BYTES = RowBatch.KEY_COLUMNS * Long.BYTES;
 
-/** The room that a text is expected to take. */
-private static final int TEXT_BYTES = 256;
+  /** The room that a text is expected to take. */
+  private static final int TEXT_BYTES = 256;
 
-private final LabelOrder order = new LabelOrder(); private final Output output;
+  private final LabelOrder order = new LabelOrder();
+  private final Output output;
   private final Duck duck;
   private final List<Duck.Column> columns = new ArrayList<>();
   private final boolean hasLabels;
@@ -95,27 +96,33 @@ private final LabelOrder order = new LabelOrder(); private final Output output;
     return duck.count("labels");
   }
 
-  /** Hands on the labels in the pieces that {@link #write} will want. Another thread may call it. */
-public void cut(LabelFile labels, int maxRows, Consumer<RowBatch> receiver) {
- long rowBytes = columns.stream().mapToLong(column -> column.type().equals("VARCHAR") ? TEXT_BYTES : Long.BYTES).sum();
- // A stretch's labels wait in memory, and its rows may wait beside the file.
- long fitOnDisk = output.folder().toFile().getUsableSpace() / 4 / rowBytes;
- long fitInMemory = Runtime.getRuntime().maxMemory() / 8 / LEAST_LABEL_BYTES;
- long stretch = Math.clamp(Math.min(fitOnDisk, fitInMemory), maxRows, LabelOrder.MAX_STRETCH);
- labels.read(stretch * LEAST_LABEL_BYTES, some -> order.cut(some, maxRows, receiver));
-}
+  /**
+   * Hands on the labels in the pieces that {@link #write} will want. Another thread may call it.
+   */
+  public void cut(LabelFile labels, int maxRows, Consumer<RowBatch> receiver) {
+    long rowBytes =
+        columns.stream()
+            .mapToLong(column -> column.type().equals("VARCHAR") ? TEXT_BYTES : Long.BYTES)
+            .sum();
+    // A stretch's labels wait in memory, and its rows may wait beside the file.
+    long fitOnDisk = output.folder().toFile().getUsableSpace() / 4 / rowBytes;
+    long fitInMemory = Runtime.getRuntime().maxMemory() / 8 / LEAST_LABEL_BYTES;
+    long stretch = Math.clamp(Math.min(fitOnDisk, fitInMemory), maxRows, LabelOrder.MAX_STRETCH);
+    labels.read(stretch * LEAST_LABEL_BYTES, some -> order.cut(some, maxRows, receiver));
+  }
 
-/**
- * Writes the file, replacing any of that name, and returns how many rows it has.
+  /**
+   * Writes the file, replacing any of that name, and returns how many rows it has.
    *
-   * @param pieces gives a row for each label, in order or as {@link #cut}, in Arrow IPC streams of one batch each: at
-   *     least one, then null
+   * @param pieces gives a row for each label, in order or as {@link #cut}, in Arrow IPC streams of
+   *     one batch each: at least one, then null
    * @param observer sees each batch
    */
   public long write(Supplier<byte @Nullable []> pieces, Consumer<VectorSchemaRoot> observer) {
     try (BufferAllocator memory = new RootAllocator();
         ArrowPieces arriving =
-            new ArrowPieces(memory, pieces, observer.andThen(this::requireExact), order, output.folder());
+            new ArrowPieces(
+                memory, pieces, observer.andThen(this::requireExact), order, output.folder());
         ArrowArrayStream stream = ArrowArrayStream.allocateNew(memory)) {
       Data.exportArrayStream(memory, arriving, stream);
       duck.register("arriving", stream);

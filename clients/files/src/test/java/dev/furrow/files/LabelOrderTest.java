@@ -40,7 +40,12 @@ class LabelOrderTest {
   void sendsAnEntityInOnePiece() {
     List<Long> entities = new ArrayList<>();
 
-    order.cut(labels(1000, row -> row % 100), 100, piece -> entities.add(IntStream.range(0, piece.size()).mapToObj(piece::entity).distinct().count()));
+    order.cut(
+        labels(1000, row -> row % 100),
+        100,
+        piece ->
+            entities.add(
+                IntStream.range(0, piece.size()).mapToObj(piece::entity).distinct().count()));
 
     assertThat(entities).hasSize(10).containsOnly(10L);
   }
@@ -62,12 +67,16 @@ class LabelOrderTest {
     for (int entities : new int[] {40, 1_000_000, 25, 30}) {
       RowBatch stretch = labels(random.nextInt(400, 700), _ -> random.nextInt(entities));
       order.cut(stretch, 37, piece -> pieces.add(stream(answer(piece, columns))));
-      try (VectorSchemaRoot whole = answer(stretch, columns)) { expected.addAll(lines(whole)); }
+      try (VectorSchemaRoot whole = answer(stretch, columns)) {
+        expected.addAll(lines(whole));
+      }
     }
 
     List<String> found = new ArrayList<>();
     try (ArrowPieces reader = new ArrowPieces(memory, pieces::poll, _ -> {}, order, folder)) {
-      while (reader.loadNextBatch()) { found.addAll(lines(reader.getVectorSchemaRoot())); }
+      while (reader.loadNextBatch()) {
+        found.addAll(lines(reader.getVectorSchemaRoot()));
+      }
       assertThat(reader.finish()).isEqualTo(expected.size());
     }
 
@@ -77,7 +86,9 @@ class LabelOrderTest {
 
   private static RowBatch labels(int count, IntUnaryOperator entityOfRow) {
     RowBatch.Builder labels = new RowBatch.Builder(List.of());
-    for (int row = 0; row < count; row++) { labels.add(new Row(0).entity(EntityKey.of(entityOfRow.applyAsInt(row))).time(row)); }
+    for (int row = 0; row < count; row++) {
+      labels.add(new Row(0).entity(EntityKey.of(entityOfRow.applyAsInt(row))).time(row));
+    }
     return labels.build();
   }
 
@@ -85,14 +96,18 @@ class LabelOrderTest {
   private VectorSchemaRoot answer(RowBatch labels, int columns) {
     List<FieldVector> vectors = new ArrayList<>();
     for (int column = 0; column < columns; column++) {
-      FieldVector vector = switch (column % 3) {
-        case 0 -> new BigIntVector("c" + column, memory);
-        case 1 -> new VarCharVector("c" + column, memory);
-        default -> new BitVector("c" + column, memory);
-      };
+      FieldVector vector =
+          switch (column % 3) {
+            case 0 -> new BigIntVector("c" + column, memory);
+            case 1 -> new VarCharVector("c" + column, memory);
+            default -> new BitVector("c" + column, memory);
+          };
       for (int row = 0; row < labels.size(); row++) {
-        SplittableRandom random = new SplittableRandom(labels.entityHash(row) + 1000 * labels.eventTime(row) + column);
-        if (random.nextInt(4) > 0) { set(vector, row, random); }
+        SplittableRandom random =
+            new SplittableRandom(labels.entityHash(row) + 1000 * labels.eventTime(row) + column);
+        if (random.nextInt(4) > 0) {
+          set(vector, row, random);
+        }
       }
       vector.setValueCount(labels.size());
       vectors.add(vector);
@@ -103,17 +118,25 @@ class LabelOrderTest {
   private static void set(FieldVector vector, int row, SplittableRandom random) {
     switch (vector) {
       case BigIntVector numbers -> numbers.setSafe(row, random.nextLong());
-      case VarCharVector texts -> texts.setSafe(row, ("é" + random.nextInt()).repeat(random.nextInt(3)).getBytes(UTF_8));
+      case VarCharVector texts ->
+          texts.setSafe(row, ("é" + random.nextInt()).repeat(random.nextInt(3)).getBytes(UTF_8));
       default -> ((BitVector) vector).setSafe(row, random.nextInt(2));
     }
   }
 
   /** Closes the batch. */
-static byte[] stream(VectorSchemaRoot batch) {
+  static byte[] stream(VectorSchemaRoot batch) {
     var bytes = new ByteArrayOutputStream();
-    try (batch; var writer = new ArrowStreamWriter(batch, null, bytes)) { writer.writeBatch(); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try (batch;
+        var writer = new ArrowStreamWriter(batch, null, bytes)) {
+      writer.writeBatch();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return bytes.toByteArray();
   }
 
-  private static List<String> lines(VectorSchemaRoot batch) { return batch.contentToTSVString().lines().skip(1).toList(); }
+  private static List<String> lines(VectorSchemaRoot batch) {
+    return batch.contentToTSVString().lines().skip(1).toList();
+  }
 }

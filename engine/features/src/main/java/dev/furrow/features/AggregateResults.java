@@ -1,9 +1,5 @@
 package dev.furrow.features;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.furrow.features.fold.Footprint;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.aggregate.Aggregator;
@@ -11,17 +7,16 @@ import dev.furrow.features.aggregate.Outcome;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.features.fold.Fold;
 import dev.furrow.features.fold.FoldPlan;
+import dev.furrow.features.fold.Footprint;
 import dev.furrow.features.fold.Window;
 import dev.furrow.store.Block;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * Turns the measures of a finished fold into features' values. Like a fold's steps, they are packed
@@ -41,50 +36,69 @@ final class AggregateResults {
       return new Draft(index, aggregation, cells);
     }
 
-    private Finisher finisher() { return Footprint.shared(new Finisher(aggregation.aggregator(), aggregation.of(), aggregation.of().type(), 1 + cells.length)); } }
-
-/** What the features of one run have in common. Each takes {@code stride} ints. */
-private record Finisher(Aggregator aggregator, Expr of, FieldType type, int stride) {}
-
-/** For each run its end, and then for each feature its place and its cells. */
-private final int[] packed;
-
-private final Finisher[] finishers;
-
-AggregateResults(List<Draft> drafts) {
-  Map<Finisher, List<Draft>> runs = drafts.stream()
-     .sorted(Comparator.comparing(draft -> draft.aggregation().aggregator().toString()))
-     .collect(Collectors.groupingBy(Draft::finisher, LinkedHashMap::new, Collectors.toList()));
-  finishers = runs.keySet().toArray(Finisher[]::new);
-  IntArrayList ints = new IntArrayList();
-  runs.forEach((finisher, run) -> {
-    ints.add(ints.size() + 1 + run.size() * finisher.stride());
-    for (Draft draft : run) { ints.add(draft.index()); ints.addElements(ints.size(), draft.cells()); }
-  });
-  packed = ints.toIntArray();
-}
-
-void addUsedTo(List<Object> used) { used.addAll(List.of(this, packed, finishers)); }
-
-/** Sets the values that have a mode. */
-void write(Fold fold, long time, Modes modes, byte mode, Values values) {
-  Cursor cursor = new Cursor(fold, packed, time, values);
-  for (int run = 0, start = 0; run < finishers.length; run++, start = packed[start]) {
-    cursor.run = run;
-    Finisher finisher = finishers[run];
-    for (int at = start + 1, end = packed[start]; at < end; at += finisher.stride()) {
-      cursor.index = packed[at];
-      cursor.firstMeasure = at + 1;
-      if (modes.of(cursor.index) == mode) { finisher.aggregator().finish(cursor); }
+    private Finisher finisher() {
+      return Footprint.shared(
+          new Finisher(
+              aggregation.aggregator(),
+              aggregation.of(),
+              aggregation.of().type(),
+              1 + cells.length));
     }
   }
-}
 
-private final class Cursor implements Outcome {
+  /** What the features of one run have in common. Each takes {@code stride} ints. */
+  private record Finisher(Aggregator aggregator, Expr of, FieldType type, int stride) {}
+
+  /** For each run its end, and then for each feature its place and its cells. */
+  private final int[] packed;
+
+  private final Finisher[] finishers;
+
+  AggregateResults(List<Draft> drafts) {
+    Map<Finisher, List<Draft>> runs =
+        drafts.stream()
+            .sorted(Comparator.comparing(draft -> draft.aggregation().aggregator().toString()))
+            .collect(
+                Collectors.groupingBy(Draft::finisher, LinkedHashMap::new, Collectors.toList()));
+    finishers = runs.keySet().toArray(Finisher[]::new);
+    IntArrayList ints = new IntArrayList();
+    runs.forEach(
+        (finisher, run) -> {
+          ints.add(ints.size() + 1 + run.size() * finisher.stride());
+          for (Draft draft : run) {
+            ints.add(draft.index());
+            ints.addElements(ints.size(), draft.cells());
+          }
+        });
+    packed = ints.toIntArray();
+  }
+
+  void addUsedTo(List<Object> used) {
+    used.addAll(List.of(this, packed, finishers));
+  }
+
+  /** Sets the values that have a mode. */
+  void write(Fold fold, long time, Modes modes, byte mode, Values values) {
+    Cursor cursor = new Cursor(fold, packed, time, values);
+    for (int run = 0, start = 0; run < finishers.length; run++, start = packed[start]) {
+      cursor.run = run;
+      Finisher finisher = finishers[run];
+      for (int at = start + 1, end = packed[start]; at < end; at += finisher.stride()) {
+        cursor.index = packed[at];
+        cursor.firstMeasure = at + 1;
+        if (modes.of(cursor.index) == mode) {
+          finisher.aggregator().finish(cursor);
+        }
+      }
+    }
+  }
+
+  private final class Cursor implements Outcome {
     private final Fold fold;
     private final long time;
     private final Values values;
-    private int run; private int index;
+    private int run;
+    private int index;
 
     // Where the cells of its measures are listed.
     private final int[] cells;
@@ -96,8 +110,6 @@ private final class Cursor implements Outcome {
       this.time = time;
       this.values = values;
     }
-
-    
 
     @Override
     public Fold fold() {
@@ -112,7 +124,8 @@ private final class Cursor implements Outcome {
     @Override
     public Outcome measuredBy(Fold other, int[] otherCells) {
       Cursor same = new Cursor(other, otherCells, time, values);
-      same.run = run; same.index = index;
+      same.run = run;
+      same.index = index;
       return same;
     }
 
@@ -148,7 +161,12 @@ private final class Cursor implements Outcome {
 
     @Override
     public void setFrom(Block block, int row) {
-      if (finishers[run].of() instanceof Expr.Variable(int field, FieldType type) && field >= 0) { values.setFrom(index, type, block, field, row); } else { values.compute(index, finishers[run].of(), new RowFrame(block, row)); } }
+      if (finishers[run].of() instanceof Expr.Variable(int field, FieldType type) && field >= 0) {
+        values.setFrom(index, type, block, field, row);
+      } else {
+        values.compute(index, finishers[run].of(), new RowFrame(block, row));
+      }
+    }
 
     @Override
     public void setNull() {

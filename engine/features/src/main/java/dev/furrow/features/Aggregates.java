@@ -47,15 +47,19 @@ final class Aggregates {
   }
 
   /** Fetches only the entity's records, and returns whether each source is likely to have one. */
-boolean prefetchRecords(Read read, Sight sight) {
-  for (int tableId : read.plan().sourceIds) {
-    long end = Scans.end(read.catalog(), tableId, read.time(), sight);
-    if (busyKeys.isBusy(tableId, read.entity()) || !(read.store().summary(tableId, end, sight) instanceof Summary summary) || !reader.prefetchRecord(summary, read.entity())) { return false; }
+  boolean prefetchRecords(Read read, Sight sight) {
+    for (int tableId : read.plan().sourceIds) {
+      long end = Scans.end(read.catalog(), tableId, read.time(), sight);
+      if (busyKeys.isBusy(tableId, read.entity())
+          || !(read.store().summary(tableId, end, sight) instanceof Summary summary)
+          || !reader.prefetchRecord(summary, read.entity())) {
+        return false;
+      }
+    }
+    return true;
   }
-  return true;
-}
 
-/** Chooses the summaries that {@link #read} will try. */
+  /** Chooses the summaries that {@link #read} will try. */
   Scans choose(Read read, Sight sight) {
     scans.choose(read.plan(), read.catalog(), read.store(), read.time(), sight);
     for (int index = 0; index < scans.size(); index++) {

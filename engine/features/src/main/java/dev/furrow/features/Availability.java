@@ -88,7 +88,11 @@ final class Availability {
   }
 
   /** The values that have the same need. */
-  record Group(Need need, int[] indexes, Places places) { Group(Need need, int[] indexes) { this(need, indexes, Places.of(indexes)); } }
+  record Group(Need need, int[] indexes, Places places) {
+    Group(Need need, int[] indexes) {
+      this(need, indexes, Places.of(indexes));
+    }
+  }
 
   /**
    * Under this catalog, every need is met from these two times on. Catalogs are held weakly, or

@@ -103,9 +103,11 @@ public final class Evaluator {
   public void prefetch(
       Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long eventTime, long asOf) {
     Read read = new Read(plan, catalog, store, entity, eventTime);
-Sight sight = Sight.at(asOf, catalog::loadStates);
-// Whatever this looks at has left the processor's cache by the time that the disk answers.
-if (!plan.isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) { prefetch(read, sight); }
+    Sight sight = Sight.at(asOf, catalog::loadStates);
+    // Whatever this looks at has left the processor's cache by the time that the disk answers.
+    if (!plan.isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) {
+      prefetch(read, sight);
+    }
   }
 
   /**
@@ -274,11 +276,25 @@ if (!plan.isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) { 
       expectArchived(read, sight);
     }
     Scans scans = aggregates.choose(read, sight);
-if (reader.hasPrefetched(read.entity())) { return; }
-boolean needsRuns = true;
-try {
-needsRuns = reader.prefetch(read.store(), read.plan().storedTableIds, scans.tableIds(), scans.summaries(), read.entity(), scans.start(), read.time() + 1, sight);
-} finally { read.plan().noteRead(needsRuns || !scans.areWhole()); } }
+    if (reader.hasPrefetched(read.entity())) {
+      return;
+    }
+    boolean needsRuns = true;
+    try {
+      needsRuns =
+          reader.prefetch(
+              read.store(),
+              read.plan().storedTableIds,
+              scans.tableIds(),
+              scans.summaries(),
+              read.entity(),
+              scans.start(),
+              read.time() + 1,
+              sight);
+    } finally {
+      read.plan().noteRead(needsRuns || !scans.areWhole());
+    }
+  }
 
   /** Starts to fetch what a later {@link #train} will need of the archive. It never waits. */
   public static void expect(

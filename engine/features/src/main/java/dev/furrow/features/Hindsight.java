@@ -74,7 +74,9 @@ final class Hindsight {
 
   private void setModes(int field, byte mode, Modes modes) {
     for (Availability.Group group : toSimulate) {
-      if (group.need().field() == field) { modes.set(group.places(), mode); }
+      if (group.need().field() == field) {
+        modes.set(group.places(), mode);
+      }
     }
   }
 }

@@ -14,7 +14,8 @@ final class Modes {
 
   private final Values values;
   // The two bits of each value's mode.
-private long[] low = {}; private long[] high = {};
+  private long[] low = {};
+  private long[] high = {};
 
   /** As they nearly always are. */
   private boolean allAsServed = true;
@@ -24,21 +25,35 @@ private long[] low = {}; private long[] high = {};
   }
 
   void reset(Plan plan) {
-    if (Long.SIZE * low.length < plan.types.length) { low = new long[Math.ceilDiv(plan.types.length, Long.SIZE)]; high = new long[low.length]; }
+    if (Long.SIZE * low.length < plan.types.length) {
+      low = new long[Math.ceilDiv(plan.types.length, Long.SIZE)];
+      high = new long[low.length];
+    }
     if (!allAsServed) {
-      Arrays.fill(low, 0); Arrays.fill(high, 0);
+      Arrays.fill(low, 0);
+      Arrays.fill(high, 0);
       allAsServed = true;
     }
   }
 
   byte of(int index) {
-    return allAsServed ? AS_SERVED : (byte) (((low[index >> 6] >>> index) & 1) | ((high[index >> 6] >>> index) & 1) << 1);
+    return allAsServed
+        ? AS_SERVED
+        : (byte) (((low[index >> 6] >>> index) & 1) | ((high[index >> 6] >>> index) & 1) << 1);
   }
 
   void set(int index, byte mode) {
-    long changes = of(index) ^ mode; low[index >> 6] ^= (changes & 1) << index; high[index >> 6] ^= (changes >> 1) << index; allAsServed &= mode == AS_SERVED; }
+    long changes = of(index) ^ mode;
+    low[index >> 6] ^= (changes & 1) << index;
+    high[index >> 6] ^= (changes >> 1) << index;
+    allAsServed &= mode == AS_SERVED;
+  }
 
-void set(Places places, byte mode) { places.setIn(low, (mode & 1) != 0); places.setIn(high, (mode & 2) != 0); allAsServed &= mode == AS_SERVED; }
+  void set(Places places, byte mode) {
+    places.setIn(low, (mode & 1) != 0);
+    places.setIn(high, (mode & 2) != 0);
+    allAsServed &= mode == AS_SERVED;
+  }
 
   /** Gives a group a mode and the marks that go with it, unless its gaps leave nothing to read. */
   void assign(Availability.Group group, byte wanted, GapEffect effect) {
@@ -46,7 +61,12 @@ void set(Places places, byte mode) { places.setIn(low, (mode & 1) != 0); places.
     if (mode == AS_SERVED && effect == GapEffect.NONE) {
       return;
     }
-    set(group.places(), mode); if (mode == SIMULATED) { values.markSimulated(group.places()); } else if (mode == NOT_AT_ALL) { values.setNulls(group.indexes(), Status.NOT_AVAILABLE); }
+    set(group.places(), mode);
+    if (mode == SIMULATED) {
+      values.markSimulated(group.places());
+    } else if (mode == NOT_AT_ALL) {
+      values.setNulls(group.indexes(), Status.NOT_AVAILABLE);
+    }
     if (effect == GapEffect.DEGRADED) {
       values.markDegraded(group.indexes());
     }
@@ -58,7 +78,11 @@ void set(Places places, byte mode) { places.setIn(low, (mode & 1) != 0); places.
       return mode == AS_SERVED ? places.size() : 0;
     }
     int count = 0;
-    for (int i = 0; i < places.words().length; i++) { int word = places.words()[i]; long others = (low[word] ^ -(mode & 1)) | (high[word] ^ -(mode >> 1)); count += Long.bitCount(places.masks()[i] & ~others); }
+    for (int i = 0; i < places.words().length; i++) {
+      int word = places.words()[i];
+      long others = (low[word] ^ -(mode & 1)) | (high[word] ^ -(mode >> 1));
+      count += Long.bitCount(places.masks()[i] & ~others);
+    }
     return count;
   }
 }

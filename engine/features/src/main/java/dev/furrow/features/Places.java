@@ -12,7 +12,8 @@ record Places(int size, int[] words, long[] masks) {
     Arrays.stream(indexes).forEach(set::set);
     long[] all = set.toLongArray();
     int[] words = IntStream.range(0, all.length).filter(word -> all[word] != 0).toArray();
-    return new Places(indexes.length, words, Arrays.stream(words).mapToLong(word -> all[word]).toArray());
+    return new Places(
+        indexes.length, words, Arrays.stream(words).mapToLong(word -> all[word]).toArray());
   }
 
   /** Sets or clears their bits. */

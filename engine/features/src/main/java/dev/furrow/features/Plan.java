@@ -33,9 +33,9 @@ public final class Plan {
   static final int NO_INDEX = -1;
 
   /** With so many, at most one read in 25 guesses wrong, and waits for the disk a second time. */
-private static final int STREAK = 9;
+  private static final int STREAK = 9;
 
-// Each is more than was measured.
+  // Each is more than was measured.
   private static final int BYTES_PER_FEATURE = 1024;
   private static final int BYTES_PER_CHARACTER = 64;
 
@@ -45,8 +45,11 @@ private static final int STREAK = 9;
    *
    * @param hasTexts whether any is a string
    */
-  record Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts, Places places) { Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts) { this(tableId, ttl, indexes, fields, hasTexts, Places.of(indexes)); }
-
+  record Lookup(
+      int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts, Places places) {
+    Lookup(int tableId, long ttl, int[] indexes, int[] fields, boolean hasTexts) {
+      this(tableId, ttl, indexes, fields, hasTexts, Places.of(indexes));
+    }
 
     /** The same for only some of the places. */
     Lookup only(IntPredicate wanted) {
@@ -66,7 +69,9 @@ private static final int STREAK = 9;
   record Scan(
       int tableId,
       FoldPlan fold,
-      int[] indexes, Places places, List<Window> windows,
+      int[] indexes,
+      Places places,
+      List<Window> windows,
       AggregateResults results,
       FoldPlan timesFold,
       List<TimeCells> times) {}
@@ -101,7 +106,6 @@ private static final int STREAK = 9;
   /** The places of the values that its parts give. */
   final int[] gatheredIndexes;
 
-  
   final int[] inputIndexes;
   final Inputs.Readers inputReaders;
 
@@ -114,9 +118,9 @@ private static final int STREAK = 9;
   private final List<Availability.Subject> subjects;
   private volatile @Nullable Availability availability;
 
-// Threads race on these, which only decide what is fetched ahead.
-private Footprint footprint = new Footprint(List.of());
-private int readsWithoutRuns;
+  // Threads race on these, which only decide what is fetched ahead.
+  private Footprint footprint = new Footprint(List.of());
+  private int readsWithoutRuns;
 
   Plan(PlanCompiler compiled) {
     refs = compiled.refs();
@@ -145,23 +149,41 @@ private int readsWithoutRuns;
     inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
     characters = compiled.characters();
-    }
-
-Footprint footprint() { return footprint; }
-
-/** Whether its reads have lately needed only summaries and what is in memory. */
-boolean isLikelyToNeedNoRuns() { return readsWithoutRuns >= STREAK; }
-
-void noteRead(boolean neededRuns) {
-  int streak = neededRuns || hasTimes ? 0 : Math.min(STREAK, readsWithoutRuns + 1);
-  if (streak != readsWithoutRuns) { readsWithoutRuns = streak; // A store for each read would take the line from other threads.
   }
-}
 
-/** Call it when it has worked out something new that every read will use. */
-void renewFootprint() {
-  List<Object> used = new ArrayList<>(List.of(lookups, scans, storedTableIds, sourceIds, types, refs, inputIndexes, gatheredIndexes, derivations));
-  if (availability instanceof Availability known) { used.add(known); }
+  Footprint footprint() {
+    return footprint;
+  }
+
+  /** Whether its reads have lately needed only summaries and what is in memory. */
+  boolean isLikelyToNeedNoRuns() {
+    return readsWithoutRuns >= STREAK;
+  }
+
+  void noteRead(boolean neededRuns) {
+    int streak = neededRuns || hasTimes ? 0 : Math.min(STREAK, readsWithoutRuns + 1);
+    if (streak != readsWithoutRuns) {
+      readsWithoutRuns = streak; // A store for each read would take the line from other threads.
+    }
+  }
+
+  /** Call it when it has worked out something new that every read will use. */
+  void renewFootprint() {
+    List<Object> used =
+        new ArrayList<>(
+            List.of(
+                lookups,
+                scans,
+                storedTableIds,
+                sourceIds,
+                types,
+                refs,
+                inputIndexes,
+                gatheredIndexes,
+                derivations));
+    if (availability instanceof Availability known) {
+      used.add(known);
+    }
     for (Lookup lookup : lookups) {
       used.addAll(List.of(lookup, lookup.indexes, lookup.fields, lookup.places));
     }
@@ -279,7 +301,9 @@ void renewFootprint() {
     Availability known = availability;
     if (known == null || !known.isFor(catalog)) {
       known = new Availability(catalog, subjects);
-      availability = known; renewFootprint(); }
+      availability = known;
+      renewFootprint();
+    }
     return known;
   }
 }

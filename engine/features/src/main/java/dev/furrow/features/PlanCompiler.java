@@ -400,7 +400,12 @@ final class PlanCompiler {
         times.add(new Plan.TimeCells(member.index(), eventTime, acceptedAt));
       }
     }
-    int[] indexes = members.stream().mapToInt(Division.Member::index).toArray(); return new Plan.Scan(tableId, fold.build(), indexes, Places.of(indexes),
+    int[] indexes = members.stream().mapToInt(Division.Member::index).toArray();
+    return new Plan.Scan(
+        tableId,
+        fold.build(),
+        indexes,
+        Places.of(indexes),
         members.stream().map(Division.Member::window).toList(),
         new AggregateResults(results),
         timesFold.build(),

@@ -17,10 +17,12 @@ final class Scans {
   private Plan.Scan[] scans = {};
   private int[] tableIds = {};
   private @Nullable Summary[] summaries = {};
-  private long start; private boolean areWhole;
+  private long start;
+  private boolean areWhole;
 
   /** Where a scan's windows end, for a read at {@code time}. */
-  static long end(Catalog catalog, int tableId, long time, Sight sight) { return catalog.history(tableId).windowEnd(time, sight.acceptedBy(), sight.importsBy());
+  static long end(Catalog catalog, int tableId, long time, Sight sight) {
+    return catalog.history(tableId).windowEnd(time, sight.acceptedBy(), sight.importsBy());
   }
 
   void choose(Plan plan, Catalog catalog, ShardStore store, long time, Sight sight) {
@@ -37,8 +39,10 @@ final class Scans {
       Summary summary = plan.hasTimes ? null : store.summary(tableIds[i], end, sight);
       summaries[i] = summary;
       boolean isNew = summary != null && !scans[i].fold().hasMet(summary);
-areWhole &= summary == null || scans[i].fold().canUse(summary);
-if (isNew) { plan.renewFootprint(); }
+      areWhole &= summary == null || scans[i].fold().canUse(summary);
+      if (isNew) {
+        plan.renewFootprint();
+      }
     }
     if (!areWhole) {
       divide(plan);
@@ -62,9 +66,11 @@ if (isNew) { plan.renewFootprint(); }
   }
 
   /** Whether they are the plan's own. */
-boolean areWhole() { return areWhole; }
+  boolean areWhole() {
+    return areWhole;
+  }
 
-/** Says that a scan needs nothing fetched. */
+  /** Says that a scan needs nothing fetched. */
   void spare(int index) {
     tableIds = tableIds.clone();
     tableIds[index] = View.NO_TABLE;

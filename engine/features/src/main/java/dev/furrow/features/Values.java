@@ -1,8 +1,5 @@
 package dev.furrow.features;
 
-import dev.furrow.store.bytes.Buffer;
-import dev.furrow.store.block.Columns;
-import java.nio.LongBuffer;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -13,8 +10,11 @@ import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.Frame;
 import dev.furrow.features.expr.Types;
 import dev.furrow.store.Block;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.bytes.Buffer;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -124,21 +124,27 @@ public final class Values implements Numbers {
   }
 
   /** Copies the {@link #bits} of all values, which are undefined for those that have none. */
-public void copyBits(LongBuffer target, int at) { target.put(at, bits, 0, size); }
+  public void copyBits(LongBuffer target, int at) {
+    target.put(at, bits, 0, size);
+  }
 
-/** Whether every present value {@link #hasBits}. */
-public boolean haveAllBits() { return !hasObjects; }
+  /** Whether every present value {@link #hasBits}. */
+  public boolean haveAllBits() {
+    return !hasObjects;
+  }
 
-/** The first value from one on that is not present, or else at least {@link #size}. */
-public int nextNull(int from) {
- for (int index = from; index < size; index += Long.BYTES) {
-  long eight = Buffer.paddedLongAt(statuses, index, size - index); // PRESENT is 0.
-  if (eight != 0) { return index + Long.numberOfTrailingZeros(eight) / Byte.SIZE; }
- }
- return size;
-}
+  /** The first value from one on that is not present, or else at least {@link #size}. */
+  public int nextNull(int from) {
+    for (int index = from; index < size; index += Long.BYTES) {
+      long eight = Buffer.paddedLongAt(statuses, index, size - index); // PRESENT is 0.
+      if (eight != 0) {
+        return index + Long.numberOfTrailingZeros(eight) / Byte.SIZE;
+      }
+    }
+    return size;
+  }
 
-/** A present string. */
+  /** A present string. */
   public String text(int index) {
     return (String) Objects.requireNonNull(objects[index]);
   }
@@ -191,7 +197,9 @@ public int nextNull(int from) {
   /** How many of the values are {@linkplain #isSimulated simulated}. */
   public int simulatedCount() {
     int count = 0;
-    for (int word = 0; hasSimulated && Long.SIZE * word < size; word++) { count += Long.bitCount(simulated[word] & Columns.rowBits(size, word)); }
+    for (int word = 0; hasSimulated && Long.SIZE * word < size; word++) {
+      count += Long.bitCount(simulated[word] & Columns.rowBits(size, word));
+    }
     return count;
   }
 
@@ -273,7 +281,10 @@ public int nextNull(int from) {
     hasObjects = true;
   }
 
-  void setFrom(int index, FieldType type, Block block, int field, int row) { if (block.isNull(field, row)) { setNull(index, Status.MISSING); } else if (type.kind() == FieldType.Kind.STRING) {
+  void setFrom(int index, FieldType type, Block block, int field, int row) {
+    if (block.isNull(field, row)) {
+      setNull(index, Status.MISSING);
+    } else if (type.kind() == FieldType.Kind.STRING) {
       setText(index, block.text(field, row));
     } else {
       set(index, block.value(field, row));
@@ -323,9 +334,14 @@ public int nextNull(int from) {
   }
 
   void markSimulated(int index) {
-    simulated[index >> 6] |= 1L << index; hasSimulated = true; }
+    simulated[index >> 6] |= 1L << index;
+    hasSimulated = true;
+  }
 
-void markSimulated(Places places) { places.setIn(simulated, true); hasSimulated = true; }
+  void markSimulated(Places places) {
+    places.setIn(simulated, true);
+    hasSimulated = true;
+  }
 
   void markDegraded(int[] indexes) {
     for (int index : indexes) {

@@ -111,14 +111,17 @@ class ColdReadTest {
     filler.holdIndexes(List.of(shard.store), tables, loads, shard.now());
     filler.fillRows(List.of(shard.store), tables, loads, shard.now());
 
-    for (int i = 0; i < 4 * BORROWERS; i++) { assertThat(read(model, i % BORROWERS, cache).reads()).isLessThanOrEqualTo(1); }
+    for (int i = 0; i < 4 * BORROWERS; i++) {
+      assertThat(read(model, i % BORROWERS, cache).reads()).isLessThanOrEqualTo(1);
+    }
 
-// By now only the summary is fetched ahead. Rows that have left the cache come in a later batch.
-ExtentCache emptied = new ExtentCache(1 << 20);
-assertThat(model.isLikelyToNeedNoRuns()).isTrue();
-read(model, 0, emptied);
-assertThat(model.isLikelyToNeedNoRuns()).isFalse();
-}
+    // By now only the summary is fetched ahead. Rows that have left the cache come in a later
+    // batch.
+    ExtentCache emptied = new ExtentCache(1 << 20);
+    assertThat(model.isLikelyToNeedNoRuns()).isTrue();
+    read(model, 0, emptied);
+    assertThat(model.isLikelyToNeedNoRuns()).isFalse();
+  }
 
   private void define(List<String> windows) {
     shard.define(

@@ -45,8 +45,9 @@ public interface StoreReader {
    * @param latestOf the tables on which {@link #latest} will be called with {@code to - 1}
    * @param eventsOf those on which {@link #events} will be called
    * @param summaries for each of those, any on which {@link #summarised} will be tried first
- * @return whether they need any run
- */ boolean prefetch(
+   * @return whether they need any run
+   */
+  boolean prefetch(
       ShardStore store,
       int[] latestOf,
       int[] eventsOf,
@@ -57,13 +58,13 @@ public interface StoreReader {
       Sight sight);
 
   /** Fetches only an entity's record. Returns false if it is already known to have none. */
-boolean prefetchRecord(Summary summary, EntityKey entity);
+  boolean prefetchRecord(Summary summary, EntityKey entity);
 
-/** Whether it still has what an earlier {@link #prefetch} of an entity asked for. */
-boolean hasPrefetched(EntityKey entity);
+  /** Whether it still has what an earlier {@link #prefetch} of an entity asked for. */
+  boolean hasPrefetched(EntityKey entity);
 
-/**
- * Like {@link #events}, but the slices leave out the rows that the entity's record in a summary
+  /**
+   * Like {@link #events}, but the slices leave out the rows that the entity's record in a summary
    * accounts for.
    *
    * @return null if it has no record, or if that does not hold for this read

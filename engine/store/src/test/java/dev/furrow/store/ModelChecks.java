@@ -36,21 +36,22 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
         .isEqualTo(expected(entity, range, sight).stream().map(Seen::withoutAcceptance).toList());
   }
 
-
   void presence(ShardStore store, EntityKey entity, Sight sight) {
     assertThat(reader.hasEvent(store, table, entity, sight))
-        .isEqualTo(!expected(entity, TimeRange.ALL, sight).isEmpty()); }
-
+        .isEqualTo(!expected(entity, TimeRange.ALL, sight).isEmpty());
+  }
 
   /** Goes back through a few rows, so that a reader meets what it has kept of the entity. */
-void latest(ShardStore store, EntityKey entity, long time, Sight sight) {
- List<Seen> expected = expected(entity, new TimeRange(Times.BEGINNING, time + 1), sight);
- for (int passed : new int[] {0, 1, expected.size() / 2, 0}) {
-  int left = Math.max(0, expected.size() - passed);
-  long at = left == expected.size() ? time : expected.get(left).time() - 1;
-  Slice found = reader.latest(store, table, entity, at, sight);
-  assertThat(found == null ? null : Reads.row(found, found.from(), rows.types())).isEqualTo(left == 0 ? null : expected.get(left - 1));
- } }
+  void latest(ShardStore store, EntityKey entity, long time, Sight sight) {
+    List<Seen> expected = expected(entity, new TimeRange(Times.BEGINNING, time + 1), sight);
+    for (int passed : new int[] {0, 1, expected.size() / 2, 0}) {
+      int left = Math.max(0, expected.size() - passed);
+      long at = left == expected.size() ? time : expected.get(left).time() - 1;
+      Slice found = reader.latest(store, table, entity, at, sight);
+      assertThat(found == null ? null : Reads.row(found, found.from(), rows.types()))
+          .isEqualTo(left == 0 ? null : expected.get(left - 1));
+    }
+  }
 
   void history(ShardStore store, EntityKey entity, Sight sight, TestLoads loads) {
     List<RowVersion> all = new ArrayList<>();

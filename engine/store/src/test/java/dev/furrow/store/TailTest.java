@@ -132,20 +132,23 @@ class TailTest {
   }
 
   @Test
-void listsManyKeysInPagesOfAnySize() {
- write(LongStream.range(0, 100_000).mapToObj(i -> Written.row(i, 40, 1L, i)).toArray(Written[]::new));
- List<EntityKey> all = harness.store.keys(TABLE, TimeRange.ALL, harness.sight(), 0, 200_000);
+  void listsManyKeysInPagesOfAnySize() {
+    write(
+        LongStream.range(0, 100_000)
+            .mapToObj(i -> Written.row(i, 40, 1L, i))
+            .toArray(Written[]::new));
+    List<EntityKey> all = harness.store.keys(TABLE, TimeRange.ALL, harness.sight(), 0, 200_000);
 
- List<EntityKey> paged = new ArrayList<>();
- for (int limit : new int[] {1, 500, 70_000, 70_000}) {
-  long from = paged.isEmpty() ? 0 : paged.getLast().hash() + 1;
-  paged.addAll(harness.store.keys(TABLE, TimeRange.ALL, harness.sight(), from, limit));
- }
+    List<EntityKey> paged = new ArrayList<>();
+    for (int limit : new int[] {1, 500, 70_000, 70_000}) {
+      long from = paged.isEmpty() ? 0 : paged.getLast().hash() + 1;
+      paged.addAll(harness.store.keys(TABLE, TimeRange.ALL, harness.sight(), from, limit));
+    }
 
- assertThat(paged).hasSize(100_000).isEqualTo(all);
-}
+    assertThat(paged).hasSize(100_000).isEqualTo(all);
+  }
 
-private static Written event(long time, long value) {
+  private static Written event(long time, long value) {
     return Written.row(1, time, "event " + time, value);
   }
 

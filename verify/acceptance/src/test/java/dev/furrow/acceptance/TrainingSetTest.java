@@ -1,6 +1,5 @@
 package dev.furrow.acceptance;
 
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.furrow.core.Times;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -95,24 +95,39 @@ class TrainingSetTest {
   }
 
   @Test
-void keepsTheOrderOfManyPiecesWhoseEntitiesRepeat() throws IOException {
- // With so many columns a piece has about 2,000 labels.
- String features = FEATURES + IntStream.range(0, 1000).mapToObj(",t%d=spend@v1:total"::formatted).collect(joining());
- 
- CLUSTER.cli().write("many.csv", IntStream.range(0, 5000).mapToObj(row -> "%d,2026-01-12T00:00:00Z,%d\n".formatted(1 + row % 3, 20 * row)).collect(joining("", "borrower,event_time,requested\n", "")));
+  void keepsTheOrderOfManyPiecesWhoseEntitiesRepeat() throws IOException {
+    // With so many columns a piece has about 2,000 labels.
+    String features =
+        FEATURES
+            + IntStream.range(0, 1000)
+                .mapToObj(",t%d=spend@v1:total"::formatted)
+                .collect(joining());
 
- CLUSTER.cli().json("training-set", "many.csv", "--features", features, "--out", "many.tsv");
+    CLUSTER
+        .cli()
+        .write(
+            "many.csv",
+            IntStream.range(0, 5000)
+                .mapToObj(row -> "%d,2026-01-12T00:00:00Z,%d\n".formatted(1 + row % 3, 20 * row))
+                .collect(joining("", "borrower,event_time,requested\n", "")));
 
- List<String> lines = Files.readAllLines(CLUSTER.dir().resolve("many.tsv"));
- assertThat(lines).hasSize(5001);
- for (int row = 0; row < 5000; row++) {
-  String expected = switch (row % 3) { case 0 -> "\t19.0\tpurchase\t" + row + ".0\t19.0\t"; case 1 -> "\t0.1\tfee\t"; default -> "\t0.0\t\t" + 20 * row + ".0\t0.0\t"; };
-  assertThat(lines.get(1 + row)).startsWith(1 + row % 3 + "\t").contains(expected);
- }
-}
+    CLUSTER.cli().json("training-set", "many.csv", "--features", features, "--out", "many.tsv");
 
-@Test
-void marksRowsFromWhenTheStreamWasBehind() throws IOException {
+    List<String> lines = Files.readAllLines(CLUSTER.dir().resolve("many.tsv"));
+    assertThat(lines).hasSize(5001);
+    for (int row = 0; row < 5000; row++) {
+      String expected =
+          switch (row % 3) {
+            case 0 -> "\t19.0\tpurchase\t" + row + ".0\t19.0\t";
+            case 1 -> "\t0.1\tfee\t";
+            default -> "\t0.0\t\t" + 20 * row + ".0\t0.0\t";
+          };
+      assertThat(lines.get(1 + row)).startsWith(1 + row % 3 + "\t").contains(expected);
+    }
+  }
+
+  @Test
+  void marksRowsFromWhenTheStreamWasBehind() throws IOException {
     String now =
         CLUSTER
             .cli()

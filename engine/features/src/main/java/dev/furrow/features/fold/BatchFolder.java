@@ -32,7 +32,9 @@ final class BatchFolder {
       Selection rows = inWindow[window];
       if (!rows.isEmpty()) {
         batch.dropDead(rows);
-        Steps steps = plan.steps(); int end = plan.firstRun(window + 1); for (int run = plan.firstRun(window); run < end; run = steps.end(run)) {
+        Steps steps = plan.steps();
+        int end = plan.firstRun(window + 1);
+        for (int run = plan.firstRun(window); run < end; run = steps.end(run)) {
           Selection counted = withoutNulls(rows, steps.column(run));
           if (sink == null) {
             steps.accumulator(run).update(this, steps, run, counted);

@@ -1,8 +1,7 @@
 package dev.furrow.features.fold;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import dev.furrow.features.expr.Expr;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 import java.util.List;
 

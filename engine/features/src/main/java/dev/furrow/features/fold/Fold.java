@@ -442,7 +442,9 @@ public final class Fold {
   }
 
   /** False once a window's measures only seek the newest rows, and have newer than these. */
-  private boolean mayChange(int window, Slice slice) { Steps steps = plan.steps(); for (int run = plan.firstRun(window); run < plan.firstRun(window + 1); run = steps.end(run)) {
+  private boolean mayChange(int window, Slice slice) {
+    Steps steps = plan.steps();
+    for (int run = plan.firstRun(window); run < plan.firstRun(window + 1); run = steps.end(run)) {
       for (int step = steps.first(run); step < steps.end(run); step += Steps.STRIDE) {
         if (steps.accumulator(run).mayChange(cells[steps.cell(step)], slice)) {
           return true;
@@ -474,7 +476,8 @@ public final class Fold {
   }
 
   private void makeRoom() {
-    if (cells.length < plan.cellCount()) { cells = new long[plan.cellCount()];
+    if (cells.length < plan.cellCount()) {
+      cells = new long[plan.cellCount()];
     }
     int windows = plan.windows().length;
     if (firstRows.length < windows) {

@@ -1,7 +1,5 @@
 package dev.furrow.features.fold;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.Expr;
@@ -11,12 +9,13 @@ import dev.furrow.store.Summary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one pass over an entity's events computes: measures, by window. */
@@ -31,15 +30,15 @@ public final class FoldPlan {
   private final Window[] windows;
 
   private final List<List<Slot>> slots;
-private final Steps steps;
+  private final Steps steps;
 
-/** Where each window's steps start, and then where the last one's end. */
-private final int[] firstRuns;
+  /** Where each window's steps start, and then where the last one's end. */
+  private final int[] firstRuns;
 
-private final int cellCount;
+  private final int cellCount;
 
-/** The few cells that are not 0 over no rows, each followed by its value. */
-private final long[] presetCells;
+  /** The few cells that are not 0 over no rows, each followed by its value. */
+  private final long[] presetCells;
 
   private final int setCount;
 
@@ -54,8 +53,8 @@ private final long[] presetCells;
   private Recent recent = new Recent(CheckpointLayout.EMPTY, new Reading[0]);
 
   // Likewise for summaries, of which the old and the new are in use while a node replaces them.
-private SummaryLayout.@Nullable Use newerUse;
-private SummaryLayout.@Nullable Use olderUse;
+  private SummaryLayout.@Nullable Use newerUse;
+  private SummaryLayout.@Nullable Use olderUse;
 
   private record Recent(CheckpointLayout layout, Reading[] readings) {}
 
@@ -63,17 +62,20 @@ private SummaryLayout.@Nullable Use olderUse;
     columns = builder.columns;
     circuit = builder.circuit.build();
     windows = builder.slots.keySet().stream().map(Footprint::shared).toArray(Window[]::new);
-    List<Steps> byWindow = builder.slots.values().stream().map(group -> Steps.filtering(List.copyOf(group.values()))).toList();
-slots = byWindow.stream().map(Steps::slots).toList();
-steps = new Steps(byWindow);
-firstRuns = new int[windows.length + 1];
-cellCount = builder.cellCount;
-long[] emptyCells = new long[cellCount];
+    List<Steps> byWindow =
+        builder.slots.values().stream()
+            .map(group -> Steps.filtering(List.copyOf(group.values())))
+            .toList();
+    slots = byWindow.stream().map(Steps::slots).toList();
+    steps = new Steps(byWindow);
+    firstRuns = new int[windows.length + 1];
+    cellCount = builder.cellCount;
+    long[] emptyCells = new long[cellCount];
     int sets = 0;
     List<Partials.Need> needs = new ArrayList<>();
     for (int window = 0; window < windows.length; window++) {
-firstRuns[window + 1] = firstRuns[window] + byWindow.get(window).end();
-for (Slot slot : slots.get(window)) {
+      firstRuns[window + 1] = firstRuns[window] + byWindow.get(window).end();
+      for (Slot slot : slots.get(window)) {
         if (slot.kind() == Measure.Kind.DISTINCT) {
           emptyCells[slot.cell()] = sets++;
           if (slot.measure().column().type().equals(FieldType.STRING)) {
@@ -87,8 +89,13 @@ for (Slot slot : slots.get(window)) {
         }
       }
     }
-    presetCells = IntStream.range(0, cellCount).filter(cell -> emptyCells[cell] != 0).boxed().flatMapToLong(cell -> LongStream.of(cell, emptyCells[cell])).toArray();
-setCount = sets;
+    presetCells =
+        IntStream.range(0, cellCount)
+            .filter(cell -> emptyCells[cell] != 0)
+            .boxed()
+            .flatMapToLong(cell -> LongStream.of(cell, emptyCells[cell]))
+            .toArray();
+    setCount = sets;
     partials = List.copyOf(needs);
   }
 
@@ -107,7 +114,10 @@ setCount = sets;
     columns.addUsedTo(used);
     circuit.addUsedTo(used);
     steps.addUsedTo(used);
-if (newerUse instanceof SummaryLayout.Use use) { used.addAll(List.of(use, use.pages())); use.steps().addUsedTo(used); }
+    if (newerUse instanceof SummaryLayout.Use use) {
+      used.addAll(List.of(use, use.pages()));
+      use.steps().addUsedTo(used);
+    }
   }
 
   /** The earliest event time that a read at {@code time} needs. */
@@ -138,19 +148,27 @@ if (newerUse instanceof SummaryLayout.Use use) { used.addAll(List.of(use, use.pa
   }
 
   /** Whether it already knows where a summary has its measures. */
-public boolean hasMet(Summary summary) { return knownUseOf(summary) != null; }
+  public boolean hasMet(Summary summary) {
+    return knownUseOf(summary) != null;
+  }
 
-SummaryLayout.Use useOf(Summary summary) {
- SummaryLayout.Use use = knownUseOf(summary);
- if (use == null) { use = SummaryLayout.of(summary).useFor(this); olderUse = newerUse; newerUse = use; }
- return use;
-}
+  SummaryLayout.Use useOf(Summary summary) {
+    SummaryLayout.Use use = knownUseOf(summary);
+    if (use == null) {
+      use = SummaryLayout.of(summary).useFor(this);
+      olderUse = newerUse;
+      newerUse = use;
+    }
+    return use;
+  }
 
-private SummaryLayout.@Nullable Use knownUseOf(Summary summary) {
- SummaryLayout layout = SummaryLayout.of(summary);
- if (newerUse instanceof SummaryLayout.Use use && use.layout().equals(layout)) { return use; }
- return olderUse instanceof SummaryLayout.Use use && use.layout().equals(layout) ? use : null;
-}
+  private SummaryLayout.@Nullable Use knownUseOf(Summary summary) {
+    SummaryLayout layout = SummaryLayout.of(summary);
+    if (newerUse instanceof SummaryLayout.Use use && use.layout().equals(layout)) {
+      return use;
+    }
+    return olderUse instanceof SummaryLayout.Use use && use.layout().equals(layout) ? use : null;
+  }
 
   private Reading[] findReadings(CheckpointLayout layout) {
     return IntStream.range(0, windows.length)
@@ -171,25 +189,34 @@ private SummaryLayout.@Nullable Use knownUseOf(Summary summary) {
   }
 
   /** Those of all windows. */
-Steps steps() { return steps; }
-
-/** It is also where the steps of the window before end. */
-int firstRun(int window) { return firstRuns[window]; }
-
-List<Slot> slots(int window) { return slots.get(window); }
-
-  boolean has(Measure.Kind kind) {
-    return steps.slots().stream()
-        .anyMatch(slot -> slot.kind() == kind);
+  Steps steps() {
+    return steps;
   }
 
-  int cellCount() { return cellCount; }
+  /** It is also where the steps of the window before end. */
+  int firstRun(int window) {
+    return firstRuns[window];
+  }
 
-/** Makes some cells those of a fold over no rows. */
-void clear(long[] cells) {
- Arrays.fill(cells, 0, cellCount, 0);
- for (int i = 0; i < presetCells.length; i += 2) { cells[(int) presetCells[i]] = presetCells[i + 1]; }
-}
+  List<Slot> slots(int window) {
+    return slots.get(window);
+  }
+
+  boolean has(Measure.Kind kind) {
+    return steps.slots().stream().anyMatch(slot -> slot.kind() == kind);
+  }
+
+  int cellCount() {
+    return cellCount;
+  }
+
+  /** Makes some cells those of a fold over no rows. */
+  void clear(long[] cells) {
+    Arrays.fill(cells, 0, cellCount, 0);
+    for (int i = 0; i < presetCells.length; i += 2) {
+      cells[(int) presetCells[i]] = presetCells[i + 1];
+    }
+  }
 
   int setCount() {
     return setCount;

@@ -21,7 +21,8 @@ final class LiveMeasures {
   private static final int BYTES_PER_CELL = 128;
 
   private final FoldPlan plan;
-  private final long[] empty; private final long[] cells;
+  private final long[] empty;
+  private final long[] cells;
   private final List<Member> members = new ArrayList<>();
   private final @Nullable LiveMeasure[] byCell;
 
@@ -33,7 +34,9 @@ final class LiveMeasures {
 
   LiveMeasures(FoldPlan plan, Stretches stretches) {
     this.plan = plan;
-    empty = new long[plan.cellCount()]; plan.clear(empty); cells = empty.clone();
+    empty = new long[plan.cellCount()];
+    plan.clear(empty);
+    cells = empty.clone();
     byCell = new LiveMeasure[cells.length];
     for (int window = 0; window < plan.windows().length; window++) {
       for (Slot slot : plan.slots(window)) {
@@ -56,7 +59,7 @@ final class LiveMeasures {
     scratch.feed(
         plan, starts, slices, (batch, steps, run, rows) -> take(batch, steps, run, rows, sign));
     long[] sums = scratch.cells();
-    
+
     for (int cell = 0; cell < cells.length; cell++) {
       cells[cell] += sign * (sums[cell] - empty[cell]);
     }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
- * Slots, packed for the inner loops. A node's plans don't all stay in the processor's
- * cache, and one array comes back into it far faster than an object per slot.
+ * Slots, packed for the inner loops. A node's plans don't all stay in the processor's cache, and
+ * one array comes back into it far faster than an object per slot.
  *
  * <p>Slots of one kind and column form a run, which one loop takes without a branch on what each
  * is. A run is its kind, column and end, and then its steps. A step is two operands and a cell.
@@ -49,19 +49,19 @@ final class Steps {
   }
 
   /** One after another. Each starts at the sum of the ends before it. */
-Steps(List<Steps> parts) {
-  slots = parts.stream().flatMap(part -> part.slots.stream()).toList();
-  packed = parts.stream().flatMapToInt(part -> Arrays.stream(part.packed)).toArray();
-  int start = 0;
-  for (Steps part : parts) {
-    for (int run = 0; run < part.end(); run = part.end(run)) {
-      packed[start + run + 2] += start;
+  Steps(List<Steps> parts) {
+    slots = parts.stream().flatMap(part -> part.slots.stream()).toList();
+    packed = parts.stream().flatMapToInt(part -> Arrays.stream(part.packed)).toArray();
+    int start = 0;
+    for (Steps part : parts) {
+      for (int run = 0; run < part.end(); run = part.end(run)) {
+        packed[start + run + 2] += start;
+      }
+      start += part.end();
     }
-    start += part.end();
   }
-}
 
-/** Steps whose operands are the two wires of their filters. */
+  /** Steps whose operands are the two wires of their filters. */
   static Steps filtering(List<Slot> slots) {
     return new Steps(slots, slot -> slot.filter().wire(), slot -> slot.filter().otherWire());
   }

@@ -1,10 +1,9 @@
 package dev.furrow.store.block;
 
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.furrow.core.EntityKey;
 import dev.furrow.store.TimeSet;
 import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,13 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One entity's blocks in a time range, with all the scratch space that reading them takes. */
 public final class BlockSet {
-// In place of a record's place.
-public static final int NOT_READ = 0;
-public static final int NO_RECORD = -1;
+  // In place of a record's place.
+  public static final int NOT_READ = 0;
+  public static final int NO_RECORD = -1;
 
-/** With more bodies or records of one entity than this, it starts afresh. */
-private static final int MOST_KEPT = 48;
-
+  /** With more bodies or records of one entity than this, it starts afresh. */
+  private static final int MOST_KEPT = 48;
 
   /** Bodies held at once. An entity with a million events is read through this many buffers. */
   private static final int SLOTS = 64;
@@ -65,19 +63,21 @@ private static final int MOST_KEPT = 48;
   private long heavyBytes;
 
   /** The one whose records and bodies outlast a reset, if any. */
-private @Nullable EntityKey keptEntity;
+  private @Nullable EntityKey keptEntity;
 
-// The files that were asked for its record, and what `keptRecord` says of each.
-private final List<Object> keptFiles = new ArrayList<>(); private final IntArrayList keptRecords = new IntArrayList();
+  // The files that were asked for its record, and what `keptRecord` says of each.
+  private final List<Object> keptFiles = new ArrayList<>();
+  private final IntArrayList keptRecords = new IntArrayList();
 
-/** Room for one body. Running it fetches the back of the body whose front it holds. */
+  /** Room for one body. Running it fetches the back of the body whose front it holds. */
   static final class Slot implements Runnable {
     final Buffer body = new Buffer();
     final PackedColumns columns = new PackedColumns();
     @Nullable BlockView holder;
 
-// Where the body is from, if it may be used again.
-@Nullable Object source; long offset;
+    // Where the body is from, if it may be used again.
+    @Nullable Object source;
+    long offset;
 
     @Override
     public void run() {
@@ -117,33 +117,66 @@ private final List<Object> keptFiles = new ArrayList<>(); private final IntArray
     from = newFrom;
     to = newTo;
     since = Long.MIN_VALUE;
-    size = 0; heavy.clear(); heavyBytes = 0; borrowedUsed = 0; if (keptEntity == null) { forgetBytes(); } }
+    size = 0;
+    heavy.clear();
+    heavyBytes = 0;
+    borrowedUsed = 0;
+    if (keptEntity == null) {
+      forgetBytes();
+    }
+  }
 
-/** From now on, keeps what it reads of an entity from files, until it is told of another. Call it before a reset. */
-public void stayWith(EntityKey entity) {
- if (!entity.equals(keptEntity) || slotsUsed > MOST_KEPT || keptRecords.size() > MOST_KEPT) { keptFiles.clear(); keptRecords.clear(); forgetBytes(); }
- keptEntity = entity;
-}
+  /**
+   * From now on, keeps what it reads of an entity from files, until it is told of another. Call it
+   * before a reset.
+   */
+  public void stayWith(EntityKey entity) {
+    if (!entity.equals(keptEntity) || slotsUsed > MOST_KEPT || keptRecords.size() > MOST_KEPT) {
+      keptFiles.clear();
+      keptRecords.clear();
+      forgetBytes();
+    }
+    keptEntity = entity;
+  }
 
-private void forgetBytes() { slotsUsed = 0; records.truncate(0); }
+  private void forgetBytes() {
+    slotsUsed = 0;
+    records.truncate(0);
+  }
 
-/** Where in {@link #records} an entity's record from a file goes on after its key, or one of the two constants. */
-public int keptRecord(Object file, EntityKey entity) { int index = isKept(entity) ? keptFiles.indexOf(file) : -1; return index < 0 ? NOT_READ : keptRecords.getInt(index); }
+  /**
+   * Where in {@link #records} an entity's record from a file goes on after its key, or one of the
+   * two constants.
+   */
+  public int keptRecord(Object file, EntityKey entity) {
+    int index = isKept(entity) ? keptFiles.indexOf(file) : -1;
+    return index < 0 ? NOT_READ : keptRecords.getInt(index);
+  }
 
-public void keepRecord(Object file, EntityKey entity, int place) { if (isKept(entity)) { keptFiles.add(file); keptRecords.add(place); } }
+  public void keepRecord(Object file, EntityKey entity, int place) {
+    if (isKept(entity)) {
+      keptFiles.add(file);
+      keptRecords.add(place);
+    }
+  }
 
-@SuppressWarnings("ReferenceEquality") // An equal key only costs a read.
-private boolean isKept(EntityKey entity) { return entity == keptEntity; }
+  @SuppressWarnings("ReferenceEquality") // An equal key only costs a read.
+  private boolean isKept(EntityKey entity) {
+    return entity == keptEntity;
+  }
 
-/** Hands a block the slot that already has its body, if there is one. */
-@SuppressWarnings("ReferenceEquality")
-@Nullable Slot keptSlot(BlockView block, Object source, long offset) {
- for (int i = keptEntity == null ? -1 : Math.min(slotsUsed, SLOTS) - 1; i >= 0; i--) {
-  Slot slot = slots.get(i);
-  if (slot.offset == offset && slot.source == source) { slot.holder = block; return slot; }
- }
- return null;
-}
+  /** Hands a block the slot that already has its body, if there is one. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Slot keptSlot(BlockView block, Object source, long offset) {
+    for (int i = keptEntity == null ? -1 : Math.min(slotsUsed, SLOTS) - 1; i >= 0; i--) {
+      Slot slot = slots.get(i);
+      if (slot.offset == offset && slot.source == source) {
+        slot.holder = block;
+        return slot;
+      }
+    }
+    return null;
+  }
 
   /** Lets go of its blocks and their parts, and returns the size of the buffers that it keeps. */
   public long release() {
@@ -220,7 +253,10 @@ private boolean isKept(EntityKey entity) { return entity == keptEntity; }
     }
     Slot slot = slots.get(index);
     if (slotsUsed > SLOTS && slot.holder != null) {
-      slot.holder.evict(); } slot.holder = holder; slot.source = null;
+      slot.holder.evict();
+    }
+    slot.holder = holder;
+    slot.source = null;
     return slot;
   }
 

@@ -151,9 +151,12 @@ public final class BlockView extends BlockHeader implements Block {
   }
 
   private Columns load() {
-Object source = array == null ? part : array == set.records.bytes() ? set : null;
-if (source != null && set.keptSlot(this, source, offset) instanceof BlockSet.Slot kept) { loaded = kept.columns; return kept.columns; }
-BlockSet.Slot slot = set.nextSlot(this);
+    Object source = array == null ? part : array == set.records.bytes() ? set : null;
+    if (source != null && set.keptSlot(this, source, offset) instanceof BlockSet.Slot kept) {
+      loaded = kept.columns;
+      return kept.columns;
+    }
+    BlockSet.Slot slot = set.nextSlot(this);
     // In a long body that is not cached, parsing would wait for each column in turn. One
     // without a part has just been copied.
     if (array != null && (length <= PARSED_IN_PLACE || part == null)) {
@@ -165,7 +168,9 @@ BlockSet.Slot slot = set.nextSlot(this);
       copyFront(slot.body);
       parse(slot.body.bytes(), 0, slot);
     }
-    slot.source = source; slot.offset = offset; loaded = slot.columns;
+    slot.source = source;
+    slot.offset = offset;
+    loaded = slot.columns;
     return slot.columns;
   }
 

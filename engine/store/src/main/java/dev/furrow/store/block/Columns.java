@@ -234,13 +234,15 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
   }
 
   /** The first row after one that has the time of the row before it; or one from {@code to} on. */
-public int nextTie(int after, int to) {
- int row = after + 1;
- while (row < to && cell(TIME, row) != cell(TIME, row - 1)) { row++; }
- return row;
-}
+  public int nextTie(int after, int to) {
+    int row = after + 1;
+    while (row < to && cell(TIME, row) != cell(TIME, row - 1)) {
+      row++;
+    }
+    return row;
+  }
 
-/** How many of these sorted rows have an identity before another's, or if wanted the same. */
+  /** How many of these sorted rows have an identity before another's, or if wanted the same. */
   public final int countBefore(Columns other, int otherRow, boolean orSame) {
     int low = 0;
     for (int high = size(); low < high; ) {

@@ -263,12 +263,16 @@ public final class PackedColumns extends Columns {
     return isCoded(column) ? decodeAccepted(cell, row) : cell;
   }
 
-  private long packedCell(int column, int row) { return packedCell(bytes, base(column), columns[2 * column + 1], row); }
+  private long packedCell(int column, int row) {
+    return packedCell(bytes, base(column), columns[2 * column + 1], row);
+  }
 
-private static long packedCell(byte[] body, long base, long shape, int row) {
-int bits = (int) shape & 0xFF; int bit = row * bits;
-long word = Buffer.longAt(body, (int) (shape >>> Integer.SIZE) + (bit >>> 3));
-return base + ((word >>> (bit & 7)) & Buffer.lowBits(bits)); }
+  private static long packedCell(byte[] body, long base, long shape, int row) {
+    int bits = (int) shape & 0xFF;
+    int bit = row * bits;
+    long word = Buffer.longAt(body, (int) (shape >>> Integer.SIZE) + (bit >>> 3));
+    return base + ((word >>> (bit & 7)) & Buffer.lowBits(bits));
+  }
 
   @Override
   public void copy(int column, int from, int to, long[] target, int offset) {
@@ -366,22 +370,31 @@ return base + ((word >>> (bit & 7)) & Buffer.lowBits(bits)); }
       return;
     }
     long[] parsed = columns;
-if (size == 1) {
- // Such a block, as a stored view's mostly is, has nothing but least values.
- for (int i = 0; i < fields.length; i++) {
-  int at = 2 * (FIRST_FIELD + fields[i]);
-  values[places[i]] = parsed[at];
-  nulls[places[i]] = (byte) ((parsed[at + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT);
- }
- return;
-}
-byte[] body = bytes;
-long shapes = 0;
-for (int i = 0; i < fields.length; i++) { int at = 2 * (FIRST_FIELD + fields[i]); int place = places[i];
- long shape = parsed[at + 1]; shapes |= shape;
- values[place] = packedCell(body, parsed[at], shape, row);
- nulls[place] = 0; }
-for (int i = 0; (shapes & (SOME_ABSENT | ALL_ABSENT) << Byte.SIZE) != 0 && i < fields.length; i++) { nulls[places[i]] = (byte) (isPresent(FIRST_FIELD + fields[i], row) ? 0 : 1); } }
+    if (size == 1) {
+      // Such a block, as a stored view's mostly is, has nothing but least values.
+      for (int i = 0; i < fields.length; i++) {
+        int at = 2 * (FIRST_FIELD + fields[i]);
+        values[places[i]] = parsed[at];
+        nulls[places[i]] = (byte) ((parsed[at + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT);
+      }
+      return;
+    }
+    byte[] body = bytes;
+    long shapes = 0;
+    for (int i = 0; i < fields.length; i++) {
+      int at = 2 * (FIRST_FIELD + fields[i]);
+      int place = places[i];
+      long shape = parsed[at + 1];
+      shapes |= shape;
+      values[place] = packedCell(body, parsed[at], shape, row);
+      nulls[place] = 0;
+    }
+    for (int i = 0;
+        (shapes & (SOME_ABSENT | ALL_ABSENT) << Byte.SIZE) != 0 && i < fields.length;
+        i++) {
+      nulls[places[i]] = (byte) (isPresent(FIRST_FIELD + fields[i], row) ? 0 : 1);
+    }
+  }
 
   @Override
   public boolean hasTexts() {

@@ -14,7 +14,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  * above its layout's number.
  */
 public final class PackedRows extends Columns {
-  private static final RowLayout[] NO_LAYOUTS = {}; private static final int NO_LAYOUT = -1; private static final int SEVERAL_LAYOUTS = -2;
+  private static final RowLayout[] NO_LAYOUTS = {};
+  private static final int NO_LAYOUT = -1;
+  private static final int SEVERAL_LAYOUTS = -2;
 
   private final Buffer ownBytes = new Buffer();
   private final Buffer texts = new Buffer();
@@ -27,10 +29,11 @@ public final class PackedRows extends Columns {
   private int[] entries = {};
   private long[] times = {};
   private long[] scratch = {};
-  /** The number of the whole's layout, or one of the two constants. */
-private int onlyLayout;
 
-private int width;
+  /** The number of the whole's layout, or one of the two constants. */
+  private int onlyLayout;
+
+  private int width;
   private int size;
 
   /** That of the last row to arrive, or 0 for a part, whose rows have to be looked at. */
@@ -40,18 +43,23 @@ private int width;
   private final IntArrayList spanEnds = new IntArrayList();
 
   // Those of a word of presence bits that every row has. A part may start with the whole's.
-private int presenceWord;
-private long everywhere;
+  private int presenceWord;
+  private long everywhere;
 
-/** Those of a {@link BlockHeader} for the whole. */
-private int flags;
+  /** Those of a {@link BlockHeader} for the whole. */
+  private int flags;
 
   /** Starts on rows that are then each {@linkplain #place placed}, in any order. */
   public void reset(RowLayout[] known, int newWidth, int mostRows) {
     whole = this;
     layouts = known;
     width = newWidth;
-    forgetRows(); flags = 0; presenceWord = 0; everywhere = -1; onlyLayout = NO_LAYOUT; ownBytes.truncate(0);
+    forgetRows();
+    flags = 0;
+    presenceWord = 0;
+    everywhere = -1;
+    onlyLayout = NO_LAYOUT;
+    ownBytes.truncate(0);
     if (texts.size() > 0) {
       texts.truncate(0);
       textPlaces.clear();
@@ -64,27 +72,35 @@ private int flags;
   }
 
   /** Makes room for some rows, and returns where in {@link #array} they belong. */
-public int claim(int bytes) { return ownBytes.claim(bytes); }
+  public int claim(int bytes) {
+    return ownBytes.claim(bytes);
+  }
 
-/** Gives the rows that were put there their places in the order of arrival. */
-public void place(int start, RowLayout layout, int firstRow, int count) {
- byte[] bytes = ownBytes.bytes();
- RowLayout.Cell time = layout.cell(TIME);
-RowLayout.Cell kind = layout.cell(KIND);
-RowLayout.Cell presence = layout.cell(width);
-long kinds = 0; long somewhere = 0; long all = -1;
-for (int row = firstRow, at = start; row < firstRow + count; row++, at += layout.rowBytes()) {
-  entries[row] = at << NUMBER_BITS | layout.number();
-  times[row] = time.of(bytes, at);
-  kinds |= kind.of(bytes, at);
-  long present = presence.of(bytes, at);
-  somewhere |= present; all &= present;
-}
-flags |= BlockHeader.flagsOf(kinds, somewhere);
-everywhere &= all;
- size += count;
- onlyLayout = onlyLayout == NO_LAYOUT || onlyLayout == layout.number() ? layout.number() : SEVERAL_LAYOUTS;
-}
+  /** Gives the rows that were put there their places in the order of arrival. */
+  public void place(int start, RowLayout layout, int firstRow, int count) {
+    byte[] bytes = ownBytes.bytes();
+    RowLayout.Cell time = layout.cell(TIME);
+    RowLayout.Cell kind = layout.cell(KIND);
+    RowLayout.Cell presence = layout.cell(width);
+    long kinds = 0;
+    long somewhere = 0;
+    long all = -1;
+    for (int row = firstRow, at = start; row < firstRow + count; row++, at += layout.rowBytes()) {
+      entries[row] = at << NUMBER_BITS | layout.number();
+      times[row] = time.of(bytes, at);
+      kinds |= kind.of(bytes, at);
+      long present = presence.of(bytes, at);
+      somewhere |= present;
+      all &= present;
+    }
+    flags |= BlockHeader.flagsOf(kinds, somewhere);
+    everywhere &= all;
+    size += count;
+    onlyLayout =
+        onlyLayout == NO_LAYOUT || onlyLayout == layout.number()
+            ? layout.number()
+            : SEVERAL_LAYOUTS;
+  }
 
   public byte[] array() {
     return whole.ownBytes.bytes();
@@ -99,7 +115,7 @@ everywhere &= all;
   /** Call it once all rows are in place, in order of arrival. They are nearly sorted already. */
   public void sort() {
     maxAccepted = cell(ACCEPTED, size - 1);
-    
+
     for (int row = 1; row < size; row++) {
       if (times[row] <= times[row - 1]) {
         insert(row);
@@ -108,7 +124,9 @@ everywhere &= all;
   }
 
   private void insert(int row) {
-    long time = times[row]; int low = 0; for (int high = row; low < high; ) {
+    long time = times[row];
+    int low = 0;
+    for (int high = row; low < high; ) {
       int middle = (low + high) >>> 1;
       if (times[middle] < time || (times[middle] == time && compareIds(middle, this, row) <= 0)) {
         low = middle + 1;
@@ -116,7 +134,8 @@ everywhere &= all;
         high = middle;
       }
     }
-    flags |= low > 0 && sameIdentity(low - 1, row) ? BlockHeader.REPEATS : 0; int entry = entries[row];
+    flags |= low > 0 && sameIdentity(low - 1, row) ? BlockHeader.REPEATS : 0;
+    int entry = entries[row];
     System.arraycopy(entries, low, entries, low + 1, row - low);
     System.arraycopy(times, low, times, low + 1, row - low);
     entries[low] = entry;
@@ -127,7 +146,10 @@ everywhere &= all;
   public void startPartOf(PackedRows other) {
     if (!other.equals(this)) {
       reset(other.layouts, other.width, other.size);
-      whole = other; onlyLayout = other.onlyLayout; presenceWord = other.presenceWord; everywhere = other.everywhere;
+      whole = other;
+      onlyLayout = other.onlyLayout;
+      presenceWord = other.presenceWord;
+      everywhere = other.everywhere;
     }
     forgetRows();
   }
@@ -155,20 +177,25 @@ everywhere &= all;
     for (int row = maxAccepted == 0 ? unpackDistinct(ACCEPTED) - 1 : -1; row >= 0; row--) {
       header.maxAccepted = Math.max(header.maxAccepted, scratch[row]);
     }
-    header.flags = maxAccepted != 0 || whole.flags == 0 ? whole.flags : findFlags(); }
+    header.flags = maxAccepted != 0 || whole.flags == 0 ? whole.flags : findFlags();
+  }
 
-private int findFlags() {
- int found = BlockHeader.flagsOf(union(KIND), union(width));
- for (int row = nextTie(0, size); row < size; row = nextTie(row, size)) { found |= sameIdentity(row - 1, row) ? BlockHeader.REPEATS : 0; }
- return found;
-}
+  private int findFlags() {
+    int found = BlockHeader.flagsOf(union(KIND), union(width));
+    for (int row = nextTie(0, size); row < size; row = nextTie(row, size)) {
+      found |= sameIdentity(row - 1, row) ? BlockHeader.REPEATS : 0;
+    }
+    return found;
+  }
 
-@Override
-public int nextTie(int after, int to) {
- int row = after + 1;
- while (row < to && times[row] != times[row - 1]) { row++; }
- return row;
-}
+  @Override
+  public int nextTie(int after, int to) {
+    int row = after + 1;
+    while (row < to && times[row] != times[row - 1]) {
+      row++;
+    }
+    return row;
+  }
 
   public boolean sameIdentity(int row, int other) {
     return times[row] == times[other] && compareIds(row, this, other) == 0;
@@ -200,7 +227,10 @@ public int nextTie(int after, int to) {
     }
   }
 
-  private int spanEnd(int span) { if (onlyLayout != SEVERAL_LAYOUTS) { return size; }
+  private int spanEnd(int span) {
+    if (onlyLayout != SEVERAL_LAYOUTS) {
+      return size;
+    }
     if (spanEnds.isEmpty()) {
       for (int row = 1; row < size; row++) {
         if (((entries[row] ^ entries[row - 1]) & LAST_NUMBER) != 0) {

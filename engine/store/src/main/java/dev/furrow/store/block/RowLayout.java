@@ -170,13 +170,19 @@ public final class RowLayout {
   }
 
   /** Where a column is in each row. */
-record Cell(int at, int shift, long mask, long base) {
- long of(byte[] bytes, int row) { return base + ((Buffer.longAt(bytes, row + at) >>> shift) & mask); }
-}
+  record Cell(int at, int shift, long mask, long base) {
+    long of(byte[] bytes, int row) {
+      return base + ((Buffer.longAt(bytes, row + at) >>> shift) & mask);
+    }
+  }
 
-Cell cell(int column) { return new Cell(places[column] >>> 3, places[column] & 7, masks[column], bases[column]); }
+  Cell cell(int column) {
+    return new Cell(places[column] >>> 3, places[column] & 7, masks[column], bases[column]);
+  }
 
-long cell(byte[] bytes, int row, int column) { return cell(column).of(bytes, row); }
+  long cell(byte[] bytes, int row, int column) {
+    return cell(column).of(bytes, row);
+  }
 
   /** Unpacks one row, to every {@code step}th place. */
   void unpack(byte[] bytes, int row, long[] cells, int start, int step) {
@@ -187,12 +193,18 @@ long cell(byte[] bytes, int row, int column) { return cell(column).of(bytes, row
 
   /** Copies a column of some {@linkplain PackedRows entries} that have this layout. */
   void copy(byte[] bytes, int[] entries, int from, int to, int column, long[] target, int offset) {
-    Cell cell = cell(column); for (int i = from; i < to; i++) { target[offset + i - from] = cell.of(bytes, entries[i] >>> NUMBER_BITS); }
+    Cell cell = cell(column);
+    for (int i = from; i < to; i++) {
+      target[offset + i - from] = cell.of(bytes, entries[i] >>> NUMBER_BITS);
+    }
   }
 
   /** The same, for a column whose range is {@linkplain #isWithin within} that of an int. */
   void copy(byte[] bytes, int[] entries, int from, int to, int column, int[] target, int offset) {
-    Cell cell = cell(column); for (int i = from; i < to; i++) { target[offset + i - from] = (int) cell.of(bytes, entries[i] >>> NUMBER_BITS); }
+    Cell cell = cell(column);
+    for (int i = from; i < to; i++) {
+      target[offset + i - from] = (int) cell.of(bytes, entries[i] >>> NUMBER_BITS);
+    }
   }
 
   /** Whether every value that a column has room for is in {@code [least, end)}. */

@@ -35,7 +35,7 @@ public final class EntityCache {
   private static final VarHandle SLOT = ValueLayout.JAVA_INT.varHandle();
 
   private static final long BOTH_HALVES = (1L << Integer.SIZE) | 1;
-private static final int SLOTS = 16;
+  private static final int SLOTS = 16;
   private static final int BUCKET_BYTES = SLOTS * Integer.BYTES;
 
   /** A slot for each 80 bytes, which leaves a third free if the entries are rows of 20 values. */
@@ -82,33 +82,37 @@ private static final int SLOTS = 16;
   }
 
   /**
- * Brings some owners' entries into the processor's cache all at once. Returns a bit for each of the first 64 that it has seen. That is only a hint, and others may be there too.
- */
-public long touch(long[] owners, int count, EntityKey entity) {
-  int touchedCount = Math.min(count, Long.SIZE);
-  long[] places = new long[touchedCount];
-  // The loops that wait for memory are short, so that the processor waits for all at once.
-  long sum = 0;
-  for (int i = 0; i < touchedCount; i++) {
-    long mixed = mix(owners[i], entity.hash());
-    places[i] = startOf(mixed) + bucketOf(mixed, 0);
-    sum += slotAt(places[i]) + stripes[stripeOf(mixed)].lock.tryOptimisticRead();
+   * Brings some owners' entries into the processor's cache all at once. Returns a bit for each of
+   * the first 64 that it has seen. That is only a hint, and others may be there too.
+   */
+  public long touch(long[] owners, int count, EntityKey entity) {
+    int touchedCount = Math.min(count, Long.SIZE);
+    long[] places = new long[touchedCount];
+    // The loops that wait for memory are short, so that the processor waits for all at once.
+    long sum = 0;
+    for (int i = 0; i < touchedCount; i++) {
+      long mixed = mix(owners[i], entity.hash());
+      places[i] = startOf(mixed) + bucketOf(mixed, 0);
+      sum += slotAt(places[i]) + stripes[stripeOf(mixed)].lock.tryOptimisticRead();
+    }
+    for (int i = 0; i < touchedCount; i++) {
+      long mixed = mix(owners[i], entity.hash());
+      int likely = Integer.numberOfTrailingZeros(tagged(places[i], tagOf(mixed))) & (SLOTS - 1);
+      int offset = slotAt(places[i] + (long) Integer.BYTES * likely) & OFFSET;
+      places[i] = startOf(mixed) + Math.min(offset, stripeBytes - 2 * BUCKET_BYTES);
+    }
+    for (long entry : places) {
+      sum +=
+          headerAt(entry)
+              + headerAt(entry + BUCKET_BYTES)
+              + headerAt(entry + 2 * BUCKET_BYTES - Long.BYTES);
+    }
+    long seen = 0;
+    for (int i = 0; i < touchedCount; i++) {
+      seen |= headerAt(places[i]) >>> LENGTH_BITS == nameOf(owners[i], entity) ? 1L << i : 0;
+    }
+    return sum == Long.MIN_VALUE ? 0 : seen; // The sum is used so that its loads are kept.
   }
-  for (int i = 0; i < touchedCount; i++) {
-    long mixed = mix(owners[i], entity.hash());
-    int likely = Integer.numberOfTrailingZeros(tagged(places[i], tagOf(mixed))) & (SLOTS - 1);
-    int offset = slotAt(places[i] + (long) Integer.BYTES * likely) & OFFSET;
-    places[i] = startOf(mixed) + Math.min(offset, stripeBytes - 2 * BUCKET_BYTES);
-  }
-  for (long entry : places) {
-    sum += headerAt(entry) + headerAt(entry + BUCKET_BYTES) + headerAt(entry + 2 * BUCKET_BYTES - Long.BYTES);
-  }
-  long seen = 0;
-  for (int i = 0; i < touchedCount; i++) {
-    seen |= headerAt(places[i]) >>> LENGTH_BITS == nameOf(owners[i], entity) ? 1L << i : 0;
-  }
-  return sum == Long.MIN_VALUE ? 0 : seen; // The sum is used so that its loads are kept.
-}
 
   /** Whether {@link #find} would hit just now. It is only a hint. */
   public boolean has(long owner, EntityKey entity) {
@@ -188,13 +192,16 @@ public long touch(long[] owners, int count, EntityKey entity) {
   /** A bit for each of a bucket's slots that has a tag, found without a branch. */
   private int tagged(long bucket, int tag) {
     long tags = Integer.toUnsignedLong(tag) * BOTH_HALVES;
-long found = 0;
-for (int pair = 0; pair < SLOTS / 2; pair++) {
-  long differences = (headerAt(bucket + (long) Long.BYTES * pair) ^ tags) & (Integer.toUnsignedLong(TAG) * BOTH_HALVES);
-  // Only a half that is zero leaves its top bit standing.
-  found |= ((((BOTH_HALVES << 31) - (differences >>> 1)) >>> 31) & BOTH_HALVES) << (2 * pair);
-}
-return (int) (found | (found >>> 31)) & ((1 << SLOTS) - 1); }
+    long found = 0;
+    for (int pair = 0; pair < SLOTS / 2; pair++) {
+      long differences =
+          (headerAt(bucket + (long) Long.BYTES * pair) ^ tags)
+              & (Integer.toUnsignedLong(TAG) * BOTH_HALVES);
+      // Only a half that is zero leaves its top bit standing.
+      found |= ((((BOTH_HALVES << 31) - (differences >>> 1)) >>> 31) & BOTH_HALVES) << (2 * pair);
+    }
+    return (int) (found | (found >>> 31)) & ((1 << SLOTS) - 1);
+  }
 
   private long startOf(long mixed) {
     return (long) stripeOf(mixed) * stripeBytes;

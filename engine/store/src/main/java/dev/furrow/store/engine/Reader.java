@@ -54,10 +54,11 @@ public final class Reader implements StoreReader {
   private final boolean residentOnly;
   private @Nullable Cached cached;
   private long[] owners = {};
-  private boolean wasCached; private boolean stays;
+  private boolean wasCached;
+  private boolean stays;
 
-/** For one that stays: the last entity, if all that was fetched of it was in memory. */
-private @Nullable EntityKey atHand;
+  /** For one that stays: the last entity, if all that was fetched of it was in memory. */
+  private @Nullable EntityKey atHand;
 
   private EventFinder events;
   private ChangeFinder changes;
@@ -97,9 +98,12 @@ private @Nullable EntityKey atHand;
   }
 
   /** For a thread that reads an entity many times in a row. It keeps the views' bytes meanwhile. */
-public Reader staying() { stays = true; return this; }
+  public Reader staying() {
+    stays = true;
+    return this;
+  }
 
-/** Has it keep the latest rows of views in a cache, and look for them there. */
+  /** Has it keep the latest rows of views in a cache, and look for them there. */
   public Reader caching(EntityCache cache, BooleanSupplier isWanted) {
     cached = new Cached(cache, new LatestRows(cache), isWanted);
     return this;
@@ -180,15 +184,18 @@ public Reader staying() { stays = true; return this; }
 
   @Override
   public boolean prefetchRecord(Summary summary, EntityKey entity) {
-prefetcher.begin();
-return prefetcher.addSummary(((SummaryRun) summary).recordsOf(entity.hash()), entity);
-}
+    prefetcher.begin();
+    return prefetcher.addSummary(((SummaryRun) summary).recordsOf(entity.hash()), entity);
+  }
 
-@Override
-public boolean hasPrefetched(EntityKey entity) { prefetcher.begin(); return prefetcher.isComplete() || entity.equals(atHand); }
+  @Override
+  public boolean hasPrefetched(EntityKey entity) {
+    prefetcher.begin();
+    return prefetcher.isComplete() || entity.equals(atHand);
+  }
 
-@Override
-public boolean prefetch(
+  @Override
+  public boolean prefetch(
       ShardStore store,
       int[] latestOf,
       int[] eventsOf,
@@ -223,13 +230,17 @@ public boolean prefetch(
     }
     for (int i = 0; i < latestOf.length; i++) {
       boolean wasSeen = i < Long.SIZE && (seen >>> i & 1) != 0;
-if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entity))) {
+      if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entity))) {
         Want want = owners[i] == 0 ? Want.NEWEST_BLOCK : Want.NEWEST_BLOCK_ONCE;
         expect(
             folder.tableAt(latestOf[i], sight), Times.BEGINNING, to, sight, EventFinder.EVER, want);
       }
     }
-    boolean needsRuns = prefetcher.fetch(entity); if (stays) { atHand = prefetcher.wasOnDisk() ? null : entity; } return needsRuns;
+    boolean needsRuns = prefetcher.fetch(entity);
+    if (stays) {
+      atHand = prefetcher.wasOnDisk() ? null : entity;
+    }
+    return needsRuns;
   }
 
   /** Adds the runs that loads have changed since a summary, unless they changed too much of it. */
@@ -317,7 +328,11 @@ if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entit
   public @Nullable Slice latest(
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
-    wasCached = false; if (stays) { latest.stayWith(entity); } if (!(cached() instanceof Cached own
+    wasCached = false;
+    if (stays) {
+      latest.stayWith(entity);
+    }
+    if (!(cached() instanceof Cached own
         && table.edition(eventTime, sight) instanceof Edition edition)) {
       return latest.find(table, entity, eventTime, sight, onLongWork);
     }

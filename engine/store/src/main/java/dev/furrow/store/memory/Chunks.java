@@ -132,13 +132,17 @@ final class Chunks {
     RowLayout[] known = layouts;
     rows.reset(known, width, Head.rows(head));
     // The sum is used so that the loads are kept, but seldom stored, since readers share the field.
-if (Head.rows(head) > Head.used(head) && touchAll(head, known) == Long.MIN_VALUE) { prefetched = 0; }
-long rest = head; while (Head.rows(rest) > 0) {
- long chunk = rest;
- rest = before(chunk);
- 
- int used = Head.used(chunk);
- copy(firstRowOf(chunk), known[Head.layout(chunk)], Head.rows(chunk) - used, used, rows); }
+    if (Head.rows(head) > Head.used(head) && touchAll(head, known) == Long.MIN_VALUE) {
+      prefetched = 0;
+    }
+    long rest = head;
+    while (Head.rows(rest) > 0) {
+      long chunk = rest;
+      rest = before(chunk);
+
+      int used = Head.used(chunk);
+      copy(firstRowOf(chunk), known[Head.layout(chunk)], Head.rows(chunk) - used, used, rows);
+    }
     if (Head.hasText(head)) {
       copyTexts(rows);
     }
@@ -146,14 +150,26 @@ long rest = head; while (Head.rows(rest) > 0) {
     return Head.address(rest);
   }
 
-  private static void copy(long location, RowLayout layout, int firstRow, int count, PackedRows rows) {
- int start = rows.claim(count * layout.rowBytes());
- NativeMemory.read(location, rows.array(), start, count * layout.rowBytes());
- rows.place(start, layout, firstRow, count);
-}
+  private static void copy(
+      long location, RowLayout layout, int firstRow, int count, PackedRows rows) {
+    int start = rows.claim(count * layout.rowBytes());
+    NativeMemory.read(location, rows.array(), start, count * layout.rowBytes());
+    rows.place(start, layout, firstRow, count);
+  }
 
-/** Each link is a cache miss. The rest of its chunk comes meanwhile, which a copy would await. */
-private long touchAll(long head, RowLayout[] known) { long touched = 0; for (long rest = head; Head.rows(rest) > 0; ) { long chunk = slabs.locate(Head.address(rest)); int length = Head.used(rest) * known[Head.layout(rest)].rowBytes(); rest = NativeMemory.word(chunk); for (int at = length & -Long.BYTES; at > 0; at -= CACHE_LINE) { touched += NativeMemory.word(chunk + at); } } return touched; }
+  /** Each link is a cache miss. The rest of its chunk comes meanwhile, which a copy would await. */
+  private long touchAll(long head, RowLayout[] known) {
+    long touched = 0;
+    for (long rest = head; Head.rows(rest) > 0; ) {
+      long chunk = slabs.locate(Head.address(rest));
+      int length = Head.used(rest) * known[Head.layout(rest)].rowBytes();
+      rest = NativeMemory.word(chunk);
+      for (int at = length & -Long.BYTES; at > 0; at -= CACHE_LINE) {
+        touched += NativeMemory.word(chunk + at);
+      }
+    }
+    return touched;
+  }
 
   /** Replaces heads with those before them. The loops are short, so their cache misses overlap. */
   void stepBack(long[] heads, int count) {

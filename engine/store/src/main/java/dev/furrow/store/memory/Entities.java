@@ -1,9 +1,9 @@
 package dev.furrow.store.memory;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.furrow.core.EntityKey;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -197,24 +197,32 @@ final class Entities {
   }
 
   /** The slots in use whose high halves are in {@code [from, to)}, in no order. */
-long[] entriesBetween(long from, long to) {
- long[] table = slots;
- LongArrayList entries = new LongArrayList();
- for (int slot = 0; slot < table.length; slot++) {
-  long entry = (long) SLOTS.getAcquire(table, slot);
-  if (Long.compareUnsigned((entry >>> Integer.SIZE) - from, to - from) < 0 && entry != 0) { entries.add(entry); }
- }
- return entries.toLongArray();
-}
+  long[] entriesBetween(long from, long to) {
+    long[] table = slots;
+    LongArrayList entries = new LongArrayList();
+    for (int slot = 0; slot < table.length; slot++) {
+      long entry = (long) SLOTS.getAcquire(table, slot);
+      if (Long.compareUnsigned((entry >>> Integer.SIZE) - from, to - from) < 0 && entry != 0) {
+        entries.add(entry);
+      }
+    }
+    return entries.toLongArray();
+  }
 
-/** Where a range of high halves ends that has about so many entities. Slots are a fair sample. */
-long endOfRange(long from, long entities) {
- long[] table = slots;
- int sampled = Math.min(table.length, 1 << 14);
- return Arrays.stream(table, 0, sampled).map(entry -> entry >>> Integer.SIZE).filter(half -> half > from).sorted().skip(entities * sampled / table.length).findFirst().orElse(1L << Integer.SIZE);
-}
+  /** Where a range of high halves ends that has about so many entities. Slots are a fair sample. */
+  long endOfRange(long from, long entities) {
+    long[] table = slots;
+    int sampled = Math.min(table.length, 1 << 14);
+    return Arrays.stream(table, 0, sampled)
+        .map(entry -> entry >>> Integer.SIZE)
+        .filter(half -> half > from)
+        .sorted()
+        .skip(entities * sampled / table.length)
+        .findFirst()
+        .orElse(1L << Integer.SIZE);
+  }
 
-int count() {
+  int count() {
     return count;
   }
 

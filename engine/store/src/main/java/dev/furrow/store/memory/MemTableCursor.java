@@ -11,19 +11,18 @@ import java.util.Arrays;
 final class MemTableCursor implements Part.Cursor {
   private static final long END = 1L << Integer.SIZE;
 
-/** One that has skipped wants only a page of keys, and sorts so many at first. */
-private static final int FIRST_STRETCH = 1 << 14;
+  /** One that has skipped wants only a page of keys, and sorts so many at first. */
+  private static final int FIRST_STRETCH = 1 << 14;
 
-private final MemTable table;
+  private final MemTable table;
   private final Entities entities;
   private final Chunks chunks;
 
   /** Each is the high half of a hash, and an entity. */
   private long[] entries = {};
 
-/** The least high half that comes after those. */
-private long restFrom;
-
+  /** The least high half that comes after those. */
+  private long restFrom;
 
   private final Buffer key = new Buffer();
   private final long[] upcoming = new long[32];
@@ -36,13 +35,15 @@ private long restFrom;
     this.table = table;
     this.entities = entities;
     this.chunks = chunks;
-    }
+  }
 
-private void takeStretch() {
-long end = restFrom == 0 ? END : entities.endOfRange(restFrom, FIRST_STRETCH + 2L * entries.length);
-entries = restFrom == 0 ? entities.entries() : entities.entriesBetween(restFrom, end);
-restFrom = end; index = 0;
-flipSigns(); // so that a signed sort gives the unsigned order
+  private void takeStretch() {
+    long end =
+        restFrom == 0 ? END : entities.endOfRange(restFrom, FIRST_STRETCH + 2L * entries.length);
+    entries = restFrom == 0 ? entities.entries() : entities.entriesBetween(restFrom, end);
+    restFrom = end;
+    index = 0;
+    flipSigns(); // so that a signed sort gives the unsigned order
     Arrays.sort(entries);
     flipSigns();
     orderTies();
@@ -80,7 +81,11 @@ flipSigns(); // so that a signed sort gives the unsigned order
 
   @Override
   public boolean next() {
-    for (index++; index >= entries.length; takeStretch()) { if (restFrom == END) { return false; } }
+    for (index++; index >= entries.length; takeStretch()) {
+      if (restFrom == END) {
+        return false;
+      }
+    }
     if (index % upcoming.length == 0) {
       prefetch(Math.min(upcoming.length, entries.length - index));
     }

@@ -131,10 +131,13 @@ public final class BlockSlice implements Slice {
   private void dropReplaced() {
     Columns rows = block.columns();
     int previous = -1;
-for (int row = rows.nextTie(from, to); row < to; row = rows.nextTie(row, to)) {
- previous = isLive(row - 1) ? row - 1 : previous;
- if (previous >= 0 && isLive(row) && rows.compareIdentities(previous, rows, row) == 0) { drop(previous); }
-} }
+    for (int row = rows.nextTie(from, to); row < to; row = rows.nextTie(row, to)) {
+      previous = isLive(row - 1) ? row - 1 : previous;
+      if (previous >= 0 && isLive(row) && rows.compareIdentities(previous, rows, row) == 0) {
+        drop(previous);
+      }
+    }
+  }
 
   public boolean hasSameIdentity(int row, BlockSlice other, int otherRow) {
     block.loadWith(other.block);

@@ -48,15 +48,18 @@ public final class Fetch extends Extents {
       using(
           () -> {
             prefetch.run();
-            return this; });
+            return this;
+          });
     } finally {
       isPreparing = false;
     }
   }
 
-  void noteAllListed() { isComplete |= isPreparing; }
+  void noteAllListed() {
+    isComplete |= isPreparing;
+  }
 
-boolean isComplete() {
+  boolean isComplete() {
     return isComplete;
   }
 

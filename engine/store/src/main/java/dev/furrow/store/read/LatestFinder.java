@@ -134,9 +134,11 @@ public final class LatestFinder {
   }
 
   /** See {@link BlockSet#stayWith}. */
-void stayWith(EntityKey entity) { blocks.stayWith(entity); }
+  void stayWith(EntityKey entity) {
+    blocks.stayWith(entity);
+  }
 
-/** See {@link BlockSet#release}. */
+  /** See {@link BlockSet#release}. */
   public long release() {
     return blocks.release() + visibility.heldBytes();
   }

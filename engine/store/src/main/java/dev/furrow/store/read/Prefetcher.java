@@ -39,7 +39,8 @@ public final class Prefetcher {
   private @Nullable Fetch fetch;
   private int count;
   private int inMemory;
-  private boolean hasRuns; private boolean isOnDisk;
+  private boolean hasRuns;
+  private boolean isOnDisk;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long touched;
@@ -49,15 +50,21 @@ public final class Prefetcher {
   }
 
   public void begin() {
- clear();
- fetch = Extents.current() instanceof Fetch current ? current : null;
- if (fetch != null) { fetch.takeRanges(!mayWait); }
-}
+    clear();
+    fetch = Extents.current() instanceof Fetch current ? current : null;
+    if (fetch != null) {
+      fetch.takeRanges(!mayWait);
+    }
+  }
 
-/** Whether this thread's request has already fetched all that it needs. */
-public boolean isComplete() { return fetch != null && fetch.isComplete(); }
+  /** Whether this thread's request has already fetched all that it needs. */
+  public boolean isComplete() {
+    return fetch != null && fetch.isComplete();
+  }
 
-  public void clear() { count = 0; hasRuns = false;
+  public void clear() {
+    count = 0;
+    hasRuns = false;
     Arrays.fill(memTables, 0, inMemory, null); // or a flushed one would stay alive
     inMemory = 0;
   }
@@ -78,7 +85,8 @@ public boolean isComplete() { return fetch != null && fetch.isComplete(); }
   public void add(Part part, Want want) {
     if (part instanceof Run run && !run.isArchived() && count < MAX_PARTS) {
       wants[count] = want;
-      runs[count++] = run; hasRuns = true;
+      runs[count++] = run;
+      hasRuns = true;
     } else if (part instanceof MemTable memTable && inMemory < MAX_PARTS) {
       memTables[inMemory++] = memTable;
     }
@@ -95,15 +103,24 @@ public boolean isComplete() { return fetch != null && fetch.isComplete(); }
       if (fetch != null) {
         leaveTo(fetch, entity);
       }
-      if (count > 0 || inMemory > 1) { touch(entity.hash()); } if (fetch != null) { fetch.noteAllListed(); } return hasRuns; } finally {
+      if (count > 0 || inMemory > 1) {
+        touch(entity.hash());
+      }
+      if (fetch != null) {
+        fetch.noteAllListed();
+      }
+      return hasRuns;
+    } finally {
       clear();
     }
   }
 
   /** Whether the last {@link #fetch} had to ask the disk. */
-public boolean wasOnDisk() { return isOnDisk; }
+  public boolean wasOnDisk() {
+    return isOnDisk;
+  }
 
-private void findFiles(long hash) {
+  private void findFiles(long hash) {
     for (int i = 0; i < count; i++) {
       if (runs[i] instanceof Run run) {
         SegmentFile segment = run.fileOf(hash);

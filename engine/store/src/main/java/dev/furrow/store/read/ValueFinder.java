@@ -39,9 +39,11 @@ public final class ValueFinder {
   }
 
   /** See {@link LatestFinder#stayWith}. */
-public void stayWith(EntityKey entity) { latest.stayWith(entity); }
+  public void stayWith(EntityKey entity) {
+    latest.stayWith(entity);
+  }
 
-/** As {@link LatestFinder#find}. */
+  /** As {@link LatestFinder#find}. */
   public @Nullable Slice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
     hasMetDeletion = false;

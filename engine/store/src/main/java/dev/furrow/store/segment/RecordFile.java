@@ -49,15 +49,17 @@ public final class RecordFile {
 
   /** Copies an entity's record, if there is one, to the set, whose cursor is then past its key. */
   public boolean find(EntityKey entity, BlockSet blocks) {
-int place = blocks.keptRecord(this, entity);
-if (place == BlockSet.NOT_READ) {
- place = lookUp(entity, blocks) ? blocks.cursor.position() : BlockSet.NO_RECORD;
- blocks.keepRecord(this, entity, place);
-} else { blocks.cursor.at(blocks.records.bytes(), place); }
-return place != BlockSet.NO_RECORD;
-}
+    int place = blocks.keptRecord(this, entity);
+    if (place == BlockSet.NOT_READ) {
+      place = lookUp(entity, blocks) ? blocks.cursor.position() : BlockSet.NO_RECORD;
+      blocks.keepRecord(this, entity, place);
+    } else {
+      blocks.cursor.at(blocks.records.bytes(), place);
+    }
+    return place != BlockSet.NO_RECORD;
+  }
 
-private boolean lookUp(EntityKey entity, BlockSet blocks) {
+  private boolean lookUp(EntityKey entity, BlockSet blocks) {
     long hash = entity.hash();
     EntitySpan fetched = Extents.in(file);
     if (fetched != null && fetched.entity.hash() == hash && fetched.record != EntitySpan.UNKNOWN) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -66,8 +65,7 @@ final class ArrowScores {
 
   static byte[] encode(ScoreSet set, TableSchema schema, RowBatch keys, List<ScoredRow> rows) {
     try (BufferAllocator memory = new RootAllocator()) {
-      ArrowScores batch =
-          new ArrowScores(memory, rows);
+      ArrowScores batch = new ArrowScores(memory, rows);
       try {
         if (set.all() != null) {
           batch.addKeys(schema, keys);

@@ -1,6 +1,5 @@
 package dev.furrow.server.scoresets;
 
-import dev.furrow.server.training.Share;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
@@ -9,7 +8,6 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.ReasonCode;
 import dev.furrow.core.ShardMap;
@@ -33,15 +31,11 @@ import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Others;
 import dev.furrow.server.training.Labels;
+import dev.furrow.server.training.Share;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -54,8 +48,6 @@ final class SetScorer {
    * @param others what was gathered for each; empty if the plan has no parts
    */
   record Scored(Supplier<List<ScoredRow>> rows, List<Others> others) {}
-
-  
 
   private final Timeline timeline;
   private final FairPool threads;
@@ -85,23 +77,30 @@ final class SetScorer {
     return Rerouting.call(timeline, map -> score(map, set, keys, found, ticket));
   }
 
-  private Scored score(ShardMap map, ScoreSet set, RowBatch keys, List<Others> found, Ticket ticket) {
-List<Share> shares = Share.of(keys, map);
-byte[] head = Json.bytes(set);
-List<byte[]> answers = Share.askAll(shares, ticket, share -> inShard.on(share.shard(), set.asOf(), share.request(head, keys, found)));
-return new Scored(() -> inOrder(shares, answers, keys.size()), found);
-}
+  private Scored score(
+      ShardMap map, ScoreSet set, RowBatch keys, List<Others> found, Ticket ticket) {
+    List<Share> shares = Share.of(keys, map);
+    byte[] head = Json.bytes(set);
+    List<byte[]> answers =
+        Share.askAll(
+            shares,
+            ticket,
+            share -> inShard.on(share.shard(), set.asOf(), share.request(head, keys, found)));
+    return new Scored(() -> inOrder(shares, answers, keys.size()), found);
+  }
 
-private static List<ScoredRow> inOrder(List<Share> shares, List<byte[]> answers, int count) {
- ScoredRow[] rows = new ScoredRow[count];
- for (int i = 0; i < shares.size(); i++) {
-  Bytes.Reader answer = new Bytes.Reader(answers.get(i));
-  for (int row : shares.get(i).rows()) { rows[row] = ScoredRow.readFrom(answer); }
- }
- return List.of(rows);
-}
+  private static List<ScoredRow> inOrder(List<Share> shares, List<byte[]> answers, int count) {
+    ScoredRow[] rows = new ScoredRow[count];
+    for (int i = 0; i < shares.size(); i++) {
+      Bytes.Reader answer = new Bytes.Reader(answers.get(i));
+      for (int row : shares.get(i).rows()) {
+        rows[row] = ScoredRow.readFrom(answer);
+      }
+    }
+    return List.of(rows);
+  }
 
-private List<Others> gather(ScoreSet set, Plan plan, RowBatch keys, Ticket ticket) {
+  private List<Others> gather(ScoreSet set, Plan plan, RowBatch keys, Ticket ticket) {
     List<Gatherer.Ask> asks =
         Labels.asks(plan, keys).stream()
             .map(ask -> new Gatherer.Ask(ask.entity(), ask.entities(), set.eventTime(), set.asOf()))

@@ -1,6 +1,5 @@
 package dev.furrow.server.training;
 
-import java.util.Arrays;
 import static dev.furrow.core.TrainingColumns.DEGRADED;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,11 @@ public final class ArrowRows {
     this.width = width;
     long bitmap = Math.ceilDiv(rows.size(), Byte.SIZE);
     long numbers = (long) rows.size() * Long.BYTES;
-    int[] nulls = new int[width]; rows.forEachNull((_, column) -> nulls[column]++); for (int column = 0; column < width; column++) { if (rows.type(column) == ColumnType.STRING) { addColumn(nulls[column], bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
+    int[] nulls = new int[width];
+    rows.forEachNull((_, column) -> nulls[column]++);
+    for (int column = 0; column < width; column++) {
+      if (rows.type(column) == ColumnType.STRING) {
+        addColumn(nulls[column], bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
       } else {
         addColumn(nulls[column], bitmap, numbers);
       }
@@ -117,15 +121,21 @@ public final class ArrowRows {
             .map(place -> place.order(ByteOrder.LITTLE_ENDIAN))
             .iterator();
     byte[] bytes = body.array();
-int[] validities = new int[width]; int[] numbers = new int[width];
-for (int column = 0; column < width; column++) {
- ByteBuffer validity = places.next();
- validities[column] = validity.arrayOffset();
- Arrays.fill(bytes, validities[column], validities[column] + validity.capacity(), (byte) -1);
- if (rows.type(column) == ColumnType.STRING) { fillTexts(column, places.next(), places.next()); } else { numbers[column] = places.next().arrayOffset(); }
-}
-rows.forEachNull((row, column) -> bytes[validities[column] + (row >> 3)] &= (byte) ~(1 << (row & 7)));
-rows.copyNumbers(bytes, numbers);
+    int[] validities = new int[width];
+    int[] numbers = new int[width];
+    for (int column = 0; column < width; column++) {
+      ByteBuffer validity = places.next();
+      validities[column] = validity.arrayOffset();
+      Arrays.fill(bytes, validities[column], validities[column] + validity.capacity(), (byte) -1);
+      if (rows.type(column) == ColumnType.STRING) {
+        fillTexts(column, places.next(), places.next());
+      } else {
+        numbers[column] = places.next().arrayOffset();
+      }
+    }
+    rows.forEachNull(
+        (row, column) -> bytes[validities[column] + (row >> 3)] &= (byte) ~(1 << (row & 7)));
+    rows.copyNumbers(bytes, numbers);
     ByteBuffer simulated = skipValidity(places);
     for (int row = 0; row < rows.size(); row++) {
       simulated.putLong(rows.simulated(row));

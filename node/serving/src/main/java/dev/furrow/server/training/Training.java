@@ -1,8 +1,7 @@
 package dev.furrow.server.training;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.nio.ByteBuffer;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.models.ModelSpec;
@@ -13,7 +12,6 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
@@ -22,7 +20,6 @@ import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
 import dev.furrow.features.Values;
-import dev.furrow.net.Transport;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCall;
@@ -36,11 +33,8 @@ import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.PlanCaches;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +55,7 @@ public final class Training {
   private static final int BYTES_PER_TEXT = 256;
 
   private static final int ROWS_AHEAD = 16;
-private static final long RECIPE_BYTES = 256 << 10;
+  private static final long RECIPE_BYTES = 256 << 10;
 
   private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject, String draft) {}
 
@@ -74,8 +68,12 @@ private static final long RECIPE_BYTES = 256 << 10;
   private final ShardCall<byte[], byte[]> inShard;
   private final Cache<Columns, Compiled> compiled = PlanCaches.create(Compiled::plan);
 
-/** By their JSON, which each shard gets with each piece. */
-private final Cache<ByteBuffer, Recipe> recipes = Caffeine.newBuilder().maximumWeight(RECIPE_BYTES).<ByteBuffer, Recipe>weigher((json, _) -> json.capacity()).build();
+  /** By their JSON, which each shard gets with each piece. */
+  private final Cache<ByteBuffer, Recipe> recipes =
+      Caffeine.newBuilder()
+          .maximumWeight(RECIPE_BYTES)
+          .<ByteBuffer, Recipe>weigher((json, _) -> json.capacity())
+          .build();
 
   public Training(
       Timeline timeline,
@@ -164,8 +162,14 @@ private final Cache<ByteBuffer, Recipe> recipes = Caffeine.newBuilder().maximumW
 
   private TrainingRows askAll(
       ShardMap map, Recipe recipe, Plan plan, byte[] head, RowBatch labels, List<Others> found) {
-    List<Share> shares = Share.of(labels, map); List<byte[]> answers = Share.askAll(shares, Ticket.current(), share -> inShard.on(share.shard(), recipe.snapshot(), share.request(head, labels, found)));
-return new TrainingRows(plan, shares, answers, found);
+    List<Share> shares = Share.of(labels, map);
+    List<byte[]> answers =
+        Share.askAll(
+            shares,
+            Ticket.current(),
+            share ->
+                inShard.on(share.shard(), recipe.snapshot(), share.request(head, labels, found)));
+    return new TrainingRows(plan, shares, answers, found);
   }
 
   private CompletableFuture<byte[]> evaluateHere(
@@ -197,7 +201,8 @@ return new TrainingRows(plan, shares, answers, found);
       Bytes.Reader head = new Bytes.Reader(request.sized());
       int labelsInCall = head.count();
       findUnknown = head.count() != 0;
-      recipe = recipes.get(ByteBuffer.wrap(head.sized()), json -> Json.read(json.array(), Recipe.class));
+      recipe =
+          recipes.get(ByteBuffer.wrap(head.sized()), json -> Json.read(json.array(), Recipe.class));
       catalog = catalog(recipe);
       // The node that asks may have seen the snapshot, and not yet heard that it was lost.
       catalog.cluster().requireKnown(recipe.snapshot());
