@@ -13,6 +13,7 @@ import dev.furrow.client.Response;
 import dev.furrow.client.Rollback;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.files.Folders;
 import dev.furrow.local.LocalCluster;
@@ -250,6 +251,25 @@ class ArchiveTest {
           .containsPattern("furrow_archive_reads_total [1-9]");
     } finally {
       restored.stop();
+    }
+  }
+
+  @Test
+  @Order(7)
+  void aRestoreIntoAnotherArchiveTakesTheOldRunsAlong() {
+    LocalCluster.Options elsewhere =
+        LocalCluster.Options.defaults()
+            .restore(new RestoreOptions(S3.url("history"), null, null, "a move"))
+            .archive(ArchiveSettings.parse("file://" + CLUSTER.dir().resolve("other"), null));
+    LocalCluster moved =
+        LocalCluster.start(
+            CLUSTER.dir().resolve("moved"), elsewhere.nodes(1).jvmOptions(S3.jvmOptions()));
+    S3.pause();
+    try (FurrowClient other = FurrowClient.connect(moved.urls().getFirst(), moved.token())) {
+      assertReplays(other, moved.urls());
+    } finally {
+      moved.stop();
+      S3.resume();
     }
   }
 

@@ -122,9 +122,14 @@ class ContinuousBackupTest {
     s3.resume();
     awaitPoint(original, write(original));
 
+    s3.pause();
+    playAMoment();
     nodes.stop();
+    s3.resume();
     nodes.startMissing();
     cliOf(nodes).json("tokens", "revoke", "leaver");
+    original.apply(
+        Map.of("definitions.yaml", DEFINITIONS.replace("id: id,", "id: id, readers: [risk],")));
     playAMoment();
     awaitPoint(original, HISTORY.getLast().time());
   }
@@ -162,6 +167,13 @@ class ContinuousBackupTest {
           .isInstanceOfSatisfying(
               FurrowException.class,
               e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+
+      Map<String, Object> outsider =
+          Map.of("name", "outsider", "team", "ads", "roles", List.of("reader"));
+      String token = restored.post("/v1/tokens", outsider).path("token").asString();
+      try (FurrowClient ads = FurrowClient.connect(drill.urls().getFirst(), token)) {
+        assertThatThrownBy(() -> readEveryone(ads, wanted.time())).hasMessageContaining("readers");
+      }
 
       JsonNode status = restored.get("/v1/status");
       assertThat(shardCount(restored)).isEqualTo(wanted.shards());
