@@ -2,6 +2,7 @@ package dev.furrow.archive;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.furrow.core.FileDigests;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,6 +45,10 @@ public final class Archive implements AutoCloseable {
   static final String ROOTS = "roots/";
   static final String CONDEMNED = "condemned/";
   private static final int KEYS_REMEMBERED = 10_000;
+
+  /** A lock for each file, or a base and the shedding of a run could both upload it. */
+  private final LoadingCache<String, Object> uploading =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new Object());
 
   private final ObjectStore objects;
   private final String cluster;
@@ -119,8 +124,10 @@ public final class Archive implements AutoCloseable {
 
   /** Uploads a file and reads it back, unless the archive {@link #has} it. */
   public void upload(String sha256, Path file) {
-    if (!has(sha256)) {
-      put(sha256, file);
+    synchronized (uploading.get(sha256)) {
+      if (!has(sha256)) {
+        put(sha256, file);
+      }
     }
   }
 
@@ -129,10 +136,12 @@ public final class Archive implements AutoCloseable {
    * is damaged.
    */
   public void secure(String sha256, Path file) {
-    if (standing(sha256).stream().noneMatch(this::isIntact)) {
-      List<String> former = objectsOf(sha256);
-      put(sha256, file);
-      former.stream().filter(this::isDamaged).forEach(objects::delete);
+    synchronized (uploading.get(sha256)) {
+      if (standing(sha256).stream().noneMatch(this::isIntact)) {
+        List<String> former = objectsOf(sha256);
+        put(sha256, file);
+        former.stream().filter(this::isDamaged).forEach(objects::delete);
+      }
     }
   }
 

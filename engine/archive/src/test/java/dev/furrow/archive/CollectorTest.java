@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,17 @@ class CollectorTest {
     Collector.collect(objects, 210, 10);
     assertThat(objects.keys("files/")).isEmpty();
     assertThat(objects.keys("condemned/")).isEmpty();
+  }
+
+  @Test
+  void aFileThatTwoJobsOfANodeWantAtOnceIsUploadedOnce() {
+    try (ExecutorService jobs = Executors.newCachedThreadPool()) {
+      for (int i = 0; i < 8; i++) {
+        jobs.execute(() -> archive.upload(sha256, file));
+        jobs.execute(() -> archive.secure(sha256, file));
+      }
+    }
+    assertThat(objects.keys("files/")).hasSize(1);
   }
 
   @Test
