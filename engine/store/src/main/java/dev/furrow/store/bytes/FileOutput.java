@@ -20,6 +20,9 @@ public final class FileOutput implements AutoCloseable {
   /** Syncing as it goes keeps a big file from stalling the log's syncs behind one huge one. */
   private static final long SYNC_BYTES = 16L << 20;
 
+  /** The JDK hashes many blocks at once only after thousands of calls, however long each is. */
+  private static final int HASHED_BYTES = 8 * 1024;
+
   private final Path path;
   private final FileChannel channel;
   private final Buffer buffer = new Buffer();
@@ -115,8 +118,8 @@ public final class FileOutput implements AutoCloseable {
   /** Sums up and drops the start of the buffer, which has been written. */
   private void pass(int length) {
     checksum.update(buffer.bytes(), 0, length);
-    if (sha256 != null) {
-      sha256.update(buffer.bytes(), 0, length);
+    for (int at = 0; sha256 != null && at < length; at += HASHED_BYTES) {
+      sha256.update(buffer.bytes(), at, Math.min(HASHED_BYTES, length - at));
     }
     System.arraycopy(buffer.bytes(), length, buffer.bytes(), 0, buffer.size() - length);
     buffer.truncate(buffer.size() - length);

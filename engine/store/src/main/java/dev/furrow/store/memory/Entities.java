@@ -20,6 +20,7 @@ final class Entities {
   private static final int SHAPE = Long.BYTES;
   private static final int KEY = 2 * Long.BYTES;
   private static final int LEAST_BYTES = KEY + Long.BYTES;
+  private static final int PIECE_SLOTS = 1024;
   private static final long HIGH_HALF = 0xFFFFFFFF00000000L;
 
   private final Slabs slabs;
@@ -82,16 +83,29 @@ final class Entities {
 
   private static long[] doubled(long[] table) {
     long[] grown = new long[2 * table.length];
-    for (long entry : table) {
-      if (entry != 0) {
-        int slot = home(entry, grown);
+    long[] entries = new long[Math.min(table.length, PIECE_SLOTS) + 1];
+    for (int from = 0; from < table.length; from += PIECE_SLOTS) {
+      int found = compact(table, from, Math.min(table.length, from + PIECE_SLOTS), entries);
+      for (int i = 0; i < found; i++) {
+        int slot = home(entries[i], grown);
         while (grown[slot] != 0) {
           slot = (slot + 1) & (grown.length - 1);
         }
-        grown[slot] = entry;
+        grown[slot] = entries[i];
       }
     }
     return grown;
+  }
+
+  /** Copies and counts the slots in use. A branch on each would be mispredicted half the time. */
+  private static int compact(long[] table, int from, int to, long[] entries) {
+    int found = 0;
+    for (int slot = from; slot < to; slot++) {
+      long entry = (long) SLOTS.getAcquire(table, slot);
+      entries[found] = entry;
+      found += -(int) entry >>> 31;
+    }
+    return found;
   }
 
   long head(int entity) {
@@ -139,10 +153,13 @@ final class Entities {
   int likely(long hash) {
     long[] table = slots;
     int slot = home(hash, table);
-    while (table[slot] != 0 && ((table[slot] ^ hash) & HIGH_HALF) != 0) {
-      slot = (slot + 1) & (table.length - 1);
-    }
-    return (int) table[slot];
+    long first = table[slot];
+    long second = table[(slot + 1) & (table.length - 1)];
+    return Math.max(entityIfOf(hash, first), entityIfOf(hash, second));
+  }
+
+  private static int entityIfOf(long hash, long entry) {
+    return (int) (entry & (((entry ^ hash) >>> Integer.SIZE) - 1) >> 63);
   }
 
   void findKeys(long hash, Collection<EntityKey> keys) {
@@ -162,14 +179,7 @@ final class Entities {
   long[] entries() {
     long[] table = slots;
     long[] entries = new long[table.length / 2 + 1];
-    int found = 0;
-    for (int slot = 0; slot < table.length; slot++) {
-      long entry = (long) SLOTS.getAcquire(table, slot);
-      if (entry != 0) {
-        entries[found++] = entry;
-      }
-    }
-    return Arrays.copyOf(entries, found);
+    return Arrays.copyOf(entries, compact(table, 0, table.length, entries));
   }
 
   long hashOf(long entry) {

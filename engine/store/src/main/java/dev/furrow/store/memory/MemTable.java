@@ -153,7 +153,7 @@ public final class MemTable implements Part {
     for (int i = 0; i < distinct; i++) {
       int entity = entities.likely(found[i]);
       found[known] = entity;
-      known += Math.min(1, entity);
+      known += -entity >>> 31;
     }
     touched += entities.toHeads(found, known);
     for (int i = 0; i < known; i++) {
