@@ -88,16 +88,21 @@ public final class BlockPacker {
     byte[] bytes = out.bytes();
     int at = nibbles + nibbleBytes;
     int pair = 0;
-    for (int column = Columns.KIND; column < width; column++) {
-      long folded = Buffer.zigzag(row[start(column)]);
-      int length = byteLength(folded);
-      int absent = (int) (~row[start(width + (column >>> 6))] >>> column) & 1;
-      int nibble = length | (absent * PackedColumns.NO_CELL);
-      pair = (pair & -(column & 1)) | (nibble << (4 * (column & 1)));
-      bytes[nibbles + ((column - Columns.KIND) >>> 1)] = (byte) pair;
-      Buffer.setLong(bytes, at, folded);
-      at += length;
+    for (int word = 0; Long.SIZE * word < width; word++) {
+      long absent = ~row[start(width + word)];
+      int from = Math.max(Columns.KIND, Long.SIZE * word);
+      int to = Math.min(width, Long.SIZE * (word + 1));
+      for (int column = from, cell = start(from); column < to; column++, cell += step) {
+        long folded = Buffer.zigzag(row[cell]);
+        int length = byteLength(folded);
+        int nibble = length | (-((int) (absent >>> column) & 1) & PackedColumns.NO_CELL);
+        pair = pair >>> 4 | nibble << 4;
+        bytes[nibbles + ((column - Columns.KIND) >>> 1)] = (byte) pair;
+        Buffer.setLong(bytes, at, folded);
+        at += length;
+      }
     }
+    bytes[nibbles + nibbleBytes - 1] = (byte) (pair >>> (4 * (width & 1)));
     out.truncate(at);
     if (texts.size() > 0) {
       out.append(texts.bytes(), 0, texts.size());

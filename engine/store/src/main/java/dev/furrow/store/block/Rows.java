@@ -97,21 +97,24 @@ public final class Rows extends Columns {
     adoptTexts(other, first);
   }
 
-  /** Appends the times and some columns of some rows. Their other cells are absent. */
+  /** Appends the times of some rows, and some columns, given in order. Their other cells are absent. */
   public void appendWithoutIds(Columns block, int from, int to, int[] columns) {
     int first = claim(to - from, 0);
-    clear(TIME + 1, stride, first);
+    clear(width + 1, stride, first);
     block.copy(TIME, from, to, cells, first);
     Arrays.fill(cells, start(width) + first, start(width) + size, 1L << TIME);
-    for (int column : columns) {
-      if (column < block.width()) {
-        block.copy(column, from, to, cells, start(column) + first);
-        markPresent(block, column, from, first);
-        if (block.hasTexts() && dictionaries.isString(column)) {
-          adoptTexts(block, column, first);
-        }
+    int unwritten = TIME + 1;
+    for (int i = 0; i < columns.length && columns[i] < block.width(); i++) {
+      int column = columns[i];
+      clear(unwritten, column, first);
+      unwritten = column + 1;
+      block.copy(column, from, to, cells, start(column) + first);
+      markPresent(block, column, from, first);
+      if (block.hasTexts() && dictionaries.isString(column)) {
+        adoptTexts(block, column, first);
       }
     }
+    clear(unwritten, width, first);
   }
 
   /**

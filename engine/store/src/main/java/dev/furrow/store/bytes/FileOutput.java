@@ -23,6 +23,8 @@ public final class FileOutput implements AutoCloseable {
   /** The JDK hashes many blocks at once only after thousands of calls, however long each is. */
   private static final int HASHED_BYTES = 8 * 1024;
 
+  private static final int SMALL_BYTES = 32 * 1024;
+
   private final Path path;
   private final FileChannel channel;
   private final Buffer buffer = new Buffer();
@@ -85,6 +87,16 @@ public final class FileOutput implements AutoCloseable {
   }
 
   public void drainIfFull() throws IOException {
+    int piece = isDirect ? DirectFiles.MAX_BYTES : DRAIN_BYTES;
+    if (buffer.size() >= piece) {
+      drainPieces();
+    } else if (buffer.size() > SMALL_BYTES && buffer.bytes().length < piece) {
+      // Doubling up to there would clear and copy three times as much.
+      buffer.truncate(buffer.claim(piece));
+    }
+  }
+
+  private void drainPieces() throws IOException {
     while (isDirect && buffer.size() >= DirectFiles.MAX_BYTES) {
       int length = DirectFiles.write(path, written, buffer.bytes(), DirectFiles.MAX_BYTES);
       isDirect = length > 0;

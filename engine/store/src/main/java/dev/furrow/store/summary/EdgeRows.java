@@ -25,7 +25,7 @@ final class EdgeRows {
 
   EdgeRows(int[] fields, Dictionaries dictionaries) {
     this.dictionaries = dictionaries;
-    columns = Arrays.stream(fields).map(field -> Columns.FIRST_FIELD + field).toArray();
+    columns = Arrays.stream(fields).map(field -> Columns.FIRST_FIELD + field).sorted().toArray();
     width = 1 + Arrays.stream(columns).max().orElse(Columns.FIRST_FIELD - 1);
     clear();
   }
