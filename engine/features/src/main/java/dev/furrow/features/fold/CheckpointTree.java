@@ -67,7 +67,8 @@ public final class CheckpointTree {
       int given = givenSpans.applyAsInt(run.get(first));
       int most = given > 0 ? given : longest;
       int rest = run.size() - first;
-      boolean spansAll = first == 0 && rest <= most && (given > 0 || plan.pays(Span.of(run, 0, rest)));
+      boolean spansAll =
+          first == 0 && rest <= most && (given > 0 || plan.pays(Span.of(run, 0, rest)));
       int length = spansAll ? rest : Math.min(most, Integer.lowestOneBit(rest));
       Span span = Span.of(run, first, length);
       if (plan.pays(span)) {

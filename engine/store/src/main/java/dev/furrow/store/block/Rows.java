@@ -97,7 +97,9 @@ public final class Rows extends Columns {
     adoptTexts(other, first);
   }
 
-  /** Appends the times of some rows, and some columns, given in order. Their other cells are absent. */
+  /**
+   * Appends the times of some rows, and some columns, given in order. Their other cells are absent.
+   */
   public void appendWithoutIds(Columns block, int from, int to, int[] columns) {
     int first = claim(to - from, 0);
     clear(width + 1, stride, first);

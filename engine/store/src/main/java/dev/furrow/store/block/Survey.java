@@ -10,7 +10,7 @@ public final class Survey {
 
   // The bits that every cell has, and those that any has.
   long everywhere;
-  long somewhere;
+  public long somewhere;
 
   public Survey ofRange(long[] cells, int from, int to) {
     long min = Long.MAX_VALUE;
@@ -24,7 +24,7 @@ public final class Survey {
     return this;
   }
 
-  Survey ofBits(long[] cells, int from, int to) {
+  public Survey ofBits(long[] cells, int from, int to) {
     long all = -1;
     long any = 0;
     for (int i = from; i < to; i++) {

@@ -61,6 +61,7 @@ public final class MemTable implements Part {
   private int laterRows;
 
   private long rowCount;
+  private boolean hasRetractions;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long prefetched;
@@ -131,6 +132,7 @@ public final class MemTable implements Part {
       firstRows = rowsUpTo(Block.MAX_ROWS);
       laterRows = rowsUpTo(BATCH_ROWS);
     }
+    hasRetractions |= run.hasRetractions();
     prefetch(run);
     chunks.pack(run);
     for (int row = 0; row < run.size(); row++) {
@@ -306,6 +308,11 @@ public final class MemTable implements Part {
    */
   public boolean hasLongLists() {
     return rowCount >= Math.max(4096, 4L * entities.count());
+  }
+
+  /** Whether each entity has one row, which retracts nothing. Its load must be sealed. */
+  public boolean hasOneValueEach() {
+    return rowCount == entities.count() && !hasRetractions;
   }
 
   Dictionaries dictionaries() {

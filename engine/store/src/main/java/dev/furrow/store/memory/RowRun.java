@@ -101,6 +101,11 @@ public final class RowRun {
     return survey.ofRange(cells, start(column), start(column + 1));
   }
 
+  boolean hasRetractions() {
+    Survey kinds = survey.ofBits(cells, start(Columns.KIND), start(Columns.KIND + 1));
+    return (kinds.somewhere & Columns.RETRACTION) != 0;
+  }
+
   boolean hasIds() {
     long any = 0;
     for (int row = 0; row < size; row++) {

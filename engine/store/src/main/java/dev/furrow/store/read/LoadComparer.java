@@ -12,7 +12,9 @@ import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.EntityWalk;
+import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
+import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.table.Visibility;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -65,6 +67,20 @@ final class LoadComparer {
     Arrays.setAll(fields, _ -> new FieldTally());
   }
 
+  /** A night's load is often one memory table with nothing before it, and then needs no walk. */
+  boolean countWhole(List<Part> parts, TimeRange range) {
+    if (parts.size() == 1
+        && parts.getFirst() instanceof MemTable only
+        && only.holds(load.id())
+        && only.hasOneValueEach()
+        && areNew(only.minTime(), only.maxTime(), range.from(), range.to())) {
+      stagedIdentities = only.rows();
+      added = only.rows();
+      return true;
+    }
+    return false;
+  }
+
   void compareEntity() {
     if (countIfAllNew(walk.blocks())) {
       return;
@@ -99,9 +115,14 @@ final class LoadComparer {
   private boolean isNew(BlockView block, BlockSet blocks) {
     return block.loadId == load.id()
         && !block.has(BlockHeader.REPEATS | BlockHeader.RETRACTIONS)
-        && block.minTime >= blocks.from()
-        && block.maxTime < blocks.to()
-        && (block.maxTime < streamedTimes.from() || block.minTime >= streamedTimes.to());
+        && areNew(block.minTime, block.maxTime, blocks.from(), blocks.to());
+  }
+
+  /** Whether times from the least to the greatest are in a range, and the stream has none such. */
+  private boolean areNew(long least, long greatest, long from, long to) {
+    return least >= from
+        && greatest < to
+        && (greatest < streamedTimes.from() || least >= streamedTimes.to());
   }
 
   private int stagedVersion() {

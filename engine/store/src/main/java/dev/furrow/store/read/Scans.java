@@ -287,7 +287,11 @@ public final class Scans {
           new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
       Versions versions = versions(walk.blocks(), pinned, before, range);
       LoadComparer comparer = new LoadComparer(load, streamed, walk, versions, visibility);
-      while (walk.next()) {
+      boolean isCounted =
+          load.sealedAt() <= before.acceptedBy()
+              && table.hashes().equals(HashRange.ALL)
+              && comparer.countWhole(pinned.parts(), range);
+      while (!isCounted && walk.next()) {
         comparer.compareEntity();
         health.check();
       }
