@@ -18,6 +18,7 @@ paths:
                   time: {$ref: '#/components/schemas/Time'}
                   time_problem: {type: string, description: Present while that time is far from most nodes' clocks.}
                   registry_problem: {type: string, description: Present while a member of the registry can't vote.}
+                  splitting_to: {type: integer, description: Present while shards are splitting.}
                   restore_problem: {type: string, description: Present until a restore is confirmed.}
                   restore_point:
                     type: object

@@ -1,6 +1,8 @@
 package dev.furrow.core;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,6 +78,14 @@ public record ShardMap(int founded, int splits) {
       shards.add(shardOf(last.last() + 1));
     }
     return shards;
+  }
+
+  /** Its shards that are not among some, and do not descend from one of them. */
+  public List<Integer> outside(Collection<Integer> shards) {
+    return ids().stream()
+        .filter(
+            shard -> !shards.contains(shard) && Collections.disjoint(shards, ancestorsOf(shard)))
+        .toList();
   }
 
   /** Like the methods below, it answers for any shard that there was or will be. */

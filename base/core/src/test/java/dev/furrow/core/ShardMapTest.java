@@ -30,6 +30,13 @@ class ShardMapTest {
     }
   }
 
+  @Test
+  void aShardThatHasSplitStandsForItsDescendants() {
+    ShardMap map = new ShardMap(2, 3);
+    assertThat(map.heirsOf(0)).containsExactly(6, 7, 3);
+    assertThat(map.outside(List.of(0, 4))).containsExactly(5);
+  }
+
   /** Stored data, and the clients of release 0.3.0, go by equal ranges. */
   @Test
   void theFirstMapAndEachDoublingHaveEqualRanges() {

@@ -11,7 +11,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
-import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RowBatch;
@@ -32,7 +31,6 @@ import dev.furrow.server.node.Watermarks;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -296,12 +294,9 @@ public final class IngestRoutes implements RouteGroup {
       Table table, List<Mark> marks, Set<Integer> except) {
     ShardWrite write = ShardWrite.streamed(table.id(), RowBatch.EMPTY, marks);
     Map<Integer, CompletableFuture<Receipt>> writes = new HashMap<>();
-    ShardMap map = timeline.shardMap();
-    for (int shard : map.ids()) {
-      // A child must not get the marks before the rows that were sent to its parent.
-      if (!except.contains(shard) && Collections.disjoint(except, map.ancestorsOf(shard))) {
-        writes.put(shard, shards.write(shard, write));
-      }
+    // A child must not get the marks before the rows that were sent to its parent.
+    for (int shard : timeline.shardMap().outside(except)) {
+      writes.put(shard, shards.write(shard, write));
     }
     return writes;
   }

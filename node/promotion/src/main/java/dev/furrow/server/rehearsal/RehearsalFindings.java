@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Rehearsal;
 import dev.furrow.server.rehearsal.RehearsalRun.Refusal;
@@ -38,7 +39,7 @@ final class RehearsalFindings {
   private final Map<String, String> hidden = new LinkedHashMap<>();
 
   private final Set<String> untriedCallers = new TreeSet<>();
-  private long triedShards;
+  private Set<Integer> triedShards = Set.of();
   private boolean called;
   private boolean awaitsCallers;
 
@@ -66,7 +67,8 @@ final class RehearsalFindings {
     }
     shards.values().forEach(take -> note(take, "shards", "", true));
 
-    triedShards = shards.values().stream().filter(Take::tried).count();
+    shards.values().removeIf(take -> !take.tried());
+    triedShards = shards.keySet();
     weighRequests(requests, now);
   }
 
@@ -113,8 +115,8 @@ final class RehearsalFindings {
   }
 
   /** Whether the target was tried on every shard, and on each caller's requests. */
-  boolean isThorough(int shards) {
-    return triedShards == shards && untriedCallers.isEmpty();
+  boolean isThorough(ShardMap map) {
+    return map.outside(triedShards).isEmpty() && untriedCallers.isEmpty();
   }
 
   /** The target needs new inputs, and no node has run long enough to know the holder's callers. */

@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -143,7 +144,7 @@ public final class Rehearsals implements AutoCloseable {
             "%s version %d was not promoted: it needs other inputs, and the nodes have only just started, so they don't know yet what callers send (try again in a minute)"
                 .formatted(model.name(), version));
       }
-      if (findings.isThorough(timeline.shardMap().count())) {
+      if (findings.isThorough(timeline.shardMap())) {
         return found;
       }
     }
@@ -174,8 +175,13 @@ public final class Rehearsals implements AutoCloseable {
     asked.forEach(
         (name, review) -> review.join().ifPresentOrElse(reviews::add, () -> silent.add(name)));
     long untried =
-        timeline.shardMap().count()
-            - reviews.stream().flatMap(review -> review.shards().stream()).distinct().count();
+        timeline
+            .shardMap()
+            .outside(
+                reviews.stream()
+                    .flatMap(review -> review.shards().stream())
+                    .collect(Collectors.toSet()))
+            .size();
     long forgottenBefore =
         reviews.stream()
             .mapToLong(RehearsalRun.Review::forgottenBefore)

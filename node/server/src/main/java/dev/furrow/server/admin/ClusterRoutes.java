@@ -69,6 +69,7 @@ public final class ClusterRoutes implements RouteGroup {
       @Nullable String restoreProblem,
       ContinuousBackup.@Nullable Standing restorePoint,
       int shards,
+      @Nullable Integer splittingTo,
       int copies,
       List<NodeStatus> nodes,
       List<ShardProblem> shardProblems,
@@ -187,6 +188,9 @@ public final class ClusterRoutes implements RouteGroup {
             .findAny()
             .orElse(null),
         catalog.shardMap().count(),
+        catalog.splits().underWay()
+            ? catalog.shardMap().founded() + catalog.splits().wanted()
+            : null,
         catalog.cluster().copies(),
         nodes,
         shardProblems(catalog, nodes),

@@ -150,6 +150,7 @@ class SplitTest {
     String sleeper = topology.placement().getLast().getLast();
     nodes.pause(sleeper);
     split(23);
+    eventually().until(() -> client.get("/v1/status").path("splitting_to").asInt(0) == 23);
     awaitSplits();
     nodes.resume(sleeper);
     eventually()
