@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import java.util.Objects;
 import dev.furrow.net.MessageType;
 import dev.furrow.replication.protocol.Message;
 import dev.furrow.replication.protocol.MessageCodec;
@@ -40,9 +41,13 @@ final class Outbox {
     }
   }
 
-  void flush() {
-    bundles.forEach(this::send);
-    bundles.clear();
+  /** Appends that are held go with those of a later turn. */
+  void flush(boolean holdsAppends) {
+    for (Route route : List.copyOf(bundles.keySet())) {
+      if (!(holdsAppends && route.type().equals(Peers.APPENDS))) {
+        send(route, Objects.requireNonNull(bundles.remove(route)));
+      }
+    }
     encoded.clear();
   }
 

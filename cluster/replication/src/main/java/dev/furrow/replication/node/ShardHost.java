@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -52,6 +53,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHost implements Shards, AutoCloseable {
   private static final int MAX_WRITE_BYTES = 64 << 20;
+  
+  /** A beat's appends leave this long before it, in one frame for each peer. */
+  private static final long DISPATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** What is due this soon before a turn that will come anyway waits for that. */
+  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
   private static final ScopedValue<List<Runnable>> HELD_WRITES = ScopedValue.newInstance();
 
   /**
@@ -100,7 +108,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final ShardBudget queuedStreamed;
   private final ShardBudget queuedStaged;
   private final ByteBudget stagedAsPrimary = new ByteBudget(STAGED_BYTES_AS_PRIMARY);
-  private final Turns turns = new Turns(this::tick, this::endTurn);
+  private final Turns turns = new Turns(this::tick, this::endTurn, this::alarm);
 
   private final Jobs jobs;
 
@@ -345,9 +353,18 @@ public final class ShardHost implements Shards, AutoCloseable {
     status = replicas.status();
   }
 
+  private long alarm(long latest) {
+    return wal.isOnTheBeat() ? StreamBeat.beforeBeat(System.nanoTime(), DISPATCH_NANOS) : latest;
+  }
+
+  private boolean isJustBeforeDispatch(long nanos) {
+    long left = turns.wakesAt() - nanos;
+    return left > 0 && left < GATHER_NANOS && wal.isOnTheBeat();
+  }
+
   private void endTurn() {
     jobs.flush();
-    outbox.flush();
+    outbox.flush(isJustBeforeDispatch(System.nanoTime()));
     answers.flush();
     if (reportIsDue) {
       reportIsDue = false;
@@ -429,9 +446,8 @@ public final class ShardHost implements Shards, AutoCloseable {
 
     @Override
     public void stepBy(long millis) {
-      if (millis < stepAt) {
-        stepAt = millis;
-        long delay = millis - nowMillis();
+      long delay = millis - nowMillis();
+ if (millis < stepAt && !isJustBeforeDispatch(System.nanoTime() + delay * 1_000_000)) { stepAt = millis;
         CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, turns::handOver)
             .execute(() -> stepIfStillWanted(millis));
       }

@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.net.EventLoops;
@@ -25,12 +26,15 @@ final class Turns implements Executor {
   private final Thread own = Thread.ofPlatform().name("shards").daemon().unstarted(this::run);
   private final Runnable tick;
   private final Runnable endOfTurn;
-  private volatile boolean stopped;
-
+  private final LongUnaryOperator alarm;
+private volatile long wakesAt = System.nanoTime();
+private volatile boolean stopped;
   private long tickAt = System.nanoTime();
 
-  /** The tick rides on other turns, of which the timeline brings ten or more a second. */
-  Turns(Runnable tick, Runnable endOfTurn) {
+  /** The tick rides on other turns, of which the timeline brings ten or more a second.
+ *
+ * @param alarm takes when the next turn would come at the latest, and may bring that forward
+ */ Turns(Runnable tick, Runnable endOfTurn, LongUnaryOperator alarm) { this.alarm = alarm;
     this.tick = tick;
     this.endOfTurn = endOfTurn;
   }
@@ -39,7 +43,10 @@ final class Turns implements Executor {
     own.start();
   }
 
-  boolean isStopped() {
+  /** A {@code nanoTime} at which there will be a turn. */
+long wakesAt() { return wakesAt; }
+
+boolean isStopped() {
     return stopped;
   }
 
@@ -73,8 +80,10 @@ final class Turns implements Executor {
 
   private void run() {
     while (!stopped) {
-      if (!tryTurn() || tasks.isEmpty()) {
-        LockSupport.parkNanos(LONGEST_REST_NANOS);
+      wakesAt = alarm.applyAsLong(System.nanoTime() + LONGEST_REST_NANOS);
+      // Whoever has the turn now may have gone by the last alarm, and must hand another over.
+      tasks.add(() -> {});
+      if (!tryTurn() || tasks.isEmpty()) { LockSupport.parkNanos(wakesAt - System.nanoTime());
       }
     }
   }

@@ -28,7 +28,7 @@ final class Beat {
   private volatile long syncAt;
 
   /** The last sync of several entries near a beat, which is the sign of a stream. */
-  private long streamedAt;
+  private volatile long streamedAt;
 
   /** Takes the shortest time between two cuts, and {@link StreamBeat#beatAfter}. */
   Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
@@ -52,6 +52,10 @@ final class Beat {
     if (entries > 1 && beatAfter.applyAsLong(now - GATHER_NANOS) - now < GATHER_NANOS) {
       streamedAt = now;
     }
+  }
+
+  boolean hadLastBeat(long now) {
+    return now - streamedAt < StreamBeat.PERIOD_NANOS + GATHER_NANOS;
   }
 
   /** Not after {@code now} if the node has been quiet. */

@@ -44,7 +44,7 @@ public final class WriteAheadLog implements Journal, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
 
   /** So much would not be synced within one beat, and does not wait for it. */
-  private static final long HURRY_BYTES = 2 << 20;
+  private static final long HURRY_BYTES = 8 << 20;
 
   /** Payloads stay in memory until applied. Any longer, and each collection would copy them. */
   private static final long RECENT_BYTES =
@@ -147,8 +147,12 @@ public final class WriteAheadLog implements Journal, Closeable {
     return syncedThrough;
   }
 
-  @Override
-  public boolean isCongested() {
+  /** Whether streams wrote on the last beat. A sync just before the next then waits for it. */
+  public boolean isOnTheBeat() {
+    return beat.hadLastBeat(System.nanoTime());
+  }
+
+  @Override public boolean isCongested() {
     return backlogBytes.get() > MAX_BACKLOG_BYTES;
   }
 
