@@ -32,7 +32,7 @@ final class Bookmarks implements AutoCloseable {
   private final List<ShardFeed> feeds;
   private final LaneClocks clocks;
 
-  /** Those that some feed takes. The others are paused. */
+  /** Those that some feed takes. */
   private final List<Integer> partitions = new ArrayList<>();
 
   private final long[] offsets;
@@ -62,11 +62,7 @@ final class Bookmarks implements AutoCloseable {
     Arrays.fill(epochs, Position.NO_EPOCH);
     askedLeaders = epochs.clone();
     agreedLeaders = epochs.clone();
-    List<TopicPartition> own = context.topic().own().stream().map(this::named).toList();
-    consumer.assign(own);
-    consumer.pause(own);
-    // A poll wants a position even for a paused partition.
-    own.forEach(partition -> consumer.seek(partition, 0));
+    
   }
 
   List<Integer> partitions() {
@@ -79,7 +75,11 @@ final class Bookmarks implements AutoCloseable {
         partitions.stream().filter(at -> feeds.stream().noneMatch(feed -> feed.takes(at))).toList();
     partitions.removeAll(unfed);
     unfed.forEach(partition -> offsets[partition] = Long.MAX_VALUE);
-    consumer.pause(unfed.stream().map(this::named).toList());
+    assign(); }
+
+  /** A pause would not do: it sets a half-read fetch aside, and there is only one {@link Unpacker}. */
+  private void assign() {
+    consumer.assign(partitions.stream().map(this::named).toList());
   }
 
   /** How many records lie between here and those offsets, in the partitions that both read. */
@@ -109,7 +109,7 @@ final class Bookmarks implements AutoCloseable {
   void stepBackTo(int partition, Position position) {
     if (!partitions.contains(partition)) {
       partitions.add(partition);
-      consumer.resume(List.of(named(partition)));
+      assign();
     }
     if (position.offset() < offsets[partition]) {
       clocks.forget(partition);
