@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import java.util.Objects;
 import dev.furrow.net.MessageType;
 import dev.furrow.replication.protocol.Message;
 import dev.furrow.replication.protocol.MessageCodec;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Gathers what one turn of the protocol says to each peer, to send it as one frame a lane. */
 final class Outbox {

@@ -1,12 +1,12 @@
 package dev.furrow.replication.node;
 
-import dev.furrow.core.StreamBeat;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.StreamBeat;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.net.MessageType;
@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHost implements Shards, AutoCloseable {
   private static final int MAX_WRITE_BYTES = 64 << 20;
-  
+
   /** A beat's appends leave this long before it, in one frame for each peer. */
   private static final long DISPATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -447,7 +447,8 @@ public final class ShardHost implements Shards, AutoCloseable {
     @Override
     public void stepBy(long millis) {
       long delay = millis - nowMillis();
- if (millis < stepAt && !isJustBeforeDispatch(System.nanoTime() + delay * 1_000_000)) { stepAt = millis;
+      if (millis < stepAt && !isJustBeforeDispatch(System.nanoTime() + delay * 1_000_000)) {
+        stepAt = millis;
         CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, turns::handOver)
             .execute(() -> stepIfStillWanted(millis));
       }

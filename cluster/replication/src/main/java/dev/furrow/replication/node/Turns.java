@@ -1,6 +1,5 @@
 package dev.furrow.replication.node;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.net.EventLoops;
@@ -9,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Runs the protocol's tasks one at a time and in order, in short turns that never wait.
@@ -27,14 +27,17 @@ final class Turns implements Executor {
   private final Runnable tick;
   private final Runnable endOfTurn;
   private final LongUnaryOperator alarm;
-private volatile long wakesAt = System.nanoTime();
-private volatile boolean stopped;
+  private volatile long wakesAt = System.nanoTime();
+  private volatile boolean stopped;
   private long tickAt = System.nanoTime();
 
-  /** The tick rides on other turns, of which the timeline brings ten or more a second.
- *
- * @param alarm takes when the next turn would come at the latest, and may bring that forward
- */ Turns(Runnable tick, Runnable endOfTurn, LongUnaryOperator alarm) { this.alarm = alarm;
+  /**
+   * The tick rides on other turns, of which the timeline brings ten or more a second.
+   *
+   * @param alarm takes when the next turn would come at the latest, and may bring that forward
+   */
+  Turns(Runnable tick, Runnable endOfTurn, LongUnaryOperator alarm) {
+    this.alarm = alarm;
     this.tick = tick;
     this.endOfTurn = endOfTurn;
   }
@@ -44,9 +47,11 @@ private volatile boolean stopped;
   }
 
   /** A {@code nanoTime} at which there will be a turn. */
-long wakesAt() { return wakesAt; }
+  long wakesAt() {
+    return wakesAt;
+  }
 
-boolean isStopped() {
+  boolean isStopped() {
     return stopped;
   }
 
@@ -83,7 +88,8 @@ boolean isStopped() {
       wakesAt = alarm.applyAsLong(System.nanoTime() + LONGEST_REST_NANOS);
       // Whoever has the turn now may have gone by the last alarm, and must hand another over.
       tasks.add(() -> {});
-      if (!tryTurn() || tasks.isEmpty()) { LockSupport.parkNanos(wakesAt - System.nanoTime());
+      if (!tryTurn() || tasks.isEmpty()) {
+        LockSupport.parkNanos(wakesAt - System.nanoTime());
       }
     }
   }

@@ -152,7 +152,8 @@ public final class WriteAheadLog implements Journal, Closeable {
     return beat.hadLastBeat(System.nanoTime());
   }
 
-  @Override public boolean isCongested() {
+  @Override
+  public boolean isCongested() {
     return backlogBytes.get() > MAX_BACKLOG_BYTES;
   }
 

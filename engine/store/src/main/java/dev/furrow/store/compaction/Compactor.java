@@ -92,7 +92,8 @@ public final class Compactor {
         continue;
       }
       Planned now = describe(table);
-      if (!now.equals(planned.get(table))) { planned.put(table, now);
+      if (!now.equals(planned.get(table))) {
+        planned.put(table, now);
         start(table, false);
         awaitsFlush |= awaitsFlush(table, now.loads());
       }

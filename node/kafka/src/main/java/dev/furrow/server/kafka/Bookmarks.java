@@ -62,7 +62,6 @@ final class Bookmarks implements AutoCloseable {
     Arrays.fill(epochs, Position.NO_EPOCH);
     askedLeaders = epochs.clone();
     agreedLeaders = epochs.clone();
-    
   }
 
   List<Integer> partitions() {
@@ -75,9 +74,12 @@ final class Bookmarks implements AutoCloseable {
         partitions.stream().filter(at -> feeds.stream().noneMatch(feed -> feed.takes(at))).toList();
     partitions.removeAll(unfed);
     unfed.forEach(partition -> offsets[partition] = Long.MAX_VALUE);
-    assign(); }
+    assign();
+  }
 
-  /** A pause would not do: it sets a half-read fetch aside, and there is only one {@link Unpacker}. */
+  /**
+   * A pause would not do: it sets a half-read fetch aside, and there is only one {@link Unpacker}.
+   */
   private void assign() {
     consumer.assign(partitions.stream().map(this::named).toList());
   }

@@ -145,7 +145,9 @@ final class Session implements AutoCloseable {
   }
 
   private boolean isSteady() {
-    return cursors.size() == 1 && !cursors.getFirst().feeds().isEmpty() && cursors.getFirst().hasRoom()
+    return cursors.size() == 1
+        && !cursors.getFirst().feeds().isEmpty()
+        && cursors.getFirst().hasRoom()
         && !cursors.getFirst().awaitsQuarantine();
   }
 
