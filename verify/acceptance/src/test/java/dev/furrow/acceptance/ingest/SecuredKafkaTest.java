@@ -162,7 +162,7 @@ class SecuredKafkaTest {
           """
           syntax = "proto3";
           import "google/protobuf/timestamp.proto";
-          message Event { int32 borrower = 1; int64 id = 2; google.protobuf.Timestamp at = 3; Price price = 4; }
+          message Event { optional int32 borrower = 1; int64 id = 2; google.protobuf.Timestamp at = 3; Price price = 4; }
           message Price { string gross = 1; }
           """);
       accounts.define("{type: decimal(2), path: price.net}", stream);
@@ -196,6 +196,7 @@ class SecuredKafkaTest {
     ByteArrayOutputStream record = new ByteArrayOutputStream();
     CodedOutputStream out = CodedOutputStream.newInstance(record);
     out.writeRawBytes(new byte[6]);
+    out.writeInt32(1, event.borrower());
     out.writeInt64(2, event.id());
     out.writeMessage(3, Timestamp.newBuilder().setSeconds(event.time() / Times.SECOND).build());
     out.writeMessage(4, StringValue.of(BigDecimal.valueOf(event.cents(), 2).toString()));
