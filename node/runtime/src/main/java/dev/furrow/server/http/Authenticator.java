@@ -27,12 +27,14 @@ final class Authenticator {
     if (route.access.equals(Access.PUBLIC)) {
       return ANONYMOUS;
     }
-    if (header == null || !header.equals(lastHeader)) {
+    boolean isNew = header == null || !header.equals(lastHeader);
+    String hash = isNew ? Tokens.hashOf(header) : lastHash;
+    Actor actor = tokens.actorOf(hash);
+    if (isNew) {
       // A token's connections share these, so that they stay in the processor's caches.
-      lastHash = Tokens.hashOf(header).intern();
+      lastHash = hash.intern();
       lastHeader = Objects.requireNonNull(header).intern();
     }
-    Actor actor = tokens.actorOf(lastHash);
     if (!hasTeam) {
       hasTeam = true;
       onFirstTeam.accept(actor.team());

@@ -123,7 +123,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
     }
     Exchange exchange = reading;
     if (exchange == null) {
-      exchange = begin(Head.UNREADABLE, System.nanoTime());
+      exchange = begin(Head.NONE, System.nanoTime());
       outbox.count(exchange);
     }
     exchange.keepAlive = false;

@@ -21,8 +21,8 @@ final class Exchange implements RequestDecoder.Sink {
   /** What a request gets once its caller is known. */
   record Pass(Ticket ticket, Admission.Seat seat) {}
 
-  final Head head;
-  final @Nullable String authorization;
+  Head head;
+  @Nullable String authorization;
 
   /** The {@code nanoTime} when its head was read. */
   final long startedAt;
@@ -134,6 +134,16 @@ final class Exchange implements RequestDecoder.Sink {
     if (pass != null) {
       pass.seat().releaseBody();
     }
+  }
+
+  /**
+   * Returns its length. The head goes, since a refusal that nobody reads counts against no room.
+   */
+  int encode(Response answer) {
+    encoded = EncodedResponse.of(answer, head, keepAlive);
+    head = Head.NONE;
+    authorization = null;
+    return encoded.length();
   }
 
   void releaseAll() {

@@ -19,6 +19,7 @@ final class Head {
   static final long CHUNKED = -1;
 
   private static final String VERSION = " HTTP/1.";
+  private static final int LONGEST_URI = 4 << 10;
   private static final int MOST_DIGITS = 18;
   private static final boolean[] IN_TOKENS = new boolean[256];
 
@@ -28,8 +29,8 @@ final class Head {
     }
   }
 
-  /** Stands for one that could not be read. */
-  static final Head UNREADABLE = parse("GET / HTTP/1.1\r\n".getBytes(ISO_8859_1), 0);
+  /** Stands for one that could not be read, or is needed no more. */
+  static final Head NONE = parse("GET / HTTP/1.1\r\n".getBytes(ISO_8859_1), 0);
 
   /** Nothing that follows on the connection can be told apart. */
   static final class Malformed extends FurrowException {
@@ -75,7 +76,8 @@ final class Head {
       require(lines[at++] == VERSION.charAt(i));
     }
     isHttp10 = lines[at] == '0';
-    require(!uri.isEmpty() && (isHttp10 || lines[at] == '1') && lines[at + 2] == '\n');
+    require(!uri.isEmpty() && uri.length() <= LONGEST_URI);
+    require((isHttp10 || lines[at] == '1') && lines[at + 2] == '\n');
     at += 3;
     marks = new int[2 * headers + 1];
     for (int header = 0; header < headers; header++) {

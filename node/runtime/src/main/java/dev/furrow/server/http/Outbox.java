@@ -112,12 +112,12 @@ final class Outbox implements Runnable {
     while (oldest instanceof Exchange next && next.response instanceof Response ready) {
       next.cancelAlarm();
       try {
-        next.encoded = EncodedResponse.of(ready, next.head, next.keepAlive);
+        dueBytes += next.encode(ready);
       } catch (Throwable failure) {
         close();
         throw failure;
       }
-      dueBytes += next.encoded.length();
+
       oldest = next.next;
       unanswered--;
     }

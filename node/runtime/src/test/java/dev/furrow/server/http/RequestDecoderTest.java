@@ -125,7 +125,7 @@ class RequestDecoderTest {
     RequestDecoder decoder = new RequestDecoder();
     List<Seen> seen = new ArrayList<>();
     StringBuilder body = new StringBuilder();
-    Head head = Head.UNREADABLE;
+    Head head = Head.NONE;
     try {
       for (int at = 0, end; at < text.length(); at = end) {
         end = Math.min(text.length(), at + pieces.getAsInt());
