@@ -173,7 +173,7 @@ public final class Evaluator {
         read,
         simulatedTables.isEmpty()
             ? served
-            : Hindsight.simulation(catalog, time, snapshot, TableHistory.NO_FIELD));
+            : hindsight.simulation(TableHistory.NO_FIELD));
     readTables(read, snapshot, served, Modes.AS_SERVED);
     hindsight.simulate(modes, sight -> readTables(read, snapshot, sight, Modes.SIMULATING));
     return finish(read, availability, served, snapshot);

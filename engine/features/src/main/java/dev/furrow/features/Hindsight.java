@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Level;
 import dev.furrow.store.Sight;
@@ -21,7 +22,7 @@ final class Hindsight {
   /** The tables from which it takes a value of each kind, if any was in doubt. */
   private final BitSet servedTables;
 
-  private final BitSet simulatedTables;
+  private final BitSet simulatedTables; private @Nullable Sight lastSight; private int lastField;
 
   Hindsight(
       Catalog catalog, long time, long snapshot, BitSet servedTables, BitSet simulatedTables) {
@@ -41,7 +42,10 @@ final class Hindsight {
         : Sight.simulatedBeforeUpgrade(time, snapshot, catalog::loadStates);
   }
 
-  /** Decides how a group that is in doubt is read. */
+  /** Most groups need the same one. */
+Sight simulation(int field) { if (lastSight == null || field != lastField) { lastSight = simulation(catalog, time, snapshot, field); lastField = field; } return lastSight; }
+
+/** Decides how a group that is in doubt is read. */
   void judge(Availability.Group group, GapEffect.Read read, Sight served, Modes modes) {
     Availability.Need need = group.need();
     GapEffect effect = read.harm(need, time, table -> table.at(time), served);
@@ -52,7 +56,7 @@ final class Hindsight {
       servedTables.set(need.tableId());
       return;
     }
-    Sight sight = simulation(catalog, time, snapshot, need.field());
+    Sight sight = simulation(need.field());
     effect = read.harm(need, snapshot, table -> table.simulated(time, snapshot), sight);
     modes.assign(group, Modes.SIMULATED, effect);
     simulatedTables.set(need.tableId());
@@ -66,7 +70,7 @@ final class Hindsight {
     while (!toSimulate.isEmpty()) {
       int field = toSimulate.getFirst().need().field();
       setModes(field, Modes.SIMULATING, modes);
-      pass.accept(simulation(catalog, time, snapshot, field));
+      pass.accept(simulation(field));
       setModes(field, Modes.SIMULATED, modes);
       toSimulate.removeIf(group -> group.need().field() == field);
     }

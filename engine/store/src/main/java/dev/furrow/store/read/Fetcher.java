@@ -17,8 +17,11 @@ public final class Fetcher {
   /** After so many requests in a row found all in the page cache, they go straight there. */
   private static final int WARM_STREAK = 32;
 
-  /** After the page cache lacked so many extents in a row, it is asked about one in so many. */
-  private static final int COLD_STREAK = 16;
+  // An extent in the page cache pays for so many more questions, up to a limit. With none left, it
+// is asked about one in so many.
+private static final int ASKS_PER_HIT = 4;
+private static final int MOST_ASKS = 16;
+private static final int COLD_STREAK = 64;
 
   final DirectReads reads;
   final ExtentCache cache;
@@ -32,7 +35,7 @@ public final class Fetcher {
   private boolean isSubmitting;
   private int made;
   private int sinceLastNeed;
-  private long sinceLastResident;
+  private long asksLeft = MOST_ASKS;
 
   /**
    * @param afterRound runs a task once the loop has taken all the requests that are waiting
@@ -57,9 +60,9 @@ public final class Fetcher {
 
   /** Asking takes a system call, so this may say no without. */
   boolean isInPageCache(Piece piece) {
-    boolean asks = sinceLastResident < COLD_STREAK || sinceLastResident % COLD_STREAK == 0;
+    boolean asks = asksLeft > 0 || asksLeft % COLD_STREAK == 0;
     boolean isResident = asks && piece.file().isSurelyResident(piece.start, piece.size());
-    sinceLastResident = isResident ? 0 : sinceLastResident + 1;
+    asksLeft = isResident ? Math.clamp(asksLeft + ASKS_PER_HIT, ASKS_PER_HIT, MOST_ASKS) : asksLeft - 1;
     return isResident;
   }
 
