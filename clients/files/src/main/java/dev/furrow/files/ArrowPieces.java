@@ -77,7 +77,7 @@ final class ArrowPieces extends ArrowReader {
     prepareLoadNextBatch();
     while (true) {
       if (spool != null && spool.canGive()) {
-        spool.give(getVectorSchemaRoot());
+        loadRecordBatch(spool.give(schema, allocator));
         return true;
       }
       byte[] next = first != null ? first : pieces.get();

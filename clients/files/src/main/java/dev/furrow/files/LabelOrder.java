@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * follows.
  */
 final class LabelOrder {
-  private static final int INDEX_BITS = 24;
+  private static final int INDEX_BITS = 23;
   static final int MAX_STRETCH = 1 << INDEX_BITS;
 
   /** A hash's first bits choose its shard, and every piece should keep all the shards busy. */

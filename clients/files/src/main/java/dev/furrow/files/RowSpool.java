@@ -1,5 +1,13 @@
 package dev.furrow.files;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.VectorUnloader;
+import org.apache.arrow.memory.BufferAllocator;
+import dev.furrow.core.Futures;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,7 +38,10 @@ final class RowSpool implements Closeable {
   private final List<List<Chunk>> batches;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int takenRows;
-  private int givenBatches;
+  private int startedBatches;
+
+/** The next batch, which another thread makes while the last is written. */
+private @Nullable CompletableFuture<ArrowRecordBatch> next;
 
   RowSpool(Path folder, int rows, int batchRows) throws IOException {
     file =
@@ -61,13 +72,25 @@ final class RowSpool implements Closeable {
   }
 
   /** Whether it has taken all its rows, and not yet given them all. */
-  boolean canGive() {
-    return takenRows == rows && givenBatches < batches.size();
-  }
+  boolean canGive() { return takenRows == rows && isOpen(); }
 
-  /** Fills a root with the next rows. After the last it closes. */
-  void give(VectorSchemaRoot batch) throws IOException {
-    List<Chunk> chunks = batches.get(givenBatches);
+/** The next rows, which the caller closes. After the last it closes itself. */
+ArrowRecordBatch give(Schema schema, BufferAllocator memory) throws IOException {
+ CompletableFuture<ArrowRecordBatch> due = next != null ? next : start(schema, memory);
+ next = null;
+ ArrowRecordBatch batch = Futures.await(due);
+ if (startedBatches < batches.size()) { next = start(schema, memory); } else { close(); }
+ return batch;
+}
+
+private CompletableFuture<ArrowRecordBatch> start(Schema schema, BufferAllocator memory) {
+ int number = startedBatches++;
+ return CompletableFuture.supplyAsync(() -> {
+  try (VectorSchemaRoot batch = VectorSchemaRoot.create(schema, memory)) { read(number, batch); return new VectorUnloader(batch).getRecordBatch(); }
+  catch (IOException e) { throw new UncheckedIOException(e); } });
+}
+
+private void read(int number, VectorSchemaRoot batch) throws IOException { List<Chunk> chunks = batches.get(number);
     ByteBuffer bytes =
         room(Math.toIntExact(chunks.stream().mapToLong(Chunk::bytes).sum())).limit(0);
     for (Chunk chunk : chunks) {
@@ -78,11 +101,9 @@ final class RowSpool implements Closeable {
         }
       }
     }
-    int first = givenBatches++ * batchRows;
+    int first = number * batchRows;
     FlatRows.read(bytes, first, Math.min(batchRows, rows - first), batch);
-    if (!canGive()) {
-      close();
-    }
+    
   }
 
   boolean isOpen() {
@@ -99,7 +120,5 @@ final class RowSpool implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    file.close();
-  }
+  public void close() throws IOException { if (next != null) { next.thenAccept(ArrowRecordBatch::close).exceptionally(_ -> null).join(); next = null; } file.close(); }
 }

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class TrainingFile implements AutoCloseable {
   private static final int LEAST_LABEL_BYTES = RowBatch.KEY_COLUMNS * Long.BYTES;
 
-  /** The room that a text is expected to take. */
+  private static final long HEAP_FOR_PIECES = 512 << 20;
+
+/** The room that a text is expected to take. */
   private static final int TEXT_BYTES = 256;
 
   private final LabelOrder order = new LabelOrder();
@@ -106,7 +108,7 @@ public final class TrainingFile implements AutoCloseable {
             .sum();
     // A stretch's labels wait in memory, and its rows may wait beside the file.
     long fitOnDisk = output.folder().toFile().getUsableSpace() / 4 / rowBytes;
-    long fitInMemory = Runtime.getRuntime().maxMemory() / 8 / LEAST_LABEL_BYTES;
+    long fitInMemory = (Runtime.getRuntime().maxMemory() - HEAP_FOR_PIECES) / 8 / LEAST_LABEL_BYTES;
     long stretch = Math.clamp(Math.min(fitOnDisk, fitInMemory), maxRows, LabelOrder.MAX_STRETCH);
     labels.read(stretch * LEAST_LABEL_BYTES, some -> order.cut(some, maxRows, receiver));
   }

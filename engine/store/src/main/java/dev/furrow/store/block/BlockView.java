@@ -150,7 +150,8 @@ public final class BlockView extends BlockHeader implements Block {
     return scratch;
   }
 
-  private Columns load() {
+  @SuppressWarnings("ReferenceEquality")
+private Columns load() {
     Object source = array == null ? part : array == set.records.bytes() ? set : null;
     if (source != null && set.keptSlot(this, source, offset) instanceof BlockSet.Slot kept) {
       loaded = kept.columns;

@@ -70,7 +70,7 @@ public final class ArrowRows {
     byte[] head = batch.head(schema(recipe, rows));
     ByteBuffer stream =
         ByteBuffer.allocate(Math.toIntExact(head.length + batch.bodyLength + Long.BYTES));
-    batch.fill(stream.put(head).slice());
+    batch.fill(stream.put(head).slice(), stream.array());
     // The stream ends with a message of no length.
     return stream
         .putInt(stream.capacity() - Long.BYTES, MessageSerializer.IPC_CONTINUATION_TOKEN)
@@ -114,13 +114,13 @@ public final class ArrowRows {
     return head.toByteArray();
   }
 
-  private void fill(ByteBuffer body) {
+  private void fill(ByteBuffer body, byte[] bytes) {
     Iterator<ByteBuffer> places =
         buffers.stream()
             .map(buffer -> body.slice((int) buffer.getOffset(), (int) buffer.getSize()))
             .map(place -> place.order(ByteOrder.LITTLE_ENDIAN))
             .iterator();
-    byte[] bytes = body.array();
+    
     int[] validities = new int[width];
     int[] numbers = new int[width];
     for (int column = 0; column < width; column++) {
