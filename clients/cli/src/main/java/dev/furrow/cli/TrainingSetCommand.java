@@ -112,7 +112,7 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
               "/v1/training-sets/rows",
               rows -> order.deepCopy().put("encoded_labels", rows));
       pieces.askFor(
-          ask -> result.cut(labelFile, outline.maxRows(), rows -> ask.accept(rows.encode())));
+          ask -> labelFile.readRows(outline.maxRows(), rows -> ask.accept(rows.encode())));
       Totals totals = new Totals();
       long rows = result.write(pieces::next, batch -> progress.update(totals.add(batch)));
       output()

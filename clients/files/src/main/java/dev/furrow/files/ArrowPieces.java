@@ -2,8 +2,6 @@ package dev.furrow.files;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,17 +13,11 @@ import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads many Arrow IPC streams, of one batch each and all of one schema, as one, in their labels'
- * order.
- */
+/** Reads many Arrow IPC streams, of one batch each and all of one schema, as one. */
 final class ArrowPieces extends ArrowReader {
   private final Supplier<byte @Nullable []> pieces;
   private final Consumer<VectorSchemaRoot> observer;
-  private final LabelOrder order;
-  private final Path scratchFolder;
   private final Schema schema;
-  private @Nullable RowSpool spool;
   private byte @Nullable [] first;
   private final AtomicLong rows = new AtomicLong();
   private volatile @Nullable RuntimeException failure;
@@ -38,13 +30,9 @@ final class ArrowPieces extends ArrowReader {
   ArrowPieces(
       BufferAllocator memory,
       Supplier<byte @Nullable []> pieces,
-      Consumer<VectorSchemaRoot> observer,
-      LabelOrder order,
-      Path scratchFolder)
+      Consumer<VectorSchemaRoot> observer)
       throws IOException {
     super(memory);
-    this.order = order;
-    this.scratchFolder = scratchFolder;
     this.pieces = pieces;
     this.observer = observer;
     first = pieces.get();
@@ -62,51 +50,31 @@ final class ArrowPieces extends ArrowReader {
   }
 
   @Override
-  public boolean loadNextBatch() {
+  public boolean loadNextBatch() throws IOException {
     try {
-      return loadNext();
-    } catch (IOException e) {
-      failure = new UncheckedIOException(e);
+      return loadNextPiece();
     } catch (RuntimeException e) {
       failure = e;
-    }
-    return false;
-  }
-
-  private boolean loadNext() throws IOException {
-    prepareLoadNextBatch();
-    while (true) {
-      if (spool != null && spool.canGive()) {
-        loadRecordBatch(spool.give(schema, allocator));
-        return true;
-      }
-      byte[] next = first != null ? first : pieces.get();
-      first = null;
-      if (next == null || load(next)) {
-        return next != null;
-      }
-    }
-  }
-
-  /** Returns false if the piece's rows have to wait for others. */
-  private boolean load(byte[] stream) throws IOException {
-    try (ArrowStreamReader reader =
-        new ArrowStreamReader(new ByteArrayInputStream(stream), allocator)) {
-      reader.loadNextBatch();
-      VectorSchemaRoot batch = reader.getVectorSchemaRoot();
-      observer.accept(batch);
-      rows.addAndGet(batch.getRowCount());
-      LabelOrder.Piece piece = order.next();
-      if (piece == null || !piece.isRegrouped()) {
-        loadRecordBatch(new VectorUnloader(batch).getRecordBatch());
-        return true;
-      }
-      if (spool == null || !spool.isOpen()) {
-        spool = new RowSpool(scratchFolder, piece.stretch(), piece.labels().length);
-      }
-      spool.take(batch, piece.labels());
       return false;
     }
+  }
+
+  private boolean loadNextPiece() throws IOException {
+    byte[] next = first != null ? first : pieces.get();
+    first = null;
+    if (next == null) {
+      return false;
+    }
+    prepareLoadNextBatch();
+    try (ArrowStreamReader piece =
+        new ArrowStreamReader(new ByteArrayInputStream(next), allocator)) {
+      piece.loadNextBatch();
+      VectorSchemaRoot batch = piece.getVectorSchemaRoot();
+      observer.accept(batch);
+      rows.addAndGet(batch.getRowCount());
+      loadRecordBatch(new VectorUnloader(batch).getRecordBatch());
+    }
+    return true;
   }
 
   @Override
@@ -120,9 +88,5 @@ final class ArrowPieces extends ArrowReader {
   }
 
   @Override
-  protected void closeReadSource() throws IOException {
-    if (spool != null) {
-      spool.close();
-    }
-  }
+  protected void closeReadSource() {}
 }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * columns, which a {@link TrainingFile} carries over. It may be a folder.
  */
 public final class LabelFile {
-  static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final long MAX_BATCH_BYTES = 4 << 20;
 
   private final List<InputFile> files;
   private final TableSchema schema;

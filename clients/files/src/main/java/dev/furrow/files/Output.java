@@ -75,10 +75,6 @@ final class Output {
     }
   }
 
-  Path folder() {
-    return target.resolveSibling(".");
-  }
-
   boolean isCsv() {
     return format == Format.CSV;
   }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ScoreColumns;
-import dev.furrow.core.rows.RowBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -23,16 +22,8 @@ import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a label file's columns and then some more. */
+/** Writes a label file's columns and then some more, which pass through and are never stored. */
 public final class TrainingFile implements AutoCloseable {
-  private static final int LEAST_LABEL_BYTES = RowBatch.KEY_COLUMNS * Long.BYTES;
-
-  private static final long HEAP_FOR_PIECES = 512 << 20;
-
-/** The room that a text is expected to take. */
-  private static final int TEXT_BYTES = 256;
-
-  private final LabelOrder order = new LabelOrder();
   private final Output output;
   private final Duck duck;
   private final List<Duck.Column> columns = new ArrayList<>();
@@ -99,32 +90,16 @@ public final class TrainingFile implements AutoCloseable {
   }
 
   /**
-   * Hands on the labels in the pieces that {@link #write} will want. Another thread may call it.
-   */
-  public void cut(LabelFile labels, int maxRows, Consumer<RowBatch> receiver) {
-    long rowBytes =
-        columns.stream()
-            .mapToLong(column -> column.type().equals("VARCHAR") ? TEXT_BYTES : Long.BYTES)
-            .sum();
-    // A stretch's labels wait in memory, and its rows may wait beside the file.
-    long fitOnDisk = output.folder().toFile().getUsableSpace() / 4 / rowBytes;
-    long fitInMemory = (Runtime.getRuntime().maxMemory() - HEAP_FOR_PIECES) / 8 / LEAST_LABEL_BYTES;
-    long stretch = Math.clamp(Math.min(fitOnDisk, fitInMemory), maxRows, LabelOrder.MAX_STRETCH);
-    labels.read(stretch * LEAST_LABEL_BYTES, some -> order.cut(some, maxRows, receiver));
-  }
-
-  /**
    * Writes the file, replacing any of that name, and returns how many rows it has.
    *
-   * @param pieces gives a row for each label, in order or as {@link #cut}, in Arrow IPC streams of
-   *     one batch each: at least one, then null
+   * @param pieces gives a row for each label, in order, in Arrow IPC streams of one batch each: at
+   *     least one, then null
    * @param observer sees each batch
    */
   public long write(Supplier<byte @Nullable []> pieces, Consumer<VectorSchemaRoot> observer) {
     try (BufferAllocator memory = new RootAllocator();
         ArrowPieces arriving =
-            new ArrowPieces(
-                memory, pieces, observer.andThen(this::requireExact), order, output.folder());
+            new ArrowPieces(memory, pieces, observer.andThen(this::requireExact));
         ArrowArrayStream stream = ArrowArrayStream.allocateNew(memory)) {
       Data.exportArrayStream(memory, arriving, stream);
       duck.register("arriving", stream);

@@ -8,7 +8,9 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TimeRules;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -19,6 +21,7 @@ import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,7 +162,14 @@ class ResultFileTest {
 
   private static byte[] piece(FieldVector column, int rows) {
     column.setValueCount(rows);
-    return LabelOrderTest.stream(VectorSchemaRoot.of(column));
+    var bytes = new ByteArrayOutputStream();
+    try (var batch = VectorSchemaRoot.of(column);
+        var writer = new ArrowStreamWriter(batch, null, bytes)) {
+      writer.writeBatch();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 
   private static void addEvent(

@@ -170,10 +170,7 @@ public final class Evaluator {
       hindsight.judge(group, gapsOf(read), served, modes);
     }
     prefetch(
-        read,
-        simulatedTables.isEmpty()
-            ? served
-            : hindsight.simulation(TableHistory.NO_FIELD));
+        read, simulatedTables.isEmpty() ? served : hindsight.simulation(TableHistory.NO_FIELD));
     readTables(read, snapshot, served, Modes.AS_SERVED);
     hindsight.simulate(modes, sight -> readTables(read, snapshot, sight, Modes.SIMULATING));
     return finish(read, availability, served, snapshot);

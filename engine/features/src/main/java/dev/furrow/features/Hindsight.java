@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Level;
 import dev.furrow.store.Sight;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of one training row: each value is what serving saw at its time or, if serving had
@@ -22,7 +22,9 @@ final class Hindsight {
   /** The tables from which it takes a value of each kind, if any was in doubt. */
   private final BitSet servedTables;
 
-  private final BitSet simulatedTables; private @Nullable Sight lastSight; private int lastField;
+  private final BitSet simulatedTables;
+  private @Nullable Sight lastSight;
+  private int lastField;
 
   Hindsight(
       Catalog catalog, long time, long snapshot, BitSet servedTables, BitSet simulatedTables) {
@@ -43,9 +45,15 @@ final class Hindsight {
   }
 
   /** Most groups need the same one. */
-Sight simulation(int field) { if (lastSight == null || field != lastField) { lastSight = simulation(catalog, time, snapshot, field); lastField = field; } return lastSight; }
+  Sight simulation(int field) {
+    if (lastSight == null || field != lastField) {
+      lastSight = simulation(catalog, time, snapshot, field);
+      lastField = field;
+    }
+    return lastSight;
+  }
 
-/** Decides how a group that is in doubt is read. */
+  /** Decides how a group that is in doubt is read. */
   void judge(Availability.Group group, GapEffect.Read read, Sight served, Modes modes) {
     Availability.Need need = group.need();
     GapEffect effect = read.harm(need, time, table -> table.at(time), served);

@@ -151,7 +151,7 @@ public final class BlockView extends BlockHeader implements Block {
   }
 
   @SuppressWarnings("ReferenceEquality")
-private Columns load() {
+  private Columns load() {
     Object source = array == null ? part : array == set.records.bytes() ? set : null;
     if (source != null && set.keptSlot(this, source, offset) instanceof BlockSet.Slot kept) {
       loaded = kept.columns;

@@ -18,10 +18,10 @@ public final class Fetcher {
   private static final int WARM_STREAK = 32;
 
   // An extent in the page cache pays for so many more questions, up to a limit. With none left, it
-// is asked about one in so many.
-private static final int ASKS_PER_HIT = 4;
-private static final int MOST_ASKS = 16;
-private static final int COLD_STREAK = 64;
+  // is asked about one in so many.
+  private static final int ASKS_PER_HIT = 4;
+  private static final int MOST_ASKS = 16;
+  private static final int COLD_STREAK = 64;
 
   final DirectReads reads;
   final ExtentCache cache;
@@ -62,7 +62,8 @@ private static final int COLD_STREAK = 64;
   boolean isInPageCache(Piece piece) {
     boolean asks = asksLeft > 0 || asksLeft % COLD_STREAK == 0;
     boolean isResident = asks && piece.file().isSurelyResident(piece.start, piece.size());
-    asksLeft = isResident ? Math.clamp(asksLeft + ASKS_PER_HIT, ASKS_PER_HIT, MOST_ASKS) : asksLeft - 1;
+    asksLeft =
+        isResident ? Math.clamp(asksLeft + ASKS_PER_HIT, ASKS_PER_HIT, MOST_ASKS) : asksLeft - 1;
     return isResident;
   }
 

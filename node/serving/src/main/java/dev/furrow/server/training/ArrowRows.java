@@ -120,7 +120,7 @@ public final class ArrowRows {
             .map(buffer -> body.slice((int) buffer.getOffset(), (int) buffer.getSize()))
             .map(place -> place.order(ByteOrder.LITTLE_ENDIAN))
             .iterator();
-    
+
     int[] validities = new int[width];
     int[] numbers = new int[width];
     for (int column = 0; column < width; column++) {

@@ -201,7 +201,8 @@ public final class Training {
       Bytes.Reader head = new Bytes.Reader(request.sized());
       int labelsInCall = head.count();
       findUnknown = head.count() != 0;
-      byte[] json = head.sized(); recipe = recipes.get(ByteBuffer.wrap(json), _ -> Json.read(json, Recipe.class));
+      byte[] json = head.sized();
+      recipe = recipes.get(ByteBuffer.wrap(json), _ -> Json.read(json, Recipe.class));
       catalog = catalog(recipe);
       // The node that asks may have seen the snapshot, and not yet heard that it was lost.
       catalog.cluster().requireKnown(recipe.snapshot());
