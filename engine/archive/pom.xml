@@ -35,6 +35,18 @@
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
+      <!-- The SDK's usual credentials include roles, as on Kubernetes, only with this. -->
+      <artifactId>sts</artifactId>
+      <version>${aws.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
       <artifactId>url-connection-client</artifactId>
       <version>${aws.version}</version>
     </dependency>

@@ -51,7 +51,8 @@ public final class Collector {
             objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
           }
         });
-    return deleted;
+    objects.discardUnfinished();
+return deleted;
   }
 
   /**

@@ -1,5 +1,12 @@
 package dev.furrow.archive;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.Optional;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.furrow.core.backup.ArchiveUrl;
@@ -27,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class FolderObjects implements ObjectStore {
   private static final String UNFINISHED = ".unfinished";
 
-  private interface Writing {
+  private static final Executor THREADS = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("archive-folder-", 1).factory());
+
+private interface Writing {
     void to(Path file) throws IOException;
   }
 
@@ -41,12 +50,12 @@ final class FolderObjects implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] bytes) {
-    return put(key, draft -> Files.write(draft, bytes));
+    return apart(() -> put(key, draft -> Files.write(draft, bytes)));
   }
 
   @Override
   public boolean putIfAbsent(String key, Path file) {
-    return put(key, draft -> Files.copy(file, draft));
+    return apart(() -> put(key, draft -> Files.copy(file, draft)));
   }
 
   private boolean put(String key, Writing writing) {
@@ -103,7 +112,9 @@ final class FolderObjects implements ObjectStore {
   }
 
   @Override
-  public <T> @Nullable T read(String key, long offset, long length, Reading<T> reading) {
+  public <T> @Nullable T read(String key, long offset, long length, Reading<T> reading) { return apart(() -> Optional.ofNullable(readHere(key, offset, length, reading))).orElse(null); }
+
+private <T> @Nullable T readHere(String key, long offset, long length, Reading<T> reading) {
     try (FileChannel file = FileChannel.open(root.resolve(key), READ)) {
       InputStream rest = Channels.newInputStream(file.position(offset));
       return reading.from(
@@ -119,7 +130,9 @@ final class FolderObjects implements ObjectStore {
   }
 
   @Override
-  public void list(String folder, Consumer<Listed> each) {
+  public void list(String folder, Consumer<Listed> each) { runApart(() -> listHere(folder, each)); }
+
+private void listHere(String folder, Consumer<Listed> each) {
     try {
       Files.walkFileTree(
           root.resolve(folder),
@@ -145,7 +158,14 @@ final class FolderObjects implements ObjectStore {
   }
 
   @Override
-  public void delete(String key) {
+  public void delete(String key) { runApart(() -> deleteHere(key)); }
+
+@Override
+public void discardUnfinished() {
+long dayAgo = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(1);
+list(UNFINISHED + "/", draft -> { if (root.resolve(draft.key()).toFile().lastModified() < dayAgo) { var _ = root.resolve(draft.key()).toFile().delete(); } }); }
+
+private void deleteHere(String key) {
     requireRoot();
     try {
       Path path = root.resolve(key);
@@ -160,7 +180,14 @@ final class FolderObjects implements ObjectStore {
     }
   }
 
-  private void requireRoot() {
+  /** A virtual thread that waits for a file keeps its carrier, and a silent mount would take them all. */
+private static <T> T apart(Supplier<T> call) {
+if (!Thread.currentThread().isVirtual()) { return call.get(); }
+try { return CompletableFuture.supplyAsync(call, THREADS).join(); } catch (CompletionException e) { throw e.getCause() instanceof RuntimeException cause ? cause : e; } }
+
+private static void runApart(Runnable call) { var _ = apart(() -> { call.run(); return true; }); }
+
+private void requireRoot() {
     if (!Files.isDirectory(root)) {
       throw failure(new NoSuchFileException(root.toString()));
     }

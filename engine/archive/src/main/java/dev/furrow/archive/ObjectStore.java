@@ -47,7 +47,10 @@ public interface ObjectStore extends AutoCloseable {
   /** Does nothing if there is no such object. */
   void delete(String key);
 
-  default byte @Nullable [] get(String key) {
+  /** Deletes what puts that crashed long ago have left behind. */
+default void discardUnfinished() {}
+
+default byte @Nullable [] get(String key) {
     return read(key, 0, TO_THE_END, InputStream::readAllBytes);
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.archive;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,6 +110,14 @@ class CollectorTest {
   }
 
   @Test
+void whatACrashedPutLeftGoesAfterADay() throws IOException {
+Path drafts = Files.createDirectories(folder.resolve(".unfinished"));
+Files.setLastModifiedTime(Files.write(drafts.resolve("old"), BYTES), FileTime.fromMillis(1));
+Files.write(drafts.resolve("new"), BYTES);
+Collector.collect(objects, 0, 0);
+assertThat(drafts.toFile().list()).containsExactly("new"); }
+
+@Test
   void aDamagedFileIsNotUploaded() throws IOException {
     Files.write(file, new byte[] {9});
     assertThatThrownBy(() -> archive.upload(sha256, file)).hasMessageContaining("is damaged");

@@ -290,6 +290,13 @@ class ArchiveTest {
     assertThat(tended("furrow_archive_lost_files")).anyMatch(files -> files > 0);
   }
 
+@Test
+@Order(9)
+void nothingIsHandedToAPlaceThatIsNotTheArchive() {
+S3.delete("history/furrow-archive");
+assertThat(tended("furrow_archive_failing")).containsOnly(1.0);
+assertThat(client.get("/v1/status").at("/archive/problems").toString()).contains("unmounted"); }
+
   private static void assertScoresOfNow() {
     for (String url : urls()) {
       assertThat(

@@ -1,5 +1,8 @@
 package dev.furrow.store.bytes;
 
+import dev.furrow.store.compaction.Niceness;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import static dev.furrow.store.bytes.ChunkFile.CHUNK_BYTES;
 
 import dev.furrow.archive.Archive;
@@ -32,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How all of a node's stores read archived files: in chunks, which are kept on its disk. Each call
- * to the archive has a virtual thread of its own, so a reader can ask for many at once, and can
+ * to the archive has a thread of its own, which yields to scoring. So a reader can ask for many at once, and can
  * stop waiting.
  */
 public final class ArchiveCache implements AutoCloseable {
@@ -74,7 +77,7 @@ public final class ArchiveCache implements AutoCloseable {
   private final Path path;
   private final long capacity;
   private final Map<Chunk, CompletableFuture<byte[]>> underWay = new ConcurrentHashMap<>();
-  private final Semaphore calls = new Semaphore(CALLS_AT_ONCE, true);
+  private final ThreadPoolExecutor callers = new ThreadPoolExecutor(CALLS_AT_ONCE, CALLS_AT_ONCE, 1, TimeUnit.MINUTES, new LinkedTransferQueue<>(), Niceness.yieldingThreads("archive-read"));
   private final Semaphore scouts = new Semaphore(8 * CALLS_AT_ONCE);
   private final Set<String> suspects = ConcurrentHashMap.newKeySet();
   private final LongAdder reads = new LongAdder();
@@ -87,6 +90,7 @@ public final class ArchiveCache implements AutoCloseable {
     this.origin = origin;
     this.path = path;
     this.capacity = capacity;
+callers.allowCoreThreadTimeOut(true);
   }
 
   public static ArchiveCache none() {
@@ -238,9 +242,8 @@ public final class ArchiveCache implements AutoCloseable {
 
   private CompletableFuture<byte[]> call(FileSet.File file, long offset, int most) {
     int length = (int) Math.min(most, file.bytes() - offset);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          takeTurn();
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+return CompletableFuture.supplyAsync( () -> { if (System.nanoTime() - deadline > 0) { throw silence(); }
           try {
             if (!(origin.find() instanceof Archive archive)) {
               throw new ArchiveException("old history is in an archive, and none is set", null);
@@ -253,23 +256,9 @@ public final class ArchiveCache implements AutoCloseable {
               suspects.add(file.sha256());
             }
             throw e;
-          } finally {
-            calls.release();
-          }
-        },
-        Thread::startVirtualThread);
+          } }, callers);
   }
 
-  private void takeTurn() {
-    try {
-      if (calls.tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
-        return;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    throw silence();
-  }
 
   private byte[] await(CompletableFuture<byte[]> bytes) {
     if (isRefusing()) {

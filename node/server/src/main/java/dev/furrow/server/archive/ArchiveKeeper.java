@@ -64,8 +64,7 @@ public final class ArchiveKeeper implements AutoCloseable {
 
     synchronized void run() {
       try {
-        if (node.find() instanceof Archive archive) {
-          var _ = archive.held("probe"); // An outage shows even while there is nothing to do.
+        if (node.findLabelled() instanceof Archive archive) {
           long time = Futures.await(timeline.barrier());
           CompletableFuture.allOf(
                   shards.status().stream()

@@ -79,7 +79,8 @@ final class ArchiveScrub {
       for (FileSet.Source peer : peers.ofOtherMembers(shard)) {
         Path copy = node.scratchFile();
         try {
-          var _ = Downloads.fetch(file, peer, copy, new Health());
+          Downloads.requireRoom(new FileSet(0, List.of(file), List.of()), copy.resolveSibling(""));
+var _ = Downloads.fetch(file, peer, copy, new Health());
           archive.secure(file.sha256(), copy);
           LOG.warn("Shard {}: the archive had lost {}, and has it again", shard, file.sha256());
           return true;

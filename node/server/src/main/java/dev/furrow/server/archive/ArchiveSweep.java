@@ -39,7 +39,7 @@ public final class ArchiveSweep implements AutoCloseable {
     long now = timeline.time();
     if (timeline.isLeader()
         && sweptAt <= now - Rounds.LENGTH
-        && node.find() instanceof Archive archive) {
+        && node.findLabelled() instanceof Archive archive) {
       releaseRoots(archive);
       if (collectedAt <= now - COLLECTS_EVERY) {
         deleted.increment(Collector.collect(archive.objects(), now, GRACE));

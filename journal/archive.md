@@ -1,0 +1,65 @@
+# The archive
+
+## The problem
+
+A lender keeps 25 months. At Harrow that was 2.9 PB of NVMe, of which scores read the last 30 days. The rest had to go to an object store without
+changing an answer, and without a score, a write or a rollback ever waiting for it.
+
+## Who may delete an object
+
+| Option | Why not, or why |
+|---|---|
+| An `Archived(file)` entry in the shard's log, and condemning in the registry | Runs are not in the log (see [shared files](shared-files.md)), so this would have added the protocol that was left out there. The registry would hold a million names, and a restored cluster has another registry. |
+| Deleting what no node has reported for some days | Safe only by timing: a paused collector, or a node that was away, loses data. |
+| **Roots and marks in the object store itself** | Chosen. A holder writes its root and then looks for marks; a collector writes its mark and then reads roots. It needs only a store that lists what was put, and it serves stores, restore points and restored clusters alike. |
+
+Objects are `files/SHA/CLUSTER.UUID`. With the SHA-256 alone as the name, a late delete hits a new upload; copies do write the same bytes days apart. The price is one listing for each
+file that a node opens. Roots and manifests name only the SHA-256, so mending an object changes neither.
+
+`verify/models/archive.py` needs all seven of its rules. Writing it showed a hole in my first code: the leader released an old root once every copy had *written* a newer one, but a
+copy that inherits a condemned object is safe only once it has uploaded that anew. So a root now gets a confirmation.
+
+Leases have no roots. A lender's root stays until every copy, the borrower too, has one from later. A backup to a folder relies on the two days' grace, and fails loudly beyond it.
+
+## Reads that reach all history
+
+| Path | What was done |
+|---|---|
+| A view's latest row, and presence | Carried rows, below |
+| Settling a late event | It stays a correction, which is always safe |
+| Counting rows hidden by a patch | Archived patches are left out. It is only a figure in a report. |
+| The audit | The manifest has each file's digest, in 16 parts so that four doublings need no read. My first plan, to digest again after each split, would have read every small run six times. |
+| Summaries, after a view with a longer window is added | Its aggregates are left out until its runs are back |
+| A change feed's look-up by id; a topic's deletions; the doubles of release 0.3.0 | The table stays whole. Each is a declared or stored fact. |
+| An aggregate without a window | The source stays whole |
+
+I did not carry totals forward. A late retraction, a redelivery or a patch of an archived event changes the total by an amount that only the archive knows, and a `min` can't be
+taken apart at all. So a score would have to wait for the archive, or be wrong, or give other bits on a copy that still has the run. It could be done by refusing such writes, which nobody has asked for.
+
+### Carried rows
+
+My first design merged each entity's latest *visible* row into an ordinary run. That would have repeated the rules of visibility, which reverts change afterwards, and a run can't mix loads with the stream.
+The chosen file is a plain copy of blocks, with a time from which it is complete. A read that ends after that time is exact whatever is visible, and any other goes to the archive. So
+a wrong choice of that time costs calls and never an answer.
+
+The model test found two such needless calls. A search that passed four retractions listed all older blocks. And a search that passed a hidden row compared its *narrowed*
+time with the file's, and gave the file up. The cluster test found that a view's only load left, and was fetched back when the second came.
+
+## Which runs go
+
+Runs of 64 days would have kept 33 to 97 days on disk for a 30-day window, so with an archive that merge waits 64 days, and a table with short windows never makes it. Nightly loads wait until sixteen
+have merged. Otherwise a node would list 3 M files after 25 months, in place of 300,000. The decision log merged by size, differently on each copy; it now ends as one run for two days, which copies agree on.
+
+## What erasure needs
+
+Settled before the format was fixed. None of it needs another format.
+
+- **A key is in few objects.** Files are cut by hash, so it is in one segment of each run, that segment's checkpoints, and the table's carried rows, which are local.
+  Digests are kept for each file, so one file can be replaced alone. `Segments.bringBack`, a rewrite and `Archiver.shed` do that today for a whole run.
+- **Objects have no dictionaries**, only codes. A text that only the erased key had is purged by overwriting its entry in each copy's dictionary, keeping the code, with no object rewritten.
+  Whether another entity has it is best kept in the dictionary: the first entity's hash, until a second uses it. Entries from before that can only be decided by reading the table, which a purge nearly does anyway:
+  31 keys in a shard touch half the files of a run of 45. `FileSet.Codes` digests dictionaries, so all copies must overwrite alike.
+- **Old objects go by themselves.** A replaced file leaves the stores' roots within three rounds, the restore points' with the window, and the archive three days later. With 14 days that leaves 12 of the 30 for rewriting.
+  The roots of another cluster under the same URL keep it, so an erasure is not complete while there are any. A bucket's own versions are the operator's.
+- **The cache** has archived bytes on the node's disk. `ChunkFile.forget` hides a file's chunks, but leaves the bytes until they are overwritten or the node starts.
+- `Carrier` copies entities from the last carried rows, and must skip erased ones.
