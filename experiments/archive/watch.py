@@ -12,7 +12,7 @@ from cluster import BORROWERS, Cluster
 folder = Path(sys.argv[1])
 has_archive = False
 while True:
-    time.sleep(1)
+    time.sleep(2)
     with contextlib.suppress(OSError, IndexError):
         cluster = Cluster(folder / "bench/cluster")
         if not has_archive:
