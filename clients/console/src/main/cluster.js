@@ -36,6 +36,7 @@ function overview(status) {
   return [
     status.time_problem && notice("bad", `Scores are stale: ${status.time_problem}.`),
     status.restore_problem && notice("warn", `Values are degraded: ${status.restore_problem}.`),
+    ...(status.archive?.problems ?? []).map((problem) => notice("warn", `Archive: ${problem}.`)),
     status.restore_point?.problem && notice("warn", `Backup: ${status.restore_point.problem}.`),
     status.registry_problem && notice("warn", `${status.registry_problem}.`),
     figures([

@@ -335,6 +335,7 @@ export interface Status {
   time_problem?: string;
   registry_problem?: string;
   restore_problem?: string;
+  archive?: { problems: string[] };
   restore_point?: { as_of?: string; age_ms?: number; problem?: string };
   shards: number;
   copies: number;

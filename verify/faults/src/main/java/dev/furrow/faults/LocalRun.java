@@ -90,7 +90,11 @@ record LocalRun(
       // A mapped page can't be evicted. This also has files shut while they are being read.
       options.add("-Dfurrow.maxMappings=24");
     }
-    options.addAll(SmallMachine.jvmOptions());
+    if (kinds.contains(FaultKind.ARCHIVE_AWAY)) {
+// Days pass in seconds, and the smallest runs are worth archiving.
+options.add("-Dfurrow.fasterRounds=10000");
+options.add("-Dfurrow.miniature=100000"); }
+options.addAll(SmallMachine.jvmOptions());
     return options;
   }
 

@@ -62,8 +62,7 @@ public final class ArchiveRoutes implements RouteGroup {
     Wanted wanted = request.json(Wanted.class);
     ArchiveUrl url = new ArchiveUrl(wanted.url());
     ArchiveSettings former = timeline.currentCatalog().archive();
-    if (former == null) {
-      NodeArchive.prepare(url);
+    if (former == null || former.url().equals(url)) { NodeArchive.prepare(url);
     }
     Duration window =
         Objects.requireNonNullElse(

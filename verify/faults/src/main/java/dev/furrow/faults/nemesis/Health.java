@@ -1,5 +1,6 @@
 package dev.furrow.faults.nemesis;
 
+import java.util.Map;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
@@ -65,7 +66,11 @@ record Health(LocalCluster cluster, FurrowClient client) {
     return isKnown(() -> Math.abs(timeError()) < 2 * Times.SECOND);
   }
 
-  /** The newest instant that the archive is said to have, or 0. */
+  boolean hasSoundArchive() { return isKnown(() -> {
+JsonNode found = client.post("/v1/archive/scrub", Map.of());
+return found.required("files").asLong() > 0 && found.required("lost").isEmpty(); }); }
+
+/** The newest instant that the archive is said to have, or 0. */
   long restorePoint() {
     return status().at("/restore_point/as_of").stringValueOpt().map(Times::parse).orElse(0L);
   }
