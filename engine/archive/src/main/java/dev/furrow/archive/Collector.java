@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -30,7 +31,10 @@ public final class Collector {
    */
   public static int collect(ObjectStore objects, long now, long grace) {
     List<String> marks = objects.keys(CONDEMNED).stream().filter(MARK.asMatchPredicate()).toList();
-    Set<Long> named = named(objects);
+    // An object that comes later may have a root that is not read, and would be condemned in vain.
+Set<Long> earlier = new HashSet<>();
+forEachObject(objects, key -> earlier.add(shortened(Archive.sha256Of(key))));
+Set<Long> named = named(objects);
     int deleted = 0;
     for (String mark : marks) {
       long condemnedAt = Long.parseLong(mark.substring(mark.lastIndexOf('/') + 1));
@@ -41,13 +45,8 @@ public final class Collector {
       }
     }
     Set<String> condemned = marks.stream().map(Archive::objectOf).collect(toSet());
-    objects.list(
-        FILES,
-        object -> {
-          String key = object.key();
-          if (OBJECT.matcher(key).matches()
-              && !named.contains(shortened(Archive.sha256Of(key)))
-              && !condemned.contains(key)) {
+    earlier.removeIf(named::contains);
+forEachObject(objects, key -> { if (earlier.contains(shortened(Archive.sha256Of(key))) && !condemned.contains(key)) {
             objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
           }
         });
@@ -79,7 +78,9 @@ return deleted;
     return named;
   }
 
-  /** Millions must fit in memory, and a clash only keeps an object. */
+  private static void forEachObject(ObjectStore objects, Consumer<String> each) { objects.list(FILES, object -> { if (OBJECT.matcher(object.key()).matches()) { each.accept(object.key()); } }); }
+
+/** Millions must fit in memory, and a clash only keeps an object. */
   private static long shortened(String sha256) {
     return Long.parseUnsignedLong(sha256, 0, 16, 16);
   }

@@ -1,5 +1,6 @@
 package dev.furrow.archive;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,7 +78,15 @@ class CollectorTest {
     assertThat(objects.keys("files/")).hasSize(1);
   }
 
-  @Test
+  @ParameterizedTest
+@MethodSource("seeds")
+void aFileThatIsUploadedWhileTheCollectorWorksIsNotCondemned(int callsBefore) {
+AtomicInteger calls = new AtomicInteger();
+Runnable upload = () -> { if (calls.getAndIncrement() == callsBefore) { archive.hold("a", Set.of(sha256)); archive.upload(sha256, file); } };
+Collector.collect(beforeEachCall(upload), 0, 10);
+assertThat(archive.has(sha256)).isTrue(); }
+
+@Test
   void aRootThatCannotBeReadStopsTheCollector() throws IOException {
     archive.hold("a", Set.of(sha256));
     archive.upload(sha256, file);
@@ -160,15 +169,14 @@ assertThat(drafts.toFile().list()).containsExactly("new"); }
     }
   }
 
-  private ObjectStore interrupted(Random random, Runnable other) {
+  private ObjectStore interrupted(Random random, Runnable other) { return beforeEachCall(() -> { if (random.nextInt(3) == 0) { other.run(); } }); }
+
+private ObjectStore beforeEachCall(Runnable step) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {ObjectStore.class},
-            (_, method, arguments) -> {
-              if (random.nextInt(3) == 0) {
-                other.run();
-              }
+            (_, method, arguments) -> { step.run();
               return ReflectionSupport.invokeMethod(method, objects, arguments);
             });
   }

@@ -115,7 +115,7 @@ class ArchiveTest {
   @Test
   @Order(1)
   void oldRunsLeaveEveryNodeForOneObjectEachAndNothingSoFarHasReadThem() {
-    await().atMost(PATIENCE).until(() -> tended("furrow_archive_bytes").allMatch(b -> b > 100_000));
+    awaitArchivedByEveryNode();
     assertThat(S3.keys("history/files/").stream().map(key -> key.split("/", -1)[2]))
         .isNotEmpty()
         .doesNotHaveDuplicates();
@@ -156,8 +156,7 @@ class ArchiveTest {
     CLUSTER.nodes().kill("n3");
     Folders.delete(Path.of(CLUSTER.nodes().node("n3").dataDir()).resolve("shards"));
     CLUSTER.nodes().startMissing();
-    pass(Times.MINUTE);
-    assertThat(tended("furrow_archive_bytes")).allMatch(bytes -> bytes > 100_000);
+    awaitArchivedByEveryNode();
     assertReplays(client, urls());
     assertThat(reads()).isPositive();
 
@@ -297,7 +296,11 @@ S3.delete("history/furrow-archive");
 assertThat(tended("furrow_archive_failing")).containsOnly(1.0);
 assertThat(client.get("/v1/status").at("/archive/problems").toString()).contains("unmounted"); }
 
-  private static void assertScoresOfNow() {
+  /** A copy whose files differ from the primary's waits for a round. */
+private static void awaitArchivedByEveryNode() {
+await().atMost(PATIENCE).until(() -> { pass(2 * Times.HOUR); return ofEachNode("furrow_archive_bytes").allMatch(bytes -> bytes > 100_000); }); }
+
+private static void assertScoresOfNow() {
     for (String url : urls()) {
       assertThat(
               score(url, Map.of("entity", BUSY)).orThrow().json().at("/features/tapped").asLong())

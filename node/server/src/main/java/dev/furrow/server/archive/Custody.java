@@ -24,15 +24,20 @@ import java.util.function.BooleanSupplier;
  * it lets its own go. One thread at a time uses it.
  */
 final class Custody implements ArchivedRuns.Custodian {
-  final ShardStore store;
+  /** After a long outage, the primary must get its chance too. */
+private static final int LEAST_LOOKS = 3;
+
+private record Wait(long lacking, int looks) {}
+
+final ShardStore store;
   private final Archive archive;
   private final StoreRoot.Copy copy;
   private final BooleanSupplier isPrimary;
   private Set<String> held = Set.of();
   private long heldAt = Times.BEGINNING;
 
-  /** How many segments each step that waits for the primary lacks, by its first. */
-  private final Map<String, Long> awaited = new HashMap<>();
+/** By the first file of each step that waits for the primary. */
+private final Map<String, Wait> waits = new HashMap<>();
 
   private long lastNewsAt;
 
@@ -69,26 +74,16 @@ final class Custody implements ArchivedRuns.Custodian {
     if (!isPrimary.getAsBoolean() && awaitsPrimary(files)) {
       return false;
     }
-    // Checkpoints first, so that a copy which finds the segments finds those too.
-    files.reversed().forEach((file, path) -> archive.secure(file.sha256(), path));
+    files.forEach((file, path) -> archive.secure(file.sha256(), path));
     return true;
   }
 
-  /** Checkpoints may be a copy's own, so it waits only for segments. */
-  private boolean awaitsPrimary(SequencedMap<FileSet.File, Path> files) {
-    long lacking =
-        files.entrySet().stream()
-            .filter(file -> !file.getValue().toString().endsWith(Segment.ARCHIVED_SIDECAR))
-            .filter(file -> !archive.has(file.getKey().sha256()))
-            .count();
-    String step = files.firstEntry().getKey().sha256();
-    if (!Objects.equals(awaited.put(step, lacking), lacking)) {
-      lastNewsAt = store.readableAt();
-    }
-    boolean waits = lacking > 0 && store.readableAt() - lastNewsAt < Rounds.LENGTH;
-    if (!waits) {
-      awaited.remove(step);
-    }
-    return waits;
-  }
-}
+private boolean awaitsPrimary(SequencedMap<FileSet.File, Path> files) {
+long lacking = files.keySet().stream().filter(file -> !archive.has(file.sha256())).count();
+String step = files.firstEntry().getKey().sha256();
+Wait former = waits.remove(step);
+Wait wait = new Wait(lacking, former != null && former.lacking == lacking ? former.looks + 1 : 0);
+if (wait.looks == 0) { lastNewsAt = store.readableAt(); }
+boolean goesOn = lacking > 0 && (wait.looks < LEAST_LOOKS || store.readableAt() - lastNewsAt < Rounds.LENGTH);
+if (goesOn) { waits.put(step, wait); }
+return goesOn; } }
