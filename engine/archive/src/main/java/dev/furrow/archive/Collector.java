@@ -32,9 +32,9 @@ public final class Collector {
   public static int collect(ObjectStore objects, long now, long grace) {
     List<String> marks = objects.keys(CONDEMNED).stream().filter(MARK.asMatchPredicate()).toList();
     // An object that comes later may have a root that is not read, and would be condemned in vain.
-Set<Long> earlier = new HashSet<>();
-forEachObject(objects, key -> earlier.add(shortened(Archive.sha256Of(key))));
-Set<Long> named = named(objects);
+    Set<Long> earlier = new HashSet<>();
+    forEachObject(objects, key -> earlier.add(shortened(Archive.sha256Of(key))));
+    Set<Long> named = named(objects);
     int deleted = 0;
     for (String mark : marks) {
       long condemnedAt = Long.parseLong(mark.substring(mark.lastIndexOf('/') + 1));
@@ -46,12 +46,15 @@ Set<Long> named = named(objects);
     }
     Set<String> condemned = marks.stream().map(Archive::objectOf).collect(toSet());
     earlier.removeIf(named::contains);
-forEachObject(objects, key -> { if (earlier.contains(shortened(Archive.sha256Of(key))) && !condemned.contains(key)) {
+    forEachObject(
+        objects,
+        key -> {
+          if (earlier.contains(shortened(Archive.sha256Of(key))) && !condemned.contains(key)) {
             objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
           }
         });
     objects.discardUnfinished();
-return deleted;
+    return deleted;
   }
 
   /**
@@ -78,9 +81,17 @@ return deleted;
     return named;
   }
 
-  private static void forEachObject(ObjectStore objects, Consumer<String> each) { objects.list(FILES, object -> { if (OBJECT.matcher(object.key()).matches()) { each.accept(object.key()); } }); }
+  private static void forEachObject(ObjectStore objects, Consumer<String> each) {
+    objects.list(
+        FILES,
+        object -> {
+          if (OBJECT.matcher(object.key()).matches()) {
+            each.accept(object.key());
+          }
+        });
+  }
 
-/** Millions must fit in memory, and a clash only keeps an object. */
+  /** Millions must fit in memory, and a clash only keeps an object. */
   private static long shortened(String sha256) {
     return Long.parseUnsignedLong(sha256, 0, 16, 16);
   }

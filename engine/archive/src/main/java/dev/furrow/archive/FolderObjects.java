@@ -1,12 +1,5 @@
 package dev.furrow.archive;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.Optional;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.furrow.core.backup.ArchiveUrl;
@@ -23,8 +16,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class FolderObjects implements ObjectStore {
   private static final String UNFINISHED = ".unfinished";
 
-  private static final Executor THREADS = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("archive-folder-", 1).factory());
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("archive-folder-", 1).factory());
 
-private interface Writing {
+  private interface Writing {
     void to(Path file) throws IOException;
   }
 
@@ -112,9 +114,11 @@ private interface Writing {
   }
 
   @Override
-  public <T> @Nullable T read(String key, long offset, long length, Reading<T> reading) { return apart(() -> Optional.ofNullable(readHere(key, offset, length, reading))).orElse(null); }
+  public <T> @Nullable T read(String key, long offset, long length, Reading<T> reading) {
+    return apart(() -> Optional.ofNullable(readHere(key, offset, length, reading))).orElse(null);
+  }
 
-private <T> @Nullable T readHere(String key, long offset, long length, Reading<T> reading) {
+  private <T> @Nullable T readHere(String key, long offset, long length, Reading<T> reading) {
     try (FileChannel file = FileChannel.open(root.resolve(key), READ)) {
       InputStream rest = Channels.newInputStream(file.position(offset));
       return reading.from(
@@ -130,9 +134,11 @@ private <T> @Nullable T readHere(String key, long offset, long length, Reading<T
   }
 
   @Override
-  public void list(String folder, Consumer<Listed> each) { runApart(() -> listHere(folder, each)); }
+  public void list(String folder, Consumer<Listed> each) {
+    runApart(() -> listHere(folder, each));
+  }
 
-private void listHere(String folder, Consumer<Listed> each) {
+  private void listHere(String folder, Consumer<Listed> each) {
     try {
       Files.walkFileTree(
           root.resolve(folder),
@@ -158,14 +164,23 @@ private void listHere(String folder, Consumer<Listed> each) {
   }
 
   @Override
-  public void delete(String key) { runApart(() -> deleteHere(key)); }
+  public void delete(String key) {
+    runApart(() -> deleteHere(key));
+  }
 
-@Override
-public void discardUnfinished() {
-long dayAgo = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(1);
-list(UNFINISHED + "/", draft -> { if (root.resolve(draft.key()).toFile().lastModified() < dayAgo) { var _ = root.resolve(draft.key()).toFile().delete(); } }); }
+  @Override
+  public void discardUnfinished() {
+    long dayAgo = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(1);
+    list(
+        UNFINISHED + "/",
+        draft -> {
+          if (root.resolve(draft.key()).toFile().lastModified() < dayAgo) {
+            var _ = root.resolve(draft.key()).toFile().delete();
+          }
+        });
+  }
 
-private void deleteHere(String key) {
+  private void deleteHere(String key) {
     requireRoot();
     try {
       Path path = root.resolve(key);
@@ -180,14 +195,31 @@ private void deleteHere(String key) {
     }
   }
 
-  /** A virtual thread that waits for a file keeps its carrier, and a silent mount would take them all. */
-private static <T> T apart(Supplier<T> call) {
-if (!Thread.currentThread().isVirtual()) { return call.get(); }
-try { return CompletableFuture.supplyAsync(call, THREADS).join(); } catch (CompletionException e) { throw e.getCause() instanceof RuntimeException cause ? cause : e; } }
+  /**
+   * A virtual thread that waits for a file keeps its carrier, and a silent mount would take them
+   * all.
+   */
+  private static <T> T apart(Supplier<T> call) {
+    if (!Thread.currentThread().isVirtual()) {
+      return call.get();
+    }
+    try {
+      return CompletableFuture.supplyAsync(call, THREADS).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
 
-private static void runApart(Runnable call) { var _ = apart(() -> { call.run(); return true; }); }
+  private static void runApart(Runnable call) {
+    var _ =
+        apart(
+            () -> {
+              call.run();
+              return true;
+            });
+  }
 
-private void requireRoot() {
+  private void requireRoot() {
     if (!Files.isDirectory(root)) {
       throw failure(new NoSuchFileException(root.toString()));
     }

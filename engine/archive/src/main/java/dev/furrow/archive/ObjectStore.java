@@ -48,9 +48,9 @@ public interface ObjectStore extends AutoCloseable {
   void delete(String key);
 
   /** Deletes what puts that crashed long ago have left behind. */
-default void discardUnfinished() {}
+  default void discardUnfinished() {}
 
-default byte @Nullable [] get(String key) {
+  default byte @Nullable [] get(String key) {
     return read(key, 0, TO_THE_END, InputStream::readAllBytes);
   }
 

@@ -1,7 +1,5 @@
 package dev.furrow.archive;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +9,12 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,14 +79,21 @@ class CollectorTest {
   }
 
   @ParameterizedTest
-@MethodSource("seeds")
-void aFileThatIsUploadedWhileTheCollectorWorksIsNotCondemned(int callsBefore) {
-AtomicInteger calls = new AtomicInteger();
-Runnable upload = () -> { if (calls.getAndIncrement() == callsBefore) { archive.hold("a", Set.of(sha256)); archive.upload(sha256, file); } };
-Collector.collect(beforeEachCall(upload), 0, 10);
-assertThat(archive.has(sha256)).isTrue(); }
+  @MethodSource("seeds")
+  void aFileThatIsUploadedWhileTheCollectorWorksIsNotCondemned(int callsBefore) {
+    AtomicInteger calls = new AtomicInteger();
+    Runnable upload =
+        () -> {
+          if (calls.getAndIncrement() == callsBefore) {
+            archive.hold("a", Set.of(sha256));
+            archive.upload(sha256, file);
+          }
+        };
+    Collector.collect(beforeEachCall(upload), 0, 10);
+    assertThat(archive.has(sha256)).isTrue();
+  }
 
-@Test
+  @Test
   void aRootThatCannotBeReadStopsTheCollector() throws IOException {
     archive.hold("a", Set.of(sha256));
     archive.upload(sha256, file);
@@ -119,14 +126,15 @@ assertThat(archive.has(sha256)).isTrue(); }
   }
 
   @Test
-void whatACrashedPutLeftGoesAfterADay() throws IOException {
-Path drafts = Files.createDirectories(folder.resolve(".unfinished"));
-Files.setLastModifiedTime(Files.write(drafts.resolve("old"), BYTES), FileTime.fromMillis(1));
-Files.write(drafts.resolve("new"), BYTES);
-Collector.collect(objects, 0, 0);
-assertThat(drafts.toFile().list()).containsExactly("new"); }
+  void whatACrashedPutLeftGoesAfterADay() throws IOException {
+    Path drafts = Files.createDirectories(folder.resolve(".unfinished"));
+    Files.setLastModifiedTime(Files.write(drafts.resolve("old"), BYTES), FileTime.fromMillis(1));
+    Files.write(drafts.resolve("new"), BYTES);
+    Collector.collect(objects, 0, 0);
+    assertThat(drafts.toFile().list()).containsExactly("new");
+  }
 
-@Test
+  @Test
   void aDamagedFileIsNotUploaded() throws IOException {
     Files.write(file, new byte[] {9});
     assertThatThrownBy(() -> archive.upload(sha256, file)).hasMessageContaining("is damaged");
@@ -169,14 +177,22 @@ assertThat(drafts.toFile().list()).containsExactly("new"); }
     }
   }
 
-  private ObjectStore interrupted(Random random, Runnable other) { return beforeEachCall(() -> { if (random.nextInt(3) == 0) { other.run(); } }); }
+  private ObjectStore interrupted(Random random, Runnable other) {
+    return beforeEachCall(
+        () -> {
+          if (random.nextInt(3) == 0) {
+            other.run();
+          }
+        });
+  }
 
-private ObjectStore beforeEachCall(Runnable step) {
+  private ObjectStore beforeEachCall(Runnable step) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {ObjectStore.class},
-            (_, method, arguments) -> { step.run();
+            (_, method, arguments) -> {
+              step.run();
               return ReflectionSupport.invokeMethod(method, objects, arguments);
             });
   }

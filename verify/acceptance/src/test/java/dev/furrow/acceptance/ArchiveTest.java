@@ -289,18 +289,26 @@ class ArchiveTest {
     assertThat(tended("furrow_archive_lost_files")).anyMatch(files -> files > 0);
   }
 
-@Test
-@Order(9)
-void nothingIsHandedToAPlaceThatIsNotTheArchive() {
-S3.delete("history/furrow-archive");
-assertThat(tended("furrow_archive_failing")).containsOnly(1.0);
-assertThat(client.get("/v1/status").at("/archive/problems").toString()).contains("unmounted"); }
+  @Test
+  @Order(9)
+  void nothingIsHandedToAPlaceThatIsNotTheArchive() {
+    S3.delete("history/furrow-archive");
+    assertThat(tended("furrow_archive_failing")).containsOnly(1.0);
+    assertThat(client.get("/v1/status").at("/archive/problems").toString()).contains("unmounted");
+  }
 
   /** A copy whose files differ from the primary's waits for a round. */
-private static void awaitArchivedByEveryNode() {
-await().atMost(PATIENCE).until(() -> { pass(2 * Times.HOUR); return ofEachNode("furrow_archive_bytes").allMatch(bytes -> bytes > 100_000); }); }
+  private static void awaitArchivedByEveryNode() {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              pass(2 * Times.HOUR);
+              return ofEachNode("furrow_archive_bytes").allMatch(bytes -> bytes > 100_000);
+            });
+  }
 
-private static void assertScoresOfNow() {
+  private static void assertScoresOfNow() {
     for (String url : urls()) {
       assertThat(
               score(url, Map.of("entity", BUSY)).orThrow().json().at("/features/tapped").asLong())

@@ -129,14 +129,19 @@ public final class FaultsCommand {
               paramLabel = "KIND",
               description = "Of ${COMPLETION-CANDIDATES}. Default: all up to SPLIT.")
           @Nullable List<FaultKind> kinds,
-@Option(names = "--archive", description = "Send old runs to an archive, and add ARCHIVE_AWAY.") boolean archive)
+      @Option(
+              names = "--archive",
+              description = "Send old runs to an archive, and add ARCHIVE_AWAY.")
+          boolean archive)
       throws IOException {
     if (nodes < 3) {
       throw FurrowException.badInput("a cluster needs 3 nodes to outlive one");
     }
     Set<FaultKind> chosen = kinds == null ? FaultKind.usual() : EnumSet.copyOf(kinds);
-    if (archive) { chosen.add(FaultKind.ARCHIVE_AWAY); }
-if (nodes < NODES_FOR_MOVES && kinds == null) {
+    if (archive) {
+      chosen.add(FaultKind.ARCHIVE_AWAY);
+    }
+    if (nodes < NODES_FOR_MOVES && kinds == null) {
       chosen.removeAll(Set.of(FaultKind.KILL_DURING_MOVE, FaultKind.LONG_OUTAGE));
     }
     if (nodes < NODES_TO_LOSE_TWO && kinds == null) {

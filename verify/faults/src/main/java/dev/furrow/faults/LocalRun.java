@@ -91,10 +91,11 @@ record LocalRun(
       options.add("-Dfurrow.maxMappings=24");
     }
     if (kinds.contains(FaultKind.ARCHIVE_AWAY)) {
-// Days pass in seconds, and the smallest runs are worth archiving.
-options.add("-Dfurrow.fasterRounds=10000");
-options.add("-Dfurrow.miniature=100000"); }
-options.addAll(SmallMachine.jvmOptions());
+      // Days pass in seconds, and the smallest runs are worth archiving.
+      options.add("-Dfurrow.fasterRounds=10000");
+      options.add("-Dfurrow.miniature=100000");
+    }
+    options.addAll(SmallMachine.jvmOptions());
     return options;
   }
 

@@ -1,8 +1,5 @@
 package dev.furrow.store.bytes;
 
-import dev.furrow.store.compaction.Niceness;
-import java.util.concurrent.LinkedTransferQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import static dev.furrow.store.bytes.ChunkFile.CHUNK_BYTES;
 
 import dev.furrow.archive.Archive;
@@ -12,6 +9,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.store.ArchiveWaits;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.bytes.ChunkFile.Chunk;
+import dev.furrow.store.compaction.Niceness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -25,7 +23,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How all of a node's stores read archived files: in chunks, which are kept on its disk. Each call
- * to the archive has a thread of its own, which yields to scoring. So a reader can ask for many at once, and can
- * stop waiting.
+ * to the archive has a thread of its own, which yields to scoring. So a reader can ask for many at
+ * once, and can stop waiting.
  */
 public final class ArchiveCache implements AutoCloseable {
   /** The cluster's archive. */
@@ -77,7 +77,14 @@ public final class ArchiveCache implements AutoCloseable {
   private final Path path;
   private final long capacity;
   private final Map<Chunk, CompletableFuture<byte[]>> underWay = new ConcurrentHashMap<>();
-  private final ThreadPoolExecutor callers = new ThreadPoolExecutor(CALLS_AT_ONCE, CALLS_AT_ONCE, 1, TimeUnit.MINUTES, new LinkedTransferQueue<>(), Niceness.yieldingThreads("archive-read"));
+  private final ThreadPoolExecutor callers =
+      new ThreadPoolExecutor(
+          CALLS_AT_ONCE,
+          CALLS_AT_ONCE,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedTransferQueue<>(),
+          Niceness.yieldingThreads("archive-read"));
   private final Semaphore scouts = new Semaphore(8 * CALLS_AT_ONCE);
   private final Set<String> suspects = ConcurrentHashMap.newKeySet();
   private final LongAdder reads = new LongAdder();
@@ -90,7 +97,7 @@ public final class ArchiveCache implements AutoCloseable {
     this.origin = origin;
     this.path = path;
     this.capacity = capacity;
-callers.allowCoreThreadTimeOut(true);
+    callers.allowCoreThreadTimeOut(true);
   }
 
   public static ArchiveCache none() {
@@ -243,7 +250,11 @@ callers.allowCoreThreadTimeOut(true);
   private CompletableFuture<byte[]> call(FileSet.File file, long offset, int most) {
     int length = (int) Math.min(most, file.bytes() - offset);
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-return CompletableFuture.supplyAsync( () -> { if (System.nanoTime() - deadline > 0) { throw silence(); }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (System.nanoTime() - deadline > 0) {
+            throw silence();
+          }
           try {
             if (!(origin.find() instanceof Archive archive)) {
               throw new ArchiveException("old history is in an archive, and none is set", null);
@@ -256,9 +267,10 @@ return CompletableFuture.supplyAsync( () -> { if (System.nanoTime() - deadline >
               suspects.add(file.sha256());
             }
             throw e;
-          } }, callers);
+          }
+        },
+        callers);
   }
-
 
   private byte[] await(CompletableFuture<byte[]> bytes) {
     if (isRefusing()) {

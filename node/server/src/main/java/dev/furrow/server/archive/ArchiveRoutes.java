@@ -62,7 +62,8 @@ public final class ArchiveRoutes implements RouteGroup {
     Wanted wanted = request.json(Wanted.class);
     ArchiveUrl url = new ArchiveUrl(wanted.url());
     ArchiveSettings former = timeline.currentCatalog().archive();
-    if (former == null || former.url().equals(url)) { NodeArchive.prepare(url);
+    if (former == null || former.url().equals(url)) {
+      NodeArchive.prepare(url);
     }
     Duration window =
         Objects.requireNonNullElse(

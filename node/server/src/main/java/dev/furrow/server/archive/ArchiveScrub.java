@@ -80,7 +80,7 @@ final class ArchiveScrub {
         Path copy = node.scratchFile();
         try {
           Downloads.requireRoom(new FileSet(0, List.of(file), List.of()), copy.resolveSibling(""));
-var _ = Downloads.fetch(file, peer, copy, new Health());
+          var _ = Downloads.fetch(file, peer, copy, new Health());
           archive.secure(file.sha256(), copy);
           LOG.warn("Shard {}: the archive had lost {}, and has it again", shard, file.sha256());
           return true;

@@ -5,7 +5,6 @@ import dev.furrow.core.Times;
 import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Rounds;
-import dev.furrow.store.Segment;
 import dev.furrow.store.ShardStore;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -13,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -25,19 +23,19 @@ import java.util.function.BooleanSupplier;
  */
 final class Custody implements ArchivedRuns.Custodian {
   /** After a long outage, the primary must get its chance too. */
-private static final int LEAST_LOOKS = 3;
+  private static final int LEAST_LOOKS = 3;
 
-private record Wait(long lacking, int looks) {}
+  private record Wait(long lacking, int looks) {}
 
-final ShardStore store;
+  final ShardStore store;
   private final Archive archive;
   private final StoreRoot.Copy copy;
   private final BooleanSupplier isPrimary;
   private Set<String> held = Set.of();
   private long heldAt = Times.BEGINNING;
 
-/** By the first file of each step that waits for the primary. */
-private final Map<String, Wait> waits = new HashMap<>();
+  /** By the first file of each step that waits for the primary. */
+  private final Map<String, Wait> waits = new HashMap<>();
 
   private long lastNewsAt;
 
@@ -78,12 +76,21 @@ private final Map<String, Wait> waits = new HashMap<>();
     return true;
   }
 
-private boolean awaitsPrimary(SequencedMap<FileSet.File, Path> files) {
-long lacking = files.keySet().stream().filter(file -> !archive.has(file.sha256())).count();
-String step = files.firstEntry().getKey().sha256();
-Wait former = waits.remove(step);
-Wait wait = new Wait(lacking, former != null && former.lacking == lacking ? former.looks + 1 : 0);
-if (wait.looks == 0) { lastNewsAt = store.readableAt(); }
-boolean goesOn = lacking > 0 && (wait.looks < LEAST_LOOKS || store.readableAt() - lastNewsAt < Rounds.LENGTH);
-if (goesOn) { waits.put(step, wait); }
-return goesOn; } }
+  private boolean awaitsPrimary(SequencedMap<FileSet.File, Path> files) {
+    long lacking = files.keySet().stream().filter(file -> !archive.has(file.sha256())).count();
+    String step = files.firstEntry().getKey().sha256();
+    Wait former = waits.remove(step);
+    Wait wait =
+        new Wait(lacking, former != null && former.lacking == lacking ? former.looks + 1 : 0);
+    if (wait.looks == 0) {
+      lastNewsAt = store.readableAt();
+    }
+    boolean goesOn =
+        lacking > 0
+            && (wait.looks < LEAST_LOOKS || store.readableAt() - lastNewsAt < Rounds.LENGTH);
+    if (goesOn) {
+      waits.put(step, wait);
+    }
+    return goesOn;
+  }
+}

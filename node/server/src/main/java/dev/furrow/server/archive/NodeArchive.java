@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
   private static final String LABEL = "furrow-archive";
 
-private final Supplier<Catalog> catalog;
+  private final Supplier<Catalog> catalog;
   private final Path scratch;
   private final ArchiveCache cache;
   private @Nullable Archive archive;
@@ -66,13 +66,18 @@ private final Supplier<Catalog> catalog;
   }
 
   /** Like {@link #find}, but it throws unless this node sees the place that was prepared. */
-@Nullable Archive findLabelled() {
-Archive found = find();
-if (found != null && found.objects().get(LABEL) == null) {
-throw new ArchiveException("the archive lacks its object %s, so this node sees an unmounted folder or another store than the one that was set".formatted(LABEL), null); }
-return found; }
+  @Nullable Archive findLabelled() {
+    Archive found = find();
+    if (found != null && found.objects().get(LABEL) == null) {
+      throw new ArchiveException(
+          "the archive lacks its object %s, so this node sees an unmounted folder or another store than the one that was set"
+              .formatted(LABEL),
+          null);
+    }
+    return found;
+  }
 
-/** Creates a new archive's folder, and refuses a place that can't do all that an archive must. */
+  /** Creates a new archive's folder, and refuses a place that can't do all that an archive must. */
   public static void prepare(ArchiveUrl url) {
     String key = "probes/" + UUID.randomUUID();
     try (ObjectStore objects = ObjectStore.at(url)) {
@@ -89,7 +94,7 @@ return found; }
         throw FurrowException.refused(
             url + " can't be an archive: it must obey If-None-Match, and list what was just put");
       }
-objects.putIfAbsent(LABEL, new byte[0]);
+      objects.putIfAbsent(LABEL, new byte[0]);
     } catch (ArchiveException e) {
       throw FurrowException.refused(e.getMessage());
     } catch (IOException e) {

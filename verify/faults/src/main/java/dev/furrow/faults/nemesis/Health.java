@@ -1,6 +1,6 @@
 package dev.furrow.faults.nemesis;
 
-import java.util.Map;
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
@@ -12,6 +12,7 @@ import dev.furrow.local.LocalNode;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** What an operator would look at before calling a cluster whole. */
 record Health(LocalCluster cluster, FurrowClient client) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TO_SCRUB = Duration.ofMinutes(2);
 
   /** Only a minority of the clocks are further off than this in one direction. */
   private static final long MOST_TIME_ERROR = 10 * Times.SECOND;
@@ -66,11 +68,20 @@ record Health(LocalCluster cluster, FurrowClient client) {
     return isKnown(() -> Math.abs(timeError()) < 2 * Times.SECOND);
   }
 
-  boolean hasSoundArchive() { return isKnown(() -> {
-JsonNode found = client.post("/v1/archive/scrub", Map.of());
-return found.required("files").asLong() > 0 && found.required("lost").isEmpty(); }); }
+  boolean hasSoundArchive() {
+    return isKnown(
+        () -> {
+          JsonNode found =
+              client
+                  .send(
+                      Request.post("/v1/archive/scrub", Body.json(Map.of())).withTimeout(TO_SCRUB))
+                  .orThrow()
+                  .json();
+          return found.required("files").asLong() > 0 && found.required("lost").isEmpty();
+        });
+  }
 
-/** The newest instant that the archive is said to have, or 0. */
+  /** The newest instant that the archive is said to have, or 0. */
   long restorePoint() {
     return status().at("/restore_point/as_of").stringValueOpt().map(Times::parse).orElse(0L);
   }

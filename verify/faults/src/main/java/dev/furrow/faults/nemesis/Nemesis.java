@@ -51,7 +51,8 @@ public final class Nemesis {
           FaultKind.KILL_TWICE,
           FaultKind.OLD_DISK,
           FaultKind.EMPTY_DISK,
-          FaultKind.LONG_OUTAGE, FaultKind.ARCHIVE_AWAY);
+          FaultKind.LONG_OUTAGE,
+          FaultKind.ARCHIVE_AWAY);
 
   private static final List<FaultKind> BESIDE_A_SPLIT =
       List.of(
@@ -117,8 +118,10 @@ public final class Nemesis {
         return;
       }
     }
-    if (kinds.contains(FaultKind.ARCHIVE_AWAY)) { await("old runs to be in the archive, and sound", health::hasSoundArchive); }
-// Else a cluster that failed every backup would pass, and nothing would be restored.
+    if (kinds.contains(FaultKind.ARCHIVE_AWAY)) {
+      await("old runs to be in the archive, and sound", health::hasSoundArchive);
+    }
+    // Else a cluster that failed every backup would pass, and nothing would be restored.
     if (backups.haveAllFailed() && !backups.take(() -> {}, this::incident)) {
       incident("no backup ever finished, not even after the last fault");
     }
