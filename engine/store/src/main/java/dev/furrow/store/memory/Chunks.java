@@ -88,7 +88,7 @@ final class Chunks {
     long roomy = head;
     if (!Head.hasRoom(head, layout.number())) {
       int chunk = slabs.allocate(Long.BYTES + Head.capacity(Head.rows(head)) * rowBytes);
-      NativeMemory.setWord(slabs.locate(chunk), head);
+      NativeMemory.setWord(slabs.locate(chunk), Head.allowsSkip(head, layout.number()) ? Head.skippingLink(head, before(head)) : Head.linkTo(head));
       roomy = Head.withChunk(head, chunk, layout.number());
     }
     long location = firstRowOf(roomy) + (long) Head.used(roomy) * rowBytes;
@@ -105,18 +105,18 @@ final class Chunks {
     return firstRowOf(head) + (Head.used(head) - 1L) * layouts[Head.layout(head)].rowBytes();
   }
 
-  /** Reads, only to bring it into the processor's cache, where a head's next row will end. */
+  /** Reads, only to bring it into the processor's cache, what a head's next row will need. */
   long touchNext(long head) {
     RowLayout layout = newest();
     return Head.hasRoom(head, layout.number())
         ? NativeMemory.word(
-            (firstRowOf(head) + (Head.used(head) + 1L) * layout.rowBytes() - 1) & -Long.BYTES)
-        : 0;
+            (firstRowOf(head) + (Head.used(head) + 1L) * layout.rowBytes() - 1) & -Long.BYTES) : Head.allowsSkip(head, layout.number()) ? linkOf(head) : 0;
   }
 
   /** The head without its newest chunk. */
-  private long before(long head) {
-    return NativeMemory.word(slabs.locate(Head.address(head)));
+  private long before(long head) { return Head.before(head, linkOf(head)); }
+
+private long linkOf(long head) { return NativeMemory.word(slabs.locate(Head.address(head)));
   }
 
   int chainOf(long head) {
@@ -157,13 +157,13 @@ final class Chunks {
     rows.place(start, layout, firstRow, count);
   }
 
-  /** Each link is a cache miss. The rest of its chunk comes meanwhile, which a copy would await. */
+  /** Each link is a cache miss. The next, and the rest of its chunk, come meanwhile. */
   private long touchAll(long head, RowLayout[] known) {
     long touched = 0;
     for (long rest = head; Head.rows(rest) > 0; ) {
       long chunk = slabs.locate(Head.address(rest));
       int length = Head.used(rest) * known[Head.layout(rest)].rowBytes();
-      rest = NativeMemory.word(chunk);
+      long link = NativeMemory.word(chunk); rest = Head.before(rest, link); if (link < 0) { touched += NativeMemory.word(slabs.locate(Head.skippedTo(link))); }
       for (int at = length & -Long.BYTES; at > 0; at -= CACHE_LINE) {
         touched += NativeMemory.word(chunk + at);
       }
@@ -172,13 +172,7 @@ final class Chunks {
   }
 
   /** Replaces heads with those before them. The loops are short, so their cache misses overlap. */
-  void stepBack(long[] heads, int count) {
-    for (int i = 0; i < count; i++) {
-      heads[i] = slabs.locate(Head.address(heads[i]));
-    }
-    for (int i = 0; i < count; i++) {
-      heads[i] = NativeMemory.word(heads[i]);
-    }
+  void stepBack(long[] heads, int count, long[] links) { for (int i = 0; i < count; i++) { links[i] = slabs.locate(Head.address(heads[i])); } for (int i = 0; i < count; i++) { links[i] = NativeMemory.word(links[i]); } for (int i = 0; i < count; i++) { heads[i] = Head.before(heads[i], links[i]); }
   }
 
   /** Copies only the newest row of a head. */

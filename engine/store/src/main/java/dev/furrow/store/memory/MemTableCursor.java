@@ -26,7 +26,7 @@ final class MemTableCursor implements Part.Cursor {
 
   private final Buffer key = new Buffer();
   private final long[] upcoming = new long[32];
-  private int index = -1;
+  private final long[] links = new long[upcoming.length]; private int index = -1;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long prefetched;
@@ -105,7 +105,7 @@ final class MemTableCursor implements Part.Cursor {
     }
     prefetched = entities.toHeads(upcoming, count);
     for (int left = count; left > 0; ) {
-      chunks.stepBack(upcoming, left);
+      chunks.stepBack(upcoming, left, links);
       int linked = 0;
       for (int i = 0; i < left; i++) {
         long head = upcoming[i];
