@@ -27,3 +27,6 @@ Python took 2.2 s for all, 0.6 s for a table of 300,000 keys, and 0.03 s for 100
 One run with 40 M keys of two features, on the same shared cores: a file of keys took 30 s and 1.6 GB, and `--all` 164 s and 0.75 GB. So the listing does not scale as the
 scoring does. The cause was not profiled. That run came straight after the import, while the load may still have been merging; and each page sorts all of a memory table's
 entities again before it skips to its hash. Sorting only the next range of hashes is the thing to try.
+
+A page now sorts only the next 16,000 or so. With 3 M keys, mostly in memory tables, the cursor then had 2% of the nodes' CPU, and all listing about 12%.
+A page still passes over the table's slots once. The 40 M keys were not run again, so that this was the cause is not confirmed.

@@ -70,3 +70,34 @@ An eighth of the samples were on a mapping's count of its readers. Each touch of
 All mappings are now entered first, then touched, then left. With that came three small changes: a block's back is not parsed to learn what its header says, a row's cells are copied
 in one loop, and a table's extent is found without a boxed key.
 **Their gain has not been timed,** and by the profile it is at most a third. Twice DuckDB is still missed.
+
+## Sorted shares
+
+Main did 25,500, 40,100 and, under a profiler, 33,300 labels per CPU-second. Look-ups had 55% of that, writing the answer's columns 9%, and all transport and Arrow 8%.
+
+| Change | Its share of the nodes' CPU |
+|---|---|
+| A shard answers in rows, which it copies whole. The node that was called turns them into columns. | 9% to under 1%; Arrow from 3% to 3.7% |
+| A shard takes its labels in hash order | Touching index lines and records: 10% to 8% |
+| Modes and marks are bitmaps | Counting them had 1.5%; not measured after |
+| A worker keeps an entity's verified records and blocks until the next entity | Nothing if a piece has each entity once; see below |
+
+The same files on nine cores of a busy machine, with warm nodes. Each borrower has 20 labels.
+
+| Labels | Nodes, labels per CPU-second | The command, CPU-seconds | Seconds in all |
+|---|---|---|---|
+| In random order, three runs | 42,000-47,400 | 16-20 | 7.9-8.9 |
+| Sorted by borrower; the second under a profiler | 76,000; 66,700 | 18; 20 | 9.2; 10.4 |
+| Regrouped by the command, by turns with the first row | 67,400-79,900 | 23-35 | 12.7-14.2 |
+| DuckDB on one thread, which writes no file | 95,100-101,900 | | |
+
+**Twice DuckDB is still missed:** we do under half of it, or three quarters with sorted labels.
+
+**Regrouping lost** ([the patch](../experiments/asof-join/README.md)). Its million rows hashed the same as without it. But no row can be written until all have arrived, so the cluster and
+the Parquet writer no longer overlap, and the scratch file costs most of what the nodes save. It should win where the nodes wait for disks or the archive. That was not measured.
+
+A sorted label's 13 to 15 µs are 5 for its ten look-ups, 2 for judging coverage and lag, 3 for Arrow and HTTP, and about 4 for the compilers and the cluster's own upkeep.
+Twice DuckDB is 5 in all, so free look-ups would not reach it. In random order, copying ten blocks of up to 2.3 KB from memory takes 3 µs by itself, since a checksum covers a whole block.
+A merge join over whole runs would need the rules of visibility a second time, and was not built.
+
+Of the command's 13 sampled CPU-seconds, the compilers had 35%, DuckDB's writing 26% and receiving 16%.
