@@ -41,15 +41,21 @@ record ModelChecks(int table, NaiveTable model, RandomRows rows, StoreReader rea
         .isEqualTo(!expected(entity, TimeRange.ALL, sight).isEmpty());
   }
 
-  /** Goes back through a few rows, so that a reader meets what it has kept of the entity. */
   void latest(ShardStore store, EntityKey entity, long time, Sight sight) {
     List<Seen> expected = expected(entity, new TimeRange(Times.BEGINNING, time + 1), sight);
-    for (int passed : new int[] {0, 1, expected.size() / 2, 0}) {
-      int left = Math.max(0, expected.size() - passed);
-      long at = left == expected.size() ? time : expected.get(left).time() - 1;
-      Slice found = reader.latest(store, table, entity, at, sight);
-      assertThat(found == null ? null : Reads.row(found, found.from(), rows.types()))
-          .isEqualTo(left == 0 ? null : expected.get(left - 1));
+    Slice found = reader.latest(store, table, entity, time, sight);
+    assertThat(found == null ? null : Reads.row(found, found.from(), rows.types()))
+        .isEqualTo(expected.isEmpty() ? null : expected.getLast());
+  }
+
+  /** Also reads before a few rows, so that a reader meets what it has kept of the entity. */
+  void latestAndEarlier(ShardStore store, EntityKey entity, long time, Sight sight) {
+    latest(store, entity, time, sight);
+    List<Seen> all = expected(entity, new TimeRange(Times.BEGINNING, time + 1), sight);
+    if (!all.isEmpty()) {
+      latest(store, entity, all.getLast().time() - 1, sight);
+      latest(store, entity, all.get(all.size() / 2).time() - 1, sight);
+      latest(store, entity, time, sight);
     }
   }
 

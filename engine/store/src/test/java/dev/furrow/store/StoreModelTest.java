@@ -352,7 +352,8 @@ class StoreModelTest {
         random.nextBoolean() ? TimeRange.ALL : rows.range(),
         anySight());
     for (int i = 0; !hasIds && i < 3; i++) {
-      checks.latest(harness.store, rows.entity(), rows.time(RandomRows.TIMES), anySight());
+      checks.latestAndEarlier(
+          harness.store, rows.entity(), rows.time(RandomRows.TIMES), anySight());
     }
     for (int i = 0; cache != null && i < 20; i++) {
       checks.latest(harness.store, rows.entity(), harness.now, anySight());

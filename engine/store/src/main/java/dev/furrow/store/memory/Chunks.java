@@ -88,7 +88,11 @@ final class Chunks {
     long roomy = head;
     if (!Head.hasRoom(head, layout.number())) {
       int chunk = slabs.allocate(Long.BYTES + Head.capacity(Head.rows(head)) * rowBytes);
-      NativeMemory.setWord(slabs.locate(chunk), Head.allowsSkip(head, layout.number()) ? Head.skippingLink(head, before(head)) : Head.linkTo(head));
+      NativeMemory.setWord(
+          slabs.locate(chunk),
+          Head.allowsSkip(head, layout.number())
+              ? Head.skippingLink(head, before(head))
+              : Head.linkTo(head));
       roomy = Head.withChunk(head, chunk, layout.number());
     }
     long location = firstRowOf(roomy) + (long) Head.used(roomy) * rowBytes;
@@ -110,13 +114,17 @@ final class Chunks {
     RowLayout layout = newest();
     return Head.hasRoom(head, layout.number())
         ? NativeMemory.word(
-            (firstRowOf(head) + (Head.used(head) + 1L) * layout.rowBytes() - 1) & -Long.BYTES) : Head.allowsSkip(head, layout.number()) ? linkOf(head) : 0;
+            (firstRowOf(head) + (Head.used(head) + 1L) * layout.rowBytes() - 1) & -Long.BYTES)
+        : Head.allowsSkip(head, layout.number()) ? linkOf(head) : 0;
   }
 
   /** The head without its newest chunk. */
-  private long before(long head) { return Head.before(head, linkOf(head)); }
+  private long before(long head) {
+    return Head.before(head, linkOf(head));
+  }
 
-private long linkOf(long head) { return NativeMemory.word(slabs.locate(Head.address(head)));
+  private long linkOf(long head) {
+    return NativeMemory.word(slabs.locate(Head.address(head)));
   }
 
   int chainOf(long head) {
@@ -163,7 +171,11 @@ private long linkOf(long head) { return NativeMemory.word(slabs.locate(Head.addr
     for (long rest = head; Head.rows(rest) > 0; ) {
       long chunk = slabs.locate(Head.address(rest));
       int length = Head.used(rest) * known[Head.layout(rest)].rowBytes();
-      long link = NativeMemory.word(chunk); rest = Head.before(rest, link); if (link < 0) { touched += NativeMemory.word(slabs.locate(Head.skippedTo(link))); }
+      long link = NativeMemory.word(chunk);
+      rest = Head.before(rest, link);
+      if (link < 0) {
+        touched += NativeMemory.word(slabs.locate(Head.skippedTo(link)));
+      }
       for (int at = length & -Long.BYTES; at > 0; at -= CACHE_LINE) {
         touched += NativeMemory.word(chunk + at);
       }
@@ -172,7 +184,16 @@ private long linkOf(long head) { return NativeMemory.word(slabs.locate(Head.addr
   }
 
   /** Replaces heads with those before them. The loops are short, so their cache misses overlap. */
-  void stepBack(long[] heads, int count, long[] links) { for (int i = 0; i < count; i++) { links[i] = slabs.locate(Head.address(heads[i])); } for (int i = 0; i < count; i++) { links[i] = NativeMemory.word(links[i]); } for (int i = 0; i < count; i++) { heads[i] = Head.before(heads[i], links[i]); }
+  void stepBack(long[] heads, int count, long[] links) {
+    for (int i = 0; i < count; i++) {
+      links[i] = slabs.locate(Head.address(heads[i]));
+    }
+    for (int i = 0; i < count; i++) {
+      links[i] = NativeMemory.word(links[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      heads[i] = Head.before(heads[i], links[i]);
+    }
   }
 
   /** Copies only the newest row of a head. */

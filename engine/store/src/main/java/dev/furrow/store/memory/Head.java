@@ -5,8 +5,9 @@ package dev.furrow.store.memory;
  * publishes a new row. From the lowest bit: the address of its newest chunk (31 bits), that chunk's
  * layout (8) and rows (4), and the rows (11) and text (10) of all its chunks.
  *
- * <p>A chunk is a link to the entity's head from before it was made, and then up to eight rows of one layout.
- * A head without rows ends the list, and its address is the number of the entity's {@link Chain}.
+ * <p>A chunk is a link to the entity's head from before it was made, and then up to eight rows of
+ * one layout. A head without rows ends the list, and its address is the number of the entity's
+ * {@link Chain}.
  */
 final class Head {
   private static final int LAYOUT = 31;
@@ -15,7 +16,7 @@ final class Head {
   private static final int TEXT = 54;
 
   private static final int FULL = 8;
-private static final int TEXT_UNIT = 256;
+  private static final int TEXT_UNIT = 256;
   private static final int MAX_TEXT = 1023;
 
   private Head() {}
@@ -60,23 +61,36 @@ private static final int TEXT_UNIT = 256;
   }
 
   /** What a new chunk after a head starts with. */
-static long linkTo(long head) { return head & ((1L << TEXT) - 1); }
+  static long linkTo(long head) {
+    return head & ((1L << TEXT) - 1);
+  }
 
-/** Whether a chunk of some layout that follows a head can have a {@link #skippingLink}. */
-static boolean allowsSkip(long head, int layout) { return used(head) == FULL && layout(head) == layout; }
+  /** Whether a chunk of some layout that follows a head can have a {@link #skippingLink}. */
+  static boolean allowsSkip(long head, int layout) {
+    return used(head) == FULL && layout(head) == layout;
+  }
 
-/** A link that leaves out what the new chunk implies, and so has room for one more address. */
-static long skippingLink(long head, long beforeIt) { return Long.MIN_VALUE | (long) address(beforeIt) << LAYOUT | address(head); }
+  /** A link that leaves out what the new chunk implies, and so has room for one more address. */
+  static long skippingLink(long head, long beforeIt) {
+    return Long.MIN_VALUE | (long) address(beforeIt) << LAYOUT | address(head);
+  }
 
-/** The second address in such a link. Only those links are negative. */
-static int skippedTo(long link) { return address(link >>> LAYOUT); }
+  /** The second address in such a link. Only those links are negative. */
+  static int skippedTo(long link) {
+    return address(link >>> LAYOUT);
+  }
 
-/** The head without its newest chunk, which starts with this link. It counts no text. */
-static long before(long head, long link) {
- return link >= 0 ? link : (long) (rows(head) - used(head)) << ROWS | (long) FULL << USED | (long) layout(head) << LAYOUT | address(link);
-}
+  /** The head without its newest chunk, which starts with this link. It counts no text. */
+  static long before(long head, long link) {
+    return link >= 0
+        ? link
+        : (long) (rows(head) - used(head)) << ROWS
+            | (long) FULL << USED
+            | (long) layout(head) << LAYOUT
+            | address(link);
+  }
 
-static long withChunk(long head, int address, int layout) {
+  static long withChunk(long head, int address, int layout) {
     return head >>> ROWS << ROWS | (long) layout << LAYOUT | address;
   }
 

@@ -26,7 +26,8 @@ final class MemTableCursor implements Part.Cursor {
 
   private final Buffer key = new Buffer();
   private final long[] upcoming = new long[32];
-  private final long[] links = new long[upcoming.length]; private int index = -1;
+  private final long[] links = new long[upcoming.length];
+  private int index = -1;
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
   private long prefetched;
