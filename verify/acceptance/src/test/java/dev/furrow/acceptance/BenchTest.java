@@ -47,6 +47,19 @@ class BenchTest {
     assertThat(figures.propertyNames()).contains("normal_after_s", "own_write_failures");
   }
 
+  @Test
+  void aScenariosTroublesAndOthersAreReportedApart() {
+    String command =
+        "bench --shape stored --borrowers 100 --nodes 1 --shards 2 --node-memory 3"
+            + " --scenario rising --rate 50 --warmup 1s --ramp 1s --duration 7s --timeout 30s"
+            + " --check-every 10 --connections 4 --sick-node frozen --trouble-at 1s --trouble-for 2s";
+    JsonNode figures = Cli.in(dir).json((Object[]) command.split(" "));
+
+    assertThat(sent(figures.required("burst"), "during", 2)).isBetween(230.0, 370.0);
+    assertThat(sent(figures.required("frozen"), "during", 2)).isBetween(60.0, 140.0);
+    assertThat(figures.at("/frozen/worst_10s_p99_ms").asDouble()).isGreaterThan(500);
+  }
+
   private static double sent(JsonNode figures, String phase, int seconds) {
     return figures.required(phase + "_requests_per_s").asDouble() * seconds
         + figures.required(phase + "_misses").asDouble();

@@ -14,6 +14,7 @@ import picocli.CommandLine.Spec;
 /** {@code furrow bench}. It fails if any answer was wrong, or if none could be checked. */
 @Command(
     name = "bench",
+    defaultValueProvider = Scenario.Defaults.class,
     sortOptions = false,
     abbreviateSynopsis = true,
     description = {

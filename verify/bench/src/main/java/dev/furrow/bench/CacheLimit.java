@@ -23,7 +23,6 @@ final class CacheLimit implements AutoCloseable {
    */
   static final String CODE_APART = "-Djava.io.tmpdir=/dev/shm";
 
-  private static final Path HIERARCHY = Path.of("/sys/fs/cgroup/memory");
   private static final long PERIOD_NANOS = 2_000_000;
 
   /** The cache grows between two looks. */
@@ -32,39 +31,26 @@ final class CacheLimit implements AutoCloseable {
   /** With less to drop, a node could run out of memory while the limit is down. */
   private static final long LEAST_BYTES = 4 << 20;
 
-  private final Path group;
+  private final Cgroup group;
   private final long bytes;
   private final Thread trimmer;
   private volatile long reserved;
   private volatile boolean closed;
 
-  private CacheLimit(Path group, long bytes) {
+  private CacheLimit(Cgroup group, long bytes) {
     this.group = group;
     this.bytes = bytes;
     this.trimmer = Thread.ofPlatform().daemon().name("cache-limit").start(this::keepTrimming);
   }
 
   static boolean isPossible() {
-    return Files.isWritable(HIERARCHY);
+    return Cgroup.isPossible("memory");
   }
 
   /** Empty where no such cgroup can be made. Pages that are cached already stay outside it. */
   static Optional<CacheLimit> on(long pid, long bytes) {
     try {
-      String own =
-          Files.readAllLines(Path.of("/proc/self/cgroup")).stream()
-              .map(line -> line.split(":", 3))
-              .filter(fields -> fields[1].equals("memory"))
-              .findFirst()
-              .orElseThrow(IOException::new)[2];
-      Path group = Files.createDirectory(Path.of(HIERARCHY.toString(), own, "furrow-" + pid));
-      try {
-        Files.writeString(group.resolve("cgroup.procs"), Long.toString(pid));
-      } catch (IOException e) {
-        Files.delete(group);
-        throw e;
-      }
-      return Optional.of(new CacheLimit(group, bytes));
+      return Optional.of(new CacheLimit(Cgroup.around(pid, "memory"), bytes));
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -88,14 +74,14 @@ final class CacheLimit implements AutoCloseable {
 
   private void trim() throws IOException {
     Map<String, String> stat =
-        Files.readAllLines(group.resolve("memory.stat")).stream()
+        Files.readAllLines(group.file("memory.stat")).stream()
             .map(line -> line.split(" ", 2))
             .collect(Collectors.toMap(fields -> fields[0], fields -> fields[1]));
     long clean = sum(stat, "active_file", "inactive_file") - sum(stat, "dirty", "writeback");
     long excess = clean - Math.max(LEAST_BYTES, (long) ((bytes - reserved) * AIM));
     if (excess > 0) {
-      long usage = Long.parseLong(Files.readString(group.resolve("memory.usage_in_bytes")).strip());
-      Path limit = group.resolve("memory.limit_in_bytes");
+      long usage = Long.parseLong(Files.readString(group.file("memory.usage_in_bytes")).strip());
+      Path limit = group.file("memory.limit_in_bytes");
       try {
         Files.writeString(limit, Long.toString(usage - excess));
       } finally {
@@ -109,20 +95,14 @@ final class CacheLimit implements AutoCloseable {
         + Long.parseLong(stat.getOrDefault(other, "0"));
   }
 
-  /** Hands a process that still runs back to this one's cgroup. */
   @Override
   public void close() {
     closed = true;
     try {
       trimmer.join();
-      for (String pid : Files.readAllLines(group.resolve("cgroup.procs"))) {
-        Files.writeString(group.resolveSibling("cgroup.procs"), pid);
-      }
-      Files.delete(group);
+      group.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (IOException _) {
-      // An empty cgroup without a limit does no harm.
     }
   }
 }

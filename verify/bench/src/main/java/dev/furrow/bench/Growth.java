@@ -12,21 +12,24 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Doubles a cluster's shards, and then its nodes. */
-final class Growth {
+final class Growth implements Trouble {
   private static final Duration LIMIT = Duration.ofHours(1);
 
   private final Testbed testbed;
   private final OwnWrites writes;
+  private final Progress progress;
   private double splitWriteMillis;
   private double splitSeconds;
   private double spreadSeconds;
 
-  Growth(Testbed testbed, OwnWrites writes) {
+  Growth(Testbed testbed, OwnWrites writes, Progress progress) {
+    this.progress = progress;
     this.writes = writes;
     this.testbed = testbed;
   }
 
-  void run(Progress progress) {
+  @Override
+  public void cause(long until) {
     FurrowClient client = testbed.client();
     Topology before = client.topology();
     long began = Clock.now();
@@ -58,7 +61,8 @@ final class Growth {
     }
   }
 
-  void report(Report report) {
+  @Override
+  public void report(Report report) {
     report
         .put("split_s", splitSeconds)
         .put("split_write_max_ms", splitWriteMillis)

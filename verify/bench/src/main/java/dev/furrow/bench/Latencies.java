@@ -11,6 +11,10 @@ final class Latencies {
     micros.recordValue(Math.max(0, lengthMicros));
   }
 
+  void add(Latencies others) {
+    micros.add(others.micros);
+  }
+
   long count() {
     return micros.getTotalCount();
   }

@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
  * A merchant with millions of sales, and more all the time. One model estimates its distinct cards,
  * and is asked often. Three others want exact figures, which may be refused but must not be late.
  */
-final class Merchant {
+final class Merchant implements Trouble {
   private static final String SOURCE = "bench_sales";
   private static final String VIEW = "bench_merchant";
   private static final EntityKey KEY = EntityKey.of("large");
@@ -150,7 +150,8 @@ final class Merchant {
     confirmed = first + count;
   }
 
-  void run(long end) {
+  @Override
+  public void cause(long end) {
     halfway = (Clock.now() + end) / 2;
     new Tasks()
         .add(() -> ask(List.of(ESTIMATE), ESTIMATE_GAP, end))
@@ -207,7 +208,8 @@ final class Merchant {
   }
 
   /** One line for each wrong answer. All are checked. */
-  List<String> faults() {
+  @Override
+  public List<String> faults() {
     SalesOracle oracle = new SalesOracle(sales);
     List<String> faults = new ArrayList<>();
     for (Answer answer : answers.stream().sorted(Comparator.comparingInt(Answer::count)).toList()) {
@@ -220,7 +222,8 @@ final class Merchant {
     return faults;
   }
 
-  void report(Report report) {
+  @Override
+  public void report(Report report) {
     report
         .put("merchant_p50_ms", estimates.millisAt(50))
         .put("merchant_p99_ms", estimates.millisAt(99))

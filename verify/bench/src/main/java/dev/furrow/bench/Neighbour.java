@@ -1,5 +1,7 @@
 package dev.furrow.bench;
 
+import tools.jackson.databind.JsonNode;
+import java.io.UncheckedIOException;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocketFactory;
 
 /** Another team, with a token of its own, whose callers never back off. */
-final class Neighbour {
+final class Neighbour implements Trouble {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final long RECONNECT_PAUSE = 100 * Times.MILLISECOND;
 
@@ -30,6 +32,7 @@ final class Neighbour {
   }
 
   private final Nuisance nuisance;
+  private final Progress progress;
   private final List<URI> nodes;
   private final SSLSocketFactory tls;
   private final String token;
@@ -42,6 +45,7 @@ final class Neighbour {
     FurrowClient client = testbed.client();
     new NeighbourSetUp(client).ensure(progress);
     this.nuisance = nuisance;
+    this.progress = progress;
     nodes = client.topology().nodes().stream().map(Member::url).toList();
     tls = PlainConnection.tlsOf(testbed.config());
     Map<String, ?> wanted =
@@ -56,7 +60,8 @@ final class Neighbour {
     callers = nuisance.callers(this);
   }
 
-  void run(long end) {
+  @Override
+  public void cause(long end) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       callers.forEach(threads::execute);
       try {
@@ -64,6 +69,15 @@ final class Neighbour {
       } finally {
         threads.shutdownNow();
       }
+    }
+  }
+
+  JsonNode ask(Request request) {
+    try (PlainConnection connection = new PlainConnection(nodes.getFirst(), tls, PATIENCE)) {
+      connection.write(connection.encode(request, token));
+      return connection.read().orThrow().json();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -141,7 +155,8 @@ final class Neighbour {
     }
   }
 
-  void report(Report report, Progress progress) {
+  @Override
+  public void report(Report report) {
     refusalExamples.values().forEach(text -> progress.say(nuisance + " was told " + text));
     report.put("neighbour_answers", answers.sum()).put("neighbour_refusals", refusals.sum());
   }

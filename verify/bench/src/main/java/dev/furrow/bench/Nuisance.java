@@ -1,5 +1,7 @@
 package dev.furrow.bench;
 
+import tools.jackson.databind.JsonNode;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.client.Body;
@@ -28,6 +30,7 @@ enum Nuisance {
   LARGE_WRITES,
   DRY_RUNS,
   TRAINING,
+  PORTFOLIO,
   SCRAPES,
   RECONNECTS;
 
@@ -71,6 +74,7 @@ enum Nuisance {
       case LARGE_WRITES -> team.calling(12, rows(100_000));
       case DRY_RUNS -> team.calling(12, dryRun());
       case TRAINING -> team.calling(12, training());
+      case PORTFOLIO -> team.calling(12, portfolio(team));
       case SCRAPES -> team.calling(150, Request.get("/metrics"));
       case RECONNECTS -> team.reconnecting(32, Request.get("/v1/whoami"));
     };
@@ -133,19 +137,26 @@ enum Nuisance {
             Collections.nCopies(20, label)));
   }
 
+  private static Request portfolio(Neighbour team) {
+    String model = NeighbourSetUp.COUNTING_MODEL;
+    JsonNode set = team.ask(post("/v1/score-sets", Map.of("model", model)));
+    List<?> keys =
+        IntStream.range(0, set.path("max_rows").asInt())
+            .mapToObj(i -> Map.of("card_id", "w" + i))
+            .toList();
+    Map<String, Object> order = new HashMap<>(Map.of("model", model, "keys", keys));
+    List.of("version", "as_of", "event_time").forEach(name -> order.put(name, set.path(name)));
+    return post("/v1/score-sets/rows", order);
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  static final class Name implements ITypeConverter<Nuisance> {
-    @Override
-    public Nuisance convert(String text) {
-      return Arrays.stream(values())
-          .filter(kind -> kind.toString().equals(text))
-          .findFirst()
-          .orElseThrow(
-              () -> new TypeConversionException("use one of " + Arrays.toString(values())));
+  static final class Name extends EnumName<Nuisance> {
+    Name() {
+      super(values());
     }
   }
 }

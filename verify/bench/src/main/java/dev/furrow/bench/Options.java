@@ -27,6 +27,13 @@ final class Options {
           "standard (the default), harrow, fraud, stored, deep, cold, hot, load or crowd.")
   Shape shape = Shape.STANDARD;
 
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      converter = Scenario.Name.class,
+      description = "Default to the options of one of ${COMPLETION-CANDIDATES}.")
+  @Nullable Scenario scenario;
+
   @Option(names = "--seed", description = "Decides all data and traffic. Default: 1.")
   long seed = 1;
 
@@ -208,7 +215,7 @@ final class Options {
 
   @Mixin final TroubleOptions trouble = new TroubleOptions();
 
-  @Option(names = "--victim", description = "The node to kill or freeze. Default: n1.")
+  @Option(names = "--victim", description = "The node to kill, freeze or slow. Default: n1.")
   String victim = "n1";
 
   @Option(names = "--nodes", description = "Of the benchmark's own cluster. Default: 3.")
@@ -455,14 +462,9 @@ final class Options {
     }
   }
 
-  static final class ShapeName implements ITypeConverter<Shape> {
-    @Override
-    public Shape convert(String text) {
-      return Arrays.stream(Shape.values())
-          .filter(shape -> shape.toString().equals(text))
-          .findFirst()
-          .orElseThrow(
-              () -> new TypeConversionException("use one of " + Arrays.toString(Shape.values())));
+  static final class ShapeName extends EnumName<Shape> {
+    ShapeName() {
+      super(Shape.values());
     }
   }
 }

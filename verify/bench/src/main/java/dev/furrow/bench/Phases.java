@@ -27,17 +27,23 @@ final class Phases {
     }
   }
 
-  private final TimeRange measured;
+  private final TimeRange calm;
+  private final TimeRange span;
   private final TimeRange trouble;
   private final Outcomes before = new Outcomes();
   private final Outcomes during = new Outcomes();
   private final Outcomes after = new Outcomes();
   private final List<Outcomes> seconds;
 
-  Phases(TimeRange measured, TimeRange trouble) {
-    this.measured = measured;
+  /**
+   * @param calm before the run's first trouble
+   * @param span lasts until the next trouble
+   */
+  Phases(TimeRange calm, TimeRange trouble, TimeRange span) {
+    this.calm = calm;
+    this.span = span;
     this.trouble = trouble;
-    seconds = Stream.generate(Outcomes::new).limit(secondOf(measured.to() - 1) + 1).toList();
+    seconds = Stream.generate(Outcomes::new).limit(secondOf(span.to() - 1) + 1).toList();
   }
 
   void answered(long due, Score score) {
@@ -56,11 +62,18 @@ final class Phases {
 
   private List<Outcomes> at(long due) {
     Outcomes phase = due < trouble.from() ? before : due < trouble.to() ? during : after;
-    return measured.contains(due) ? List.of(phase, seconds.get(secondOf(due))) : List.of();
+    if (span.contains(due)) {
+      return List.of(phase, seconds.get(secondOf(due)));
+    }
+    return calm.contains(due) ? List.of(before) : List.of();
   }
 
   private int secondOf(long time) {
-    return (int) ((time - measured.from()) / Times.SECOND);
+    return (int) ((time - span.from()) / Times.SECOND);
+  }
+
+  double answersPerSecondDuring() {
+    return during.answers.count() / Clock.seconds(trouble.to() - trouble.from());
   }
 
   void describe(Progress progress) {
@@ -69,7 +82,7 @@ final class Phases {
       progress.say(
           "second %d: %,d answered, p99 %.1f ms, lag up to %,d ms, missed %s"
               .formatted(
-                  second,
+                  (span.from() - calm.from()) / Times.SECOND + second,
                   outcomes.answers.count(),
                   outcomes.answers.millisAt(99),
                   outcomes.worstLagMillis.get(),
@@ -78,9 +91,9 @@ final class Phases {
   }
 
   void report(Report report) {
-    report(report, "before", before, trouble.from() - measured.from());
+    report(report, "before", before, calm.to() - calm.from());
     report(report, "during", during, trouble.to() - trouble.from());
-    report(report, "after", after, measured.to() - trouble.to());
+    report(report, "after", after, span.to() - trouble.to());
     double normalP99 = Math.max(NORMAL_P99_MILLIS, 2 * before.answers.millisAt(99));
     report
         .put(

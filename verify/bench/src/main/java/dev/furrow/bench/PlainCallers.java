@@ -1,5 +1,6 @@
 package dev.furrow.bench;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.client.ClientConfig;
 import dev.furrow.client.Request;
 import dev.furrow.client.Score;
@@ -26,13 +27,14 @@ import javax.net.ssl.SSLSocketFactory;
  * time. A request takes the connection that has been idle longest, whichever node has its shard. It
  * is sent again only if its connection breaks, and the caller then moves to the next node. Away
  * from its first node it also moves on after a 429, or all would stay with the one that restarted
- * first.
+ * first. Given {@link ReadyNodes}, callers leave a node while it fails {@code /ready}.
  */
 final class PlainCallers implements Callers {
   private static final Duration CONNECT_LIMIT = Duration.ofMinutes(1);
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
   private final List<URI> nodes;
+  private final @Nullable ReadyNodes ready;
   private final String token;
   private final long timeout;
   private final SSLSocketFactory tls;
@@ -45,7 +47,8 @@ final class PlainCallers implements Callers {
 
   private record Call(Request request, long deadline, CompletableFuture<Score> answer) {}
 
-  PlainCallers(ClientConfig config, List<URI> nodes, int connections) {
+  PlainCallers(ClientConfig config, List<URI> nodes, @Nullable ReadyNodes ready, int connections) {
+    this.ready = ready;
     this.nodes = nodes;
     this.token = config.token();
     this.timeout = Times.of(config.lookupTimeout());
@@ -60,6 +63,9 @@ final class PlainCallers implements Callers {
       throw FurrowException.unavailable("only " + opened + " connections could be opened");
     }
     callers.execute(this::expireWaiting);
+    if (ready != null) {
+      nodes.forEach(node -> callers.execute(() -> ready.watch(node)));
+    }
   }
 
   @Override
@@ -71,10 +77,15 @@ final class PlainCallers implements Callers {
 
   private void keepCalling(int firstNode) {
     try {
+      URI home = homeOf(firstNode);
       for (int turn = firstNode; !callers.isShutdown(); turn++) {
+        if (!home.equals(homeOf(firstNode))) {
+          home = homeOf(firstNode);
+          turn = nodes.indexOf(home);
+        }
         URI node = nodes.get(turn % nodes.size());
         try (PlainConnection connection = connect(node)) {
-          callOver(connection, (turn - firstNode) % nodes.size() == 0);
+          callOver(connection, node.equals(home), firstNode, home);
         } catch (IOException e) {
           Thread.sleep(RECONNECT_PAUSE);
         }
@@ -82,6 +93,10 @@ final class PlainCallers implements Callers {
     } catch (InterruptedException _) {
       // The run is over.
     }
+  }
+
+  private URI homeOf(int caller) {
+    return ready == null ? nodes.get(caller % nodes.size()) : ready.nodeOf(caller);
   }
 
   private PlainConnection connect(URI node) throws IOException, InterruptedException {
@@ -94,11 +109,11 @@ final class PlainCallers implements Callers {
     }
   }
 
-  private void callOver(PlainConnection connection, boolean isHome)
+  private void callOver(PlainConnection connection, boolean isHome, int caller, URI home)
       throws IOException, InterruptedException {
     connected.incrementAndGet();
     try {
-      while (true) {
+      while (home.equals(homeOf(caller))) {
         Call call = calls.take();
         if (!expires(call)) {
           exchange(call, connection);

@@ -10,6 +10,13 @@ import tools.jackson.databind.node.ObjectNode;
 final class Report {
   private final ObjectNode figures = JsonNodeFactory.instance.objectNode();
 
+  /** Figures of their own, under a name. */
+  Report part(String name) {
+    Report part = new Report();
+    figures.set(name, part.figures);
+    return part;
+  }
+
   Report put(String name, long count) {
     figures.put(name, count);
     return this;

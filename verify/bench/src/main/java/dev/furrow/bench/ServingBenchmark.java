@@ -1,5 +1,8 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.TroubleOptions.Stage;
+import dev.furrow.bench.TroubleOptions.Turn;
+import java.util.Collections;
 import dev.furrow.bench.Meter.Usage;
 import dev.furrow.bench.oracle.Answer;
 import dev.furrow.bench.oracle.FraudOracle.Scored;
@@ -50,7 +53,7 @@ final class ServingBenchmark {
   private final Outage outage;
   private final @Nullable StreamLag lag;
   private final Rollbacks rollbacks;
-  private final @Nullable Trouble trouble;
+  private final @Nullable Troubles trouble;
 
   ServingBenchmark(Options options, Dataset data, Testbed testbed, Notes notes, Progress progress) {
     this.options = options;
@@ -68,18 +71,12 @@ final class ServingBenchmark {
             .filter(note -> note.upkeep() != null)
             .map(note -> new SliceAudit(options, testbed, note))
             .orElse(null);
-    Neighbour neighbour =
-        options.driver == 0 && options.trouble.neighbour instanceof Nuisance nuisance
-            ? new Neighbour(nuisance, testbed, progress)
-            : null;
-    Merchant merchant =
-        options.driver == 0 && options.trouble.merchantSales > 0
-            ? new Merchant(
-                client,
-                new Sales(data.seed(), options.trouble.merchantSales),
-                options.timeout,
-                progress)
-            : null;
+    List<Turn> turns = options.trouble.turns();
+    Stage stage = turns.isEmpty() ? null : new Stage(options, testbed, new OwnWrites(client), progress);
+    List<Trouble> troubles =
+        stage != null && options.driver == 0
+            ? turns.stream().map(turn -> turn.setUp().apply(stage)).toList()
+            : Collections.nCopies(turns.size(), _ -> {});
     if (data.shape().hasEvents() && options.drivers == 1) {
       awaitReaders();
     }
@@ -104,7 +101,7 @@ final class ServingBenchmark {
         options.lagAt == null ? null : new StreamLag(client, data, definitions, stream, outage);
     this.rollbacks = new Rollbacks(client, data, definitions);
     this.trouble =
-        options.trouble.any() ? new Trouble(options, testbed, neighbour, merchant, measured) : null;
+        stage == null ? null : new Troubles(options, troubles, stage.writes(), measured);
   }
 
   private void awaitReaders() {
@@ -172,8 +169,8 @@ final class ServingBenchmark {
     if (options.driver == 0) {
       plan(tasks, options.rollbacksAt, "rolling back", () -> rollbacks.run(measured.to()));
     }
-    if (options.driver == 0 && trouble instanceof Trouble scenario) {
-      tasks.add(() -> scenario.cause(progress));
+    if (options.driver == 0 && trouble instanceof Troubles scenario) {
+      tasks.add(() -> scenario.cause(progress, this::awaitRestarted));
     }
     String victim = options.victim;
     plan(tasks, options.nightlyAt, "the nightly job", () -> client.post("/v1/nightly", Map.of()));
@@ -187,6 +184,10 @@ final class ServingBenchmark {
 
   private void restartVictim() {
     testbed.restart(options.victim);
+    awaitRestarted();
+  }
+
+  private void awaitRestarted() {
     if (audit != null) {
       audit.awaitRestarted();
     }
@@ -256,6 +257,8 @@ final class ServingBenchmark {
     double answeredByCluster = (double) answered * options.drivers;
     double backlog = freshness.backlogMillis();
     double lateSeconds = backlog > NO_BACKLOG_MILLIS ? backlog / 1_000 : 0;
+    TimeRange warmUp = new TimeRange(stream.start(), measured.from());
+    traffic.slowest.describe(progress);
     Report report =
         new Report()
             .put("requests_per_s", answered / seconds)
@@ -273,6 +276,8 @@ final class ServingBenchmark {
             .put("backlog_ms", backlog)
             .put("max_ms", traffic.latencies.millisAt(100))
             .put("worst_span_p99_ms", traffic.worstSpanP99Millis())
+            .put("worst_10s_p99_ms", traffic.slowest.worstP99Millis(measured))
+            .put("warmup_worst_10s_p99_ms", traffic.slowest.worstP99Millis(warmUp))
             .put("warmup_misses", traffic.warmUpMisses())
             .put("warmup_p99_ms", traffic.warmUpP99Millis())
             .put("forwarded_share", usage.forwarded() / answeredByCluster)
@@ -293,7 +298,7 @@ final class ServingBenchmark {
       lag.report(report, measured);
     }
     if (trouble != null) {
-      trouble.report(report, progress);
+      trouble.report(report, traffic.slowest, progress);
     }
     if (stream.spell() != null) {
       report

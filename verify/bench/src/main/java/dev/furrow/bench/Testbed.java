@@ -253,7 +253,8 @@ final class Testbed implements AutoCloseable {
     ClientConfig reach = config().withLookupTimeout(options.timeout);
     if (options.connections() > 0) {
       List<URI> nodes = client().topology().nodes().stream().map(Topology.Member::url).toList();
-      return new PlainCallers(reach, nodes, Math.ceilDiv(options.connections(), options.drivers));
+      ReadyNodes ready = options.trouble.sicknesses.isEmpty() ? null : new ReadyNodes(client(), nodes);
+      return new PlainCallers(reach, nodes, ready, Math.ceilDiv(options.connections(), options.drivers));
     }
     double peak = options.trouble.peakRate(options.rate);
     int threads = (int) Math.ceil(peak / options.drivers / REQUESTS_PER_CLIENT_THREAD);
@@ -275,6 +276,14 @@ final class Testbed implements AutoCloseable {
   void restart(String name) {
     launch(name);
     pin(name);
+  }
+
+  /** Kills every node, and starts them again at that time. */
+  void restartAll(long time) {
+    List<String> nodes = ownNodes().stream().map(LocalNode::name).toList();
+    Tasks.forEach(nodes.size(), nodes.size(), i -> ownCluster().kill(nodes.get((int) i)));
+    Clock.sleepUntil(time);
+    nodes.forEach(this::restart);
   }
 
   /** Returns once it has joined. Its page cache has no limit. */

@@ -41,6 +41,8 @@ final class Traffic {
   /** How late the driver itself was in sending, which is part of every latency. */
   final Latencies sendDelays = new Latencies();
 
+  final Slowest slowest;
+
   private final Callers callers;
   private final Options options;
   private final Dataset data;
@@ -48,7 +50,7 @@ final class Traffic {
   private final LiveStream stream;
   private final TimeRange measured;
   private final @Nullable StreamLag lag;
-  private final @Nullable Trouble trouble;
+  private final @Nullable Troubles trouble;
   private final long timeout;
   private final LongAdder misses = new LongAdder();
   private final LongAdder warmUpMisses = new LongAdder();
@@ -76,13 +78,14 @@ final class Traffic {
       LiveStream stream,
       TimeRange measured,
       @Nullable StreamLag lag,
-      @Nullable Trouble trouble) {
+      @Nullable Troubles trouble) {
     this.callers = callers;
     this.options = options;
     this.data = data;
     this.definitions = definitions;
     this.stream = stream;
     this.measured = measured;
+    this.slowest = new Slowest(measured.from());
     this.lag = lag;
     this.trouble = trouble;
     this.timeout = Times.of(options.timeout);
@@ -117,6 +120,9 @@ final class Traffic {
         continue;
       }
       long due = start + (long) elapsed;
+      if (trouble != null && isHeldBack(due, trouble.mostUnansweredAt(due))) {
+        continue;
+      }
       if (measured.contains(due) && measuredSoFar++ % options.checkEvery == 0) {
         checksOwed.incrementAndGet();
       }
@@ -142,6 +148,13 @@ final class Traffic {
     }
   }
 
+  private boolean isHeldBack(long due, int mostUnanswered) {
+    if (unanswered.get() >= mostUnanswered) {
+      Clock.sleepUntil(due);
+    }
+    return unanswered.get() >= mostUnanswered;
+  }
+
   private double surgeAt(long time) {
     return trouble == null ? 1 : trouble.surgeAt(time);
   }
@@ -164,7 +177,7 @@ final class Traffic {
                 lag.observe(score);
               }
               if (trouble != null) {
-                trouble.phases.answered(due, score);
+                trouble.answered(due, score);
               }
               if (keep && swipe != null) {
                 keptSwipes.add(new Scored(swipe, score, now));
@@ -193,6 +206,7 @@ final class Traffic {
   /** A quick refusal must not flatter the percentiles, so a miss counts as the whole time-out. */
   private void record(int borrower, boolean isSwipe, long due, @Nullable Throwable failure) {
     long latency = Math.max(Clock.now() - due, failure == null ? 0 : timeout);
+    slowest.record(due, latency);
     Interval interval = recent;
     interval.latencies().record(latency);
     if (failure != null) {
@@ -200,7 +214,7 @@ final class Traffic {
       FurrowException cause = FurrowException.of(failure);
       missExamples.putIfAbsent(cause.code().code(), cause.getMessage());
       if (trouble != null) {
-        trouble.phases.missed(due, cause);
+        trouble.missed(due, cause);
       }
     }
     if (measured.contains(due)) {

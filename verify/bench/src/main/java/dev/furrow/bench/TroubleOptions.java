@@ -1,5 +1,9 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.workload.Sales;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
 import dev.furrow.bench.workload.BusySpell;
 import dev.furrow.bench.workload.Shape;
 import dev.furrow.core.FurrowException;
@@ -7,17 +11,45 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code furrow bench} that bring {@link Trouble}. */
 final class TroubleOptions {
+  private static final Duration USUAL_LENGTH = Duration.ofSeconds(20);
+  private static final Duration SATURATION_LENGTH = Duration.ofSeconds(5);
+
+  /** What a trouble may use. */
+  record Stage(Options options, Testbed testbed, OwnWrites writes, Progress progress) {}
+
+  /** One of a run's troubles, which is set up before the run. */
+  record Turn(
+      String name,
+      Duration length,
+      Demand demand,
+      boolean strikesNodes,
+      Function<Stage, Trouble> setUp) {}
+
   // All are off by default, since trouble spoils the steady figures. They gain no speed: turn
   // one on to see how serving holds. See journal/overload.md, restart.md, fair-shares.md,
   // busy-keys.md and splits.md.
   @Option(names = "--burst", paramLabel = "RATE", description = "Trouble: requests at this rate.")
-  @Nullable Double burstRate;
+  private @Nullable Double burstRate;
+
+  @Option(
+      names = "--overload",
+      paramLabel = "TIMES",
+      split = ",",
+      description = "Trouble: measure the capacity, and send so many times that.")
+  private List<Double> overloads = new ArrayList<>();
+
+  @Option(
+      names = "--sick-node",
+      paramLabel = "KIND",
+      split = ",",
+      converter = Sickness.Name.class,
+      description = "Trouble: node --victim has one of ${COMPLETION-CANDIDATES}, and returns.")
+  List<Sickness> sicknesses = new ArrayList<>();
 
   @Option(
       names = "--restart-all",
@@ -27,9 +59,10 @@ final class TroubleOptions {
   @Option(
       names = "--neighbour",
       paramLabel = "KIND",
+      split = ",",
       converter = Nuisance.Name.class,
       description = "Trouble: another team does one of ${COMPLETION-CANDIDATES}.")
-  @Nullable Nuisance neighbour;
+  private List<Nuisance> neighbours = new ArrayList<>();
 
   @Option(
       names = "--busy-keys",
@@ -50,57 +83,119 @@ final class TroubleOptions {
   @Option(
       names = "--trouble-at",
       converter = Options.Length.class,
-      description = "How far into the measured time it begins. Default: 10s.")
+      description = "The calm time before each trouble. Default: 10s.")
   private Duration at = Duration.ofSeconds(10);
 
   @Option(
       names = "--trouble-for",
       converter = Options.Length.class,
-      description = "How long it lasts. Default: 20s, or 1s for --restart-all.")
+      description = "How long each lasts. Default: 20s, or 1s for --restart-all.")
   private @Nullable Duration length;
 
-  boolean any() {
-    return count() > 0;
-  }
-
   boolean bringsBusyKeys() {
-    return busyKeys || merchantSales > 0 || neighbour != null;
+    return busyKeys || merchantSales > 0 || !neighbours.isEmpty();
   }
 
-  private long count() {
-    return Stream.of(
-            burstRate != null, restartAll, neighbour != null, busyKeys, merchantSales > 0, grows)
-        .filter(is -> is)
-        .count();
+  /** Those that the cluster takes longest to get over come last. */
+  List<Turn> turns() {
+    List<Turn> turns = new ArrayList<>();
+    if (busyKeys) {
+      turns.add(traffic("busy-keys", lengthOr(USUAL_LENGTH), Demand.USUAL));
+    }
+    if (burstRate instanceof Double rate) {
+      turns.add(traffic("burst", lengthOr(USUAL_LENGTH), (_, _) -> rate));
+    }
+    if (!overloads.isEmpty()) {
+      turns.add(traffic("capacity", SATURATION_LENGTH, new Demand.Saturating()));
+    }
+    for (double times : overloads) {
+      turns.add(traffic("overload-" + times, lengthOr(USUAL_LENGTH), (_, most) -> times * most));
+    }
+    if (merchantSales > 0) {
+      turns.add(work("merchant", this::merchant));
+    }
+    for (Nuisance kind : neighbours) {
+      turns.add(work(kind.toString(), on -> new Neighbour(kind, on.testbed, on.progress)));
+    }
+    for (Sickness kind : sicknesses) {
+      Function<Stage, Trouble> setUp = on -> end -> kind.inflict(on.testbed, on.options.victim, end);
+      turns.add(new Turn(kind.toString(), lengthOr(USUAL_LENGTH), Demand.USUAL, true, setUp));
+    }
+    if (restartAll) {
+      Duration down = lengthOr(Duration.ofSeconds(1));
+      turns.add(new Turn("restart-all", down, Demand.USUAL, true, on -> on.testbed::restartAll));
+    }
+    if (grows) {
+      turns.add(work("grow", on -> new Growth(on.testbed, on.writes, on.progress)));
+    }
+    return turns;
   }
 
-  TimeRange range(long measuredFrom) {
-    long from = measuredFrom + Times.of(at);
-    Duration usual = Duration.ofSeconds(restartAll ? 1 : 20);
-    return new TimeRange(from, from + Times.of(Objects.requireNonNullElse(length, usual)));
+  private static Turn traffic(String name, Duration length, Demand demand) {
+    return new Turn(name, length, demand, false, _ -> _ -> {});
+  }
+
+  private Turn work(String name, Function<Stage, Trouble> setUp) {
+    return new Turn(name, lengthOr(USUAL_LENGTH), Demand.USUAL, false, setUp);
+  }
+
+  private Merchant merchant(Stage on) {
+    Sales sales = new Sales(on.options.seed, merchantSales);
+    return new Merchant(on.testbed.client(), sales, on.options.timeout, on.progress);
+  }
+
+  private Duration lengthOr(Duration usual) {
+    return Objects.requireNonNullElse(length, usual);
+  }
+
+  /** Of each turn. */
+  List<TimeRange> ranges(long measuredFrom) {
+    List<TimeRange> ranges = new ArrayList<>();
+    for (Turn turn : turns()) {
+      long from = (ranges.isEmpty() ? measuredFrom : ranges.getLast().to()) + Times.of(at);
+      ranges.add(new TimeRange(from, from + Times.of(turn.length)));
+    }
+    return ranges;
   }
 
   @Nullable BusySpell busySpell(long measuredFrom) {
-    TimeRange range = range(measuredFrom);
-    return busyKeys ? new BusySpell(range.from(), range.to()) : null;
+    if (!busyKeys) {
+      return null;
+    }
+    TimeRange range = ranges(measuredFrom).getFirst();
+    return new BusySpell(range.from(), range.to());
   }
 
-  double peakRate(double usualRate) {
-    return Objects.requireNonNullElse(burstRate, usualRate);
+  /** The most that the driver may have to send. */
+  double peakRate(double usual) {
+    return turns().stream()
+        .mapToDouble(turn -> turn.demand.rate(usual, Demand.Saturating.MOST_TIMES * usual))
+        .reduce(usual, Math::max);
   }
 
   void validate(Options run) {
-    if (count() > 1 || (any() && range(0).to() >= Times.of(run.duration))) {
+    List<TimeRange> ranges = ranges(0);
+    if (!ranges.isEmpty() && ranges.getLast().to() >= Times.of(run.duration)) {
       throw FurrowException.badInput(
-          "give one of --burst, --restart-all, --neighbour, --busy-keys, --merchant and --grow,"
-              + " and a --duration that outlasts it");
+          "give a --duration that outlasts the trouble, which ends after %.0f s"
+              .formatted(Clock.seconds(ranges.getLast().to())));
+    }
+    if (turns().stream().map(Turn::name).distinct().count() < ranges.size()) {
+      throw FurrowException.badInput("name each trouble once");
     }
     if (busyKeys && (run.shape != Shape.HARROW || run.lagAt != null)) {
       throw FurrowException.badInput("--busy-keys is for the harrow shape, without --lag-at");
     }
-    if (peakRate(run.rate) < run.rate || ((restartAll || grows) && run.url != null)) {
+    if (burstRate != null && burstRate < run.rate) {
+      throw FurrowException.badInput("--burst takes at least --rate");
+    }
+    if (!overloads.stream().allMatch(times -> times > 0 && run.nodeCores > 0 && at.toSeconds() > 0)) {
       throw FurrowException.badInput(
-          "--burst takes at least --rate, and --restart-all and --grow the benchmark's own cluster");
+          "--overload takes numbers above zero, --node-cores, and a --trouble-at of 1s or more");
+    }
+    if ((restartAll || grows || !sicknesses.isEmpty()) && run.url != null) {
+      throw FurrowException.badInput(
+          "--sick-node, --restart-all and --grow are for the benchmark's own cluster");
     }
   }
 }
