@@ -49,7 +49,11 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   private record Arrival(Ticket ticket, Runnable task, long nanos) {}
 
   /** A team's tasks. Threads that hand some in at the same moment may each pass a limit by one. */
-  private record Load(AtomicInteger waiting, AtomicInteger unfinished) {}
+  private record Load(AtomicInteger waiting, AtomicInteger unfinished, Cores cores) {
+    Load() {
+      this(new AtomicInteger(), new AtomicInteger(), new Cores(Runtime.getRuntime().availableProcessors()));
+    }
+  }
 
   FairPool(
       int size,
@@ -72,7 +76,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
     return new FairPool(size, new FairQueue(size - size / 4, true), longestLine, factory, null);
   }
 
-  /** The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. */
+  /** The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. In both together, it computes on no more threads than there are cores. */
   public static FairPool prompt(int size, int share, ThreadFactory factory, FairPool rest) {
     return new FairPool(
         size,
@@ -138,12 +142,16 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
       throw new RejectedExecutionException();
     }
     Load load = loadOf(ticket);
-    if (overflow != null
-        && !ticket.team().equals(Ticket.CLUSTER.team())
-        && load.unfinished().get() >= overflow.share()) {
-      overflow.pool().execute(ticket, task);
-      return;
+    if (overflow == null || ticket.team().equals(Ticket.CLUSTER.team())) {
+      enqueue(ticket, load, task);
+    } else if (load.unfinished().get() < overflow.share()) {
+      enqueue(ticket, load, () -> load.cores().run(task));
+    } else {
+      overflow.pool().execute(ticket, () -> load.cores().run(task));
     }
+  }
+
+  private void enqueue(Ticket ticket, Load load, Runnable task) {
     if (load.waiting().get() >= longestLine) {
       throw new FurrowException(
           ErrorCode.OVERLOADED,
@@ -201,7 +209,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
     return known != null
         ? known
         : loads.computeIfAbsent(
-            ticket.team(), _ -> new Load(new AtomicInteger(), new AtomicInteger()));
+            ticket.team(), _ -> new Load());
   }
 
   private void work() {

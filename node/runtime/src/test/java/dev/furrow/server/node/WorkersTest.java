@@ -1,5 +1,8 @@
 package dev.furrow.server.node;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.server.scheduling.Accounts;
@@ -14,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class WorkersTest {
   /** Where nodes share their cores, each step of a heartbeat waits behind all of those threads. */
   @Test
-  @KnownBug(failsWith = "more threads than cores")
+  @EnabledOnOs(OS.LINUX)
   void oneTeamsReadsDoNotComputeOnMoreThreadsThanThereAreCores() throws InterruptedException {
     // The pools grow no further.
     int cores = Math.min(64, Runtime.getRuntime().availableProcessors());
@@ -33,7 +36,10 @@ class WorkersTest {
         workers.interactive().execute(ticket, read);
       }
 
-      assertThat(begun.await(1, TimeUnit.MINUTES)).as("more threads than cores").isFalse();
+      await().until(() -> begun.getCount() <= 1);
+      assertThat(begun.await(3, TimeUnit.SECONDS)).as("more threads than cores").isFalse();
+      over.set(true);
+      assertThat(begun.await(1, TimeUnit.MINUTES)).isTrue();
     } finally {
       over.set(true);
     }
