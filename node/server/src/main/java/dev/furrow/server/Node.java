@@ -374,7 +374,7 @@ final class Node implements AutoCloseable {
     serve(
         new ClusterRoutes(
             self, transport, timeline, shards, changes, rehearsals, backup, archiveKeeper::report));
-    serve(new HealthRoutes(self, timeline, shards, warmUp::isDone));
+    serve(new HealthRoutes(self, timeline, shards, calls.ownDisk(), warmUp::isDone));
   }
 
   private <T extends RouteGroup> T serve(T group) {

@@ -1,13 +1,12 @@
 package dev.furrow.bench;
 
-import tools.jackson.databind.JsonNode;
-import java.io.UncheckedIOException;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.client.Topology.Member;
 import dev.furrow.core.Times;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocketFactory;
+import tools.jackson.databind.JsonNode;
 
 /** Another team, with a token of its own, whose callers never back off. */
 final class Neighbour implements Trouble {

@@ -1,21 +1,18 @@
 package dev.furrow.bench;
 
-import tools.jackson.databind.JsonNode;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.Request;
 import dev.furrow.core.Times;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.TypeConversionException;
+import tools.jackson.databind.JsonNode;
 
 /** What a {@link Neighbour} can do to a cluster, all of it within the API's limits. */
 enum Nuisance {

@@ -1,6 +1,5 @@
 package dev.furrow.bench;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.client.ClientConfig;
 import dev.furrow.client.Request;
 import dev.furrow.client.Score;
@@ -21,6 +20,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ordinary callers: HTTP/1.1 connections spread over the nodes, each with one JSON request at a

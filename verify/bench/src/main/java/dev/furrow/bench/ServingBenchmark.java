@@ -1,9 +1,8 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.Meter.Usage;
 import dev.furrow.bench.TroubleOptions.Stage;
 import dev.furrow.bench.TroubleOptions.Turn;
-import java.util.Collections;
-import dev.furrow.bench.Meter.Usage;
 import dev.furrow.bench.oracle.Answer;
 import dev.furrow.bench.oracle.FraudOracle.Scored;
 import dev.furrow.bench.workload.Dataset;
@@ -11,7 +10,6 @@ import dev.furrow.bench.workload.Definitions;
 import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Outage;
 import dev.furrow.bench.workload.Run;
-import dev.furrow.bench.workload.Sales;
 import dev.furrow.bench.workload.Shape;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Topology;
@@ -21,6 +19,7 @@ import dev.furrow.core.Times;
 import dev.furrow.local.Waiting;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +71,8 @@ final class ServingBenchmark {
             .map(note -> new SliceAudit(options, testbed, note))
             .orElse(null);
     List<Turn> turns = options.trouble.turns();
-    Stage stage = turns.isEmpty() ? null : new Stage(options, testbed, new OwnWrites(client), progress);
+    Stage stage =
+        turns.isEmpty() ? null : new Stage(options, testbed, new OwnWrites(client), progress);
     List<Trouble> troubles =
         stage != null && options.driver == 0
             ? turns.stream().map(turn -> turn.setUp().apply(stage)).toList()
@@ -100,8 +100,7 @@ final class ServingBenchmark {
     this.lag =
         options.lagAt == null ? null : new StreamLag(client, data, definitions, stream, outage);
     this.rollbacks = new Rollbacks(client, data, definitions);
-    this.trouble =
-        stage == null ? null : new Troubles(options, troubles, stage.writes(), measured);
+    this.trouble = stage == null ? null : new Troubles(options, troubles, stage.writes(), measured);
   }
 
   private void awaitReaders() {

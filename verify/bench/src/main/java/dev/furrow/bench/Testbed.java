@@ -253,8 +253,10 @@ final class Testbed implements AutoCloseable {
     ClientConfig reach = config().withLookupTimeout(options.timeout);
     if (options.connections() > 0) {
       List<URI> nodes = client().topology().nodes().stream().map(Topology.Member::url).toList();
-      ReadyNodes ready = options.trouble.sicknesses.isEmpty() ? null : new ReadyNodes(client(), nodes);
-      return new PlainCallers(reach, nodes, ready, Math.ceilDiv(options.connections(), options.drivers));
+      ReadyNodes ready =
+          options.trouble.sicknesses.isEmpty() ? null : new ReadyNodes(client(), nodes);
+      return new PlainCallers(
+          reach, nodes, ready, Math.ceilDiv(options.connections(), options.drivers));
     }
     double peak = options.trouble.peakRate(options.rate);
     int threads = (int) Math.ceil(peak / options.drivers / REQUESTS_PER_CLIENT_THREAD);

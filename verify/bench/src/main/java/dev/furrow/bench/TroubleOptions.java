@@ -1,16 +1,16 @@
 package dev.furrow.bench;
 
-import dev.furrow.bench.workload.Sales;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.List;
 import dev.furrow.bench.workload.BusySpell;
+import dev.furrow.bench.workload.Sales;
 import dev.furrow.bench.workload.Shape;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -118,7 +118,8 @@ final class TroubleOptions {
       turns.add(work(kind.toString(), on -> new Neighbour(kind, on.testbed, on.progress)));
     }
     for (Sickness kind : sicknesses) {
-      Function<Stage, Trouble> setUp = on -> end -> kind.inflict(on.testbed, on.options.victim, end);
+      Function<Stage, Trouble> setUp =
+          on -> end -> kind.inflict(on.testbed, on.options.victim, end);
       turns.add(new Turn(kind.toString(), lengthOr(USUAL_LENGTH), Demand.USUAL, true, setUp));
     }
     if (restartAll) {
@@ -189,7 +190,8 @@ final class TroubleOptions {
     if (burstRate != null && burstRate < run.rate) {
       throw FurrowException.badInput("--burst takes at least --rate");
     }
-    if (!overloads.stream().allMatch(times -> times > 0 && run.nodeCores > 0 && at.toSeconds() > 0)) {
+    if (!overloads.stream()
+        .allMatch(times -> times > 0 && run.nodeCores > 0 && at.toSeconds() > 0)) {
       throw FurrowException.badInput(
           "--overload takes numbers above zero, --node-cores, and a --trouble-at of 1s or more");
     }

@@ -40,6 +40,7 @@ final class Copies {
     PRIMARY,
     OTHER,
     SLOW,
+    /** It lags, or its disk is slow. */
     OWN_BUT_BEHIND,
     DEAD
   }
@@ -56,14 +57,16 @@ final class Copies {
   private final Transport transport;
   private final Timeline timeline;
   private final Shards shards;
+  private final OwnDisk ownDisk;
   private final Outliers outliers = new Outliers();
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
-  Copies(String self, Transport transport, Timeline timeline, Shards shards) {
+  Copies(String self, Transport transport, Timeline timeline, Shards shards, OwnDisk ownDisk) {
     this.self = self;
     this.transport = transport;
     this.timeline = timeline;
     this.shards = shards;
+    this.ownDisk = ownDisk;
     transport.on(PING, (_, _) -> CompletableFuture.completedFuture(Transport.EMPTY));
   }
 
@@ -106,7 +109,7 @@ final class Copies {
     if (node.equals(self)) {
       ShardStore local = shards.local(placement.shard());
       boolean current = local != null && CatalogFreshness.isCurrent(timeline, local, time);
-      return current ? Rank.OWN : Rank.OWN_BUT_BEHIND;
+      return current && !ownDisk.isShunned() ? Rank.OWN : Rank.OWN_BUT_BEHIND;
     }
     Peer peer = peer(node);
     if (!live.contains(node) || now - peer.silentUntil < 0) {

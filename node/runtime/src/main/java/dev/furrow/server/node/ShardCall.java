@@ -17,6 +17,9 @@ public interface ShardCall<Q, R> {
     return onHash(entity.hash(), time, request);
   }
 
+  /** Runs on another node's copy. */
+  CompletableFuture<R> elsewhere(int shard, long time, Q request);
+
   /** Starts on one copy of every shard. The children of one that splits answer in its place. */
   List<CompletableFuture<List<R>>> startOnAll(long time, Q request);
 

@@ -96,6 +96,7 @@ public final class ShardCalls {
   private final Workers workers;
   private final Accounts accounts;
   private final NotFoundCheck notFoundCheck;
+  private final OwnDisk ownDisk = new OwnDisk(System::nanoTime);
   private final Copies copies;
   private final Map<String, Registered> functions = new ConcurrentHashMap<>();
   private final Map<CallId, Ticket> running = new ConcurrentHashMap<>();
@@ -117,7 +118,7 @@ public final class ShardCalls {
     this.workers = workers;
     this.accounts = accounts;
     notFoundCheck = new NotFoundCheck(timeline);
-    copies = new Copies(self.name(), transport, timeline, shards);
+    copies = new Copies(self.name(), transport, timeline, shards, ownDisk);
     for (Pace pace : Pace.values()) {
       transport.on(pace.message, this::answer);
     }
@@ -131,6 +132,10 @@ public final class ShardCalls {
           }
           return CompletableFuture.completedFuture(Transport.EMPTY);
         });
+  }
+
+  public OwnDisk ownDisk() {
+    return ownDisk;
   }
 
   /** Registers a function whose request and result travel as JSON. */
@@ -191,6 +196,24 @@ public final class ShardCalls {
       public CompletableFuture<R> on(int shard, long time, Q request) {
         return call(name, pace, pace.patience, shard, time, encode.apply(request), Ticket.current())
             .thenApply(decode);
+      }
+
+      @Override
+      public CompletableFuture<R> elsewhere(int shard, long time, Q request) {
+        List<String> others = copies.byPreference(timeline.catalog(), shard, time);
+        others.remove(self.name());
+        return others.isEmpty()
+            ? Futures.refusal(FurrowException.unavailable("the shard has no other copy"))
+            : race(
+                    others,
+                    name,
+                    pace,
+                    pace.patience,
+                    shard,
+                    time,
+                    encode.apply(request),
+                    Ticket.current())
+                .thenApply(decode);
       }
 
       @Override
@@ -273,10 +296,23 @@ public final class ShardCalls {
 
   private CompletableFuture<byte[]> race(
       String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket whole) {
+    List<String> nodes = copies.byPreference(timeline.catalog(), shard, time);
+    return race(nodes, name, pace, patience, shard, time, body, whole);
+  }
+
+  private CompletableFuture<byte[]> race(
+      List<String> nodes,
+      String name,
+      Pace pace,
+      Duration patience,
+      int shard,
+      long time,
+      byte[] body,
+      Ticket whole) {
     Catalog catalog = timeline.catalog();
     boolean awaited = pace == Pace.INTERACTIVE;
     return Hedge.race(
-        copies.byPreference(catalog, shard, time),
+        nodes,
         patience,
         node -> awaited || !timeline.liveNodes().contains(node),
         node -> awaited && copies.isSilent(node),

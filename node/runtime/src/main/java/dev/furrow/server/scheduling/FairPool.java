@@ -51,7 +51,10 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   /** A team's tasks. Threads that hand some in at the same moment may each pass a limit by one. */
   private record Load(AtomicInteger waiting, AtomicInteger unfinished, Cores cores) {
     Load() {
-      this(new AtomicInteger(), new AtomicInteger(), new Cores(Runtime.getRuntime().availableProcessors()));
+      this(
+          new AtomicInteger(),
+          new AtomicInteger(),
+          new Cores(Runtime.getRuntime().availableProcessors()));
     }
   }
 
@@ -76,7 +79,10 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
     return new FairPool(size, new FairQueue(size - size / 4, true), longestLine, factory, null);
   }
 
-  /** The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. In both together, it computes on no more threads than there are cores. */
+  /**
+   * The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. In
+   * both together, it computes on no more threads than there are cores.
+   */
   public static FairPool prompt(int size, int share, ThreadFactory factory, FairPool rest) {
     return new FairPool(
         size,
@@ -206,10 +212,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
 
   private Load loadOf(Ticket ticket) {
     Load known = loads.get(ticket.team());
-    return known != null
-        ? known
-        : loads.computeIfAbsent(
-            ticket.team(), _ -> new Load());
+    return known != null ? known : loads.computeIfAbsent(ticket.team(), _ -> new Load());
   }
 
   private void work() {

@@ -1,5 +1,6 @@
 package dev.furrow.server.scheduling;
 
+import dev.furrow.net.Crew;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
@@ -28,7 +29,8 @@ public final class LoopQueue {
       ThreadLocal.withInitial(() -> new LoopQueue(ThreadExecutorMap.currentExecutor()));
 
   private final EventExecutor loop;
-  private final FairQueue queue = new FairQueue(MOST_ON_DISK, true);
+  private final FairQueue queue = FairQueue.withDoors(MOST_ON_DISK, LoopQueue::everyLoopWorks);
+  private final DiskWaits diskWaits = new DiskWaits(queue, System::nanoTime, this::after);
   private boolean working;
   private Account lastTeam = Ticket.CLUSTER.team();
   private long sharedAt = System.nanoTime();
@@ -42,15 +44,20 @@ public final class LoopQueue {
     return OF_THREAD.get();
   }
 
-  /** The task must start by checking its ticket. */
+  /** The task must start by checking its ticket. One that is refused runs at once. */
   public void add(Ticket ticket, Runnable task) {
     long now = System.nanoTime();
     if (!ticket.team().equals(lastTeam)) {
       lastTeam = ticket.team();
       sharedAt = now;
     }
-    queue.add(ticket, task, now);
-    wake();
+    if (queue.refuses(ticket, now)) {
+      queue.charge(ticket, SOCKET_NANOS);
+      ticket.run(task);
+    } else {
+      queue.add(ticket, task, now);
+      wake();
+    }
   }
 
   /**
@@ -71,13 +78,29 @@ public final class LoopQueue {
    * and has the task run in the team's next turn.
    */
   public Runnable afterDisk(Ticket ticket, Runnable task) {
-    queue.begin(ticket);
+    DiskWaits.Wait wait = diskWaits.begin(ticket);
     queue.charge(ticket, DISK_WAIT_NANOS);
     return () -> {
-      queue.end(ticket);
-      queue.resume(ticket, task, System.nanoTime());
+      long now = System.nanoTime();
+      wait.end(now);
+      queue.resume(ticket, task, now);
       wake();
     };
+  }
+
+  private static boolean everyLoopWorks() {
+    return !(Crew.Member.ofThisThread() instanceof Crew.Member member) || member.allAreAtWork();
+  }
+
+  private void after(long nanos, Runnable task) {
+    Runnable thenWake =
+        () -> {
+          task.run();
+          if (!queue.isEmpty()) {
+            wake();
+          }
+        };
+    var _ = loop.schedule(thenWake, nanos, TimeUnit.NANOSECONDS);
   }
 
   private void wake() {

@@ -30,26 +30,33 @@ public final class Ticket {
 
   private final Account team;
   private final @Nullable Ticket parent;
+  private final @Nullable Rival rival;
   private final boolean onlyReads;
   private final long deadline;
   private volatile @Nullable Account model;
   private volatile @Nullable End end;
 
-  private Ticket(Account team, @Nullable Ticket parent, boolean onlyReads, long deadline) {
+  private Ticket(
+      Account team,
+      @Nullable Ticket parent,
+      @Nullable Rival rival,
+      boolean onlyReads,
+      long deadline) {
     this.team = team;
     this.parent = parent;
+    this.rival = rival;
     this.onlyReads = onlyReads;
     this.deadline = deadline;
   }
 
   /** Work that may be dropped at any point, and is once the {@code nanoTime} has passed. */
   public static Ticket forRead(Account team, long deadline) {
-    return new Ticket(team, null, true, deadline);
+    return new Ticket(team, null, null, true, deadline);
   }
 
   /** Work that runs to its end, so that its caller can be told what it did. */
   public static Ticket forChange(Account team) {
-    return new Ticket(team, null, false, System.nanoTime() + FOREVER.toNanos());
+    return new Ticket(team, null, null, false, System.nanoTime() + FOREVER.toNanos());
   }
 
   /** The ticket that this thread works for. */
@@ -59,7 +66,16 @@ public final class Ticket {
 
   /** For one of several attempts, which can be cancelled alone. */
   public Ticket forAttempt() {
-    return new Ticket(team, this, onlyReads, deadline);
+    return new Ticket(team, this, null, onlyReads, deadline);
+  }
+
+  /** The same, for one that gives way if it waits long for the disk. */
+  public Ticket forAttemptAgainst(Rival other) {
+    return new Ticket(team, this, other, onlyReads, deadline);
+  }
+
+  public @Nullable Rival rival() {
+    return rival;
   }
 
   public void writeTo(Bytes.Writer out) {
@@ -81,6 +97,9 @@ public final class Ticket {
   /** Has the work count as a model's too. */
   public void alsoCharge(Account account) {
     model = account;
+    if (parent != null) {
+      parent.alsoCharge(account);
+    }
   }
 
   public void cancel() {
@@ -127,11 +146,12 @@ public final class Ticket {
     return left > FOREVER.toNanos() / 2 ? 0 : left;
   }
 
-  /** Makes the next {@link #check} refuse the work, if it may be dropped. */
-  void shed() {
+  /** Makes the next {@link #check} refuse the work, if it may be dropped. Says whether. */
+  boolean shed() {
     if (onlyReads) {
       end = End.SHED;
     }
+    return onlyReads;
   }
 
   void charge(long nanos) {

@@ -10,6 +10,7 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.node.OwnDisk;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.Map;
@@ -21,12 +22,15 @@ public final class HealthRoutes implements RouteGroup {
   private final LocalNode self;
   private final Timeline timeline;
   private final Shards shards;
+  private final OwnDisk ownDisk;
   private final BooleanSupplier warm;
 
-  public HealthRoutes(LocalNode self, Timeline timeline, Shards shards, BooleanSupplier warm) {
+  public HealthRoutes(
+      LocalNode self, Timeline timeline, Shards shards, OwnDisk ownDisk, BooleanSupplier warm) {
     this.self = self;
     this.timeline = timeline;
     this.shards = shards;
+    this.ownDisk = ownDisk;
     this.warm = warm;
   }
 
@@ -63,6 +67,9 @@ public final class HealthRoutes implements RouteGroup {
     }
     if (timeline.diskHangs()) {
       return "the node's disk does not answer";
+    }
+    if (ownDisk.isSick()) {
+      return "the node's disk reads much more slowly than the other nodes'";
     }
     for (ShardPlacement placement : catalog.placements()) {
       if (placement.members().isEmpty()) {

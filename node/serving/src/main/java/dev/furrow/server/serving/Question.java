@@ -8,6 +8,7 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
@@ -40,8 +41,9 @@ public record Question(
     this(model, caller, request, accept, null);
   }
 
-  /** For another node, with the body that the request was read from. */
-  byte[] encode(byte[] body) {
+  /** For another node, with the body that the request was read from, if any. */
+  byte[] encode(byte @Nullable [] original) {
+    byte[] body = original != null ? original : Json.bytes(request);
     Actor actor = Objects.requireNonNull(recipient);
     Bytes.Writer out = new Bytes.Writer(body.length + 128).sized(body).string(model);
     out.string(accept == null ? "" : accept).string(actor.name()).string(actor.team());

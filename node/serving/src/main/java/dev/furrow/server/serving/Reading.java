@@ -34,6 +34,7 @@ import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.DiskFailure;
+import dev.furrow.server.node.OwnDisk;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.scheduling.Ticket;
@@ -109,6 +110,7 @@ public final class Reading implements RouteGroup {
   private final Shards shards;
   private final Evaluators evaluators;
   private final Gatherer gatherer;
+  private final OwnDisk ownDisk;
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final ShardCall<byte[], byte[]> onAnyFreshCopy;
   private final Cache<List<String>, FedPlan> plans = PlanCaches.create(FedPlan::plan);
@@ -125,6 +127,7 @@ public final class Reading implements RouteGroup {
     this.gatherer = gatherer;
     this.timeline = timeline;
     this.shards = shards;
+    ownDisk = calls.ownDisk();
     onAnyCopy = call(calls, "read", false);
     onAnyFreshCopy = call(calls, "fresh-read", true);
   }
@@ -141,10 +144,12 @@ public final class Reading implements RouteGroup {
 
   /** A small read of the present, of features that were read before, stays on its event loop. */
   private CompletableFuture<byte[]> readHereIfQuick(Actor recipient, Query query, Ticket ticket) {
+    int shard = timeline.shardMap().shardOf(query.entity());
     if (query.asOf() == Times.NEVER
         && query.eventTime() == Times.NEVER
+        && !ownDisk.isShunned()
         && query.features().size() <= FEW_FEATURES
-        && shards.local(timeline.shardMap().shardOf(query.entity())) instanceof ShardStore store
+        && shards.local(shard) instanceof ShardStore store
         && CatalogFreshness.isCurrent(timeline, store, 0)
         && plans.getIfPresent(query.features()) instanceof FedPlan fed
         && !fed.plan().hasParts()) {
@@ -153,13 +158,22 @@ public final class Reading implements RouteGroup {
       ask.requireKeys(plan);
       Read read = new Read(store, new Order(recipient, query), fed, false);
       evaluators.adoptThread();
-      return evaluators
-          .hereIfQuick(
+      return ownDisk
+          .race(
               ticket,
-              evaluator ->
-                  evaluator.prefetch(
-                      plan, timeline.catalog(), store, ask.entity(), ask.eventTime(), ask.asOf()),
-              evaluator -> answer(evaluator, read, ask, Others.NONE))
+              attempt ->
+                  evaluators.hereIfQuick(
+                      attempt,
+                      evaluator ->
+                          evaluator.prefetch(
+                              plan,
+                              timeline.catalog(),
+                              store,
+                              ask.entity(),
+                              ask.eventTime(),
+                              ask.asOf()),
+                      evaluator -> answer(evaluator, read, ask, Others.NONE)),
+              () -> onAnyCopy.elsewhere(shard, 0, Json.bytes(read.order())))
           .exceptionallyCompose(
               thrown -> {
                 FurrowException failure = DiskFailure.explain(thrown, ErrorCode.UNAVAILABLE);

@@ -7,7 +7,6 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.decisions.Decision;
@@ -20,6 +19,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.node.OwnDisk;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -59,6 +59,7 @@ public final class Scoring implements RouteGroup {
   private final ShardedLog<Decision> log;
   private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
+  private final OwnDisk ownDisk;
   private final Holders holders = new Holders();
   private final RecentCalls recentCalls = new RecentCalls();
   private final AtomicInteger forwarded = new AtomicInteger();
@@ -85,6 +86,7 @@ public final class Scoring implements RouteGroup {
     this.gatherer = gatherer;
     this.log = log;
     this.disclosures = disclosures;
+    ownDisk = calls.ownDisk();
     forwardedInAll = metrics.counter("furrow.forwarded.scores");
     onAnyCopy = calls.cancellable("score", ShardCalls.Pace.INTERACTIVE, this::answerForwarded);
   }
@@ -149,13 +151,19 @@ public final class Scoring implements RouteGroup {
     int shard = timeline.shardMap().shardOf(question.request().entity());
     ShardStore local = shards.local(shard);
     if (local != null
+        && !ownDisk.isShunned()
         && local.readableAt() >= time
         && (CatalogFreshness.isCurrent(timeline, local, time)
             || forwarded.get() >= MOST_FORWARDED)) {
-      return answerHere(shard, local, question, Ticket.current());
+      return ownDisk.race(
+          Ticket.current(),
+          attempt -> answerHere(shard, local, question, attempt),
+          () -> counted(onAnyCopy.elsewhere(shard, time, question.encode(body))));
     }
-    byte[] encoded = question.encode(body != null ? body : Json.bytes(question.request()));
-    CompletableFuture<byte[]> answer = onAnyCopy.on(question.request().entity(), time, encoded);
+    return counted(onAnyCopy.on(question.request().entity(), time, question.encode(body)));
+  }
+
+  private CompletableFuture<byte[]> counted(CompletableFuture<byte[]> answer) {
     forwarded.incrementAndGet();
     forwardedInAll.increment();
     return answer.whenComplete((_, _) -> forwarded.decrementAndGet());
