@@ -147,9 +147,9 @@ public final class WriteAheadLog implements Journal, Closeable {
     return syncedThrough;
   }
 
-  /** Whether streams wrote on the last beat. A sync just before the next then waits for it. */
+  /** Whether streams wrote on the last two beats. A sync just before the next then waits for it. */
   public boolean isOnTheBeat() {
-    return beat.hadLastBeat(System.nanoTime());
+    return beat.hadLastTwoBeats(System.nanoTime());
   }
 
   @Override

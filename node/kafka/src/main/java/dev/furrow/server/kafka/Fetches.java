@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.AbstractSet;
 import java.util.HashMap;
@@ -19,6 +20,11 @@ final class Fetches extends AbstractSet<Integer> {
   /** A broker without records holds a fetch for longer. */
   private static final long LIVELY_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** How long a broker may hold a fetch. A partition that steps back meanwhile has to wait. */
+  private static final int HOLD_MILLIS = 500;
+
+  private static final int SILENT_HOLD_MILLIS = 1_500;
+
   private final LongSupplier nanos;
   private final Map<Integer, Long> sentAt = new HashMap<>();
   private final Set<Integer> lively = new HashSet<>();
@@ -27,14 +33,21 @@ final class Fetches extends AbstractSet<Integer> {
   private final Set<Integer> asked = new HashSet<>();
   private final Set<Integer> answered = new HashSet<>();
   private boolean isLimited;
+private IntConsumer hold = _ -> {};
 
   Fetches(LongSupplier nanos) {
     this.nanos = nanos;
   }
 
   void install(KafkaConsumer<?, ?> consumer) {
-    Innards.set(
-        Innards.get(consumer, "delegate", "fetcher"), "nodesWithPendingFetchRequests", this);
+    Object fetcher = Innards.get(consumer, "delegate", "fetcher");
+    Innards.set(fetcher, "nodesWithPendingFetchRequests", this);
+    Object settings = Innards.get(fetcher, "fetchConfig");
+    hold = millis -> Innards.set(settings, "maxWaitMs", millis);
+  }
+
+  void expectSilence(boolean expects) {
+    hold.accept(expects ? SILENT_HOLD_MILLIS : HOLD_MILLIS);
   }
 
   /** A reader that is behind, or waits for a first record, should fetch without limit. */

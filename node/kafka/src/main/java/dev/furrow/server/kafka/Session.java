@@ -125,8 +125,8 @@ final class Session implements AutoCloseable {
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
-    hurries =
-        taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
+    cursors.forEach(cursor -> cursor.fetches().expectSilence(isAsleep()));
+hurries = taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
     if (hurries) {
       dueAt = now;
     } else if (!isSteady() && !context.topic().own().isEmpty()) {

@@ -48,7 +48,7 @@ final class TopicWatch implements AutoCloseable {
   private static final long CHECK_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** All topics probe on the same beats, so that their marks can share writes. */
-  private static final int BEATS_PER_PROBE = 6;
+  private static final int BEATS_PER_PROBE = 8;
 
   private static final long IDENTITY_NANOS = Duration.ofSeconds(5).toNanos();
 
