@@ -72,10 +72,11 @@ public record ShardMap(int founded, int splits) {
 
   /** Those that have some of these hashes, in their order. */
   public List<Integer> overlapping(HashRange hashes) {
-    List<Integer> shards = new ArrayList<>(List.of(shardOf(hashes.first())));
-    for (HashRange last;
-        (last = rangeOf(shards.get(shards.size() - 1))).endsBefore(hashes.last()); ) {
-      shards.add(shardOf(last.last() + 1));
+    int shard = shardOf(hashes.first());
+    List<Integer> shards = new ArrayList<>(List.of(shard));
+    while (rangeOf(shard).endsBefore(hashes.last())) {
+      shard = shardOf(rangeOf(shard).last() + 1);
+      shards.add(shard);
     }
     return shards;
   }

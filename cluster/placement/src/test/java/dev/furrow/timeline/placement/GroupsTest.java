@@ -1,6 +1,7 @@
 package dev.furrow.timeline.placement;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -155,7 +156,7 @@ class GroupsTest {
     }
     cluster.running().forEach(node -> cluster.apply(new Command.GroupNodes(Map.of(node, 0))));
 
-    counting(cluster).run(ofSeconds(300));
+    counting(cluster).run(ofMinutes(5));
 
     assertInEvenGroups(cluster, 24);
     assertThat(copied.size()).as("of 288").isLessThan(180);
@@ -177,7 +178,7 @@ class GroupsTest {
         }
         cluster.run(ofMillis(random.nextInt(8_000)));
       }
-      cluster.run(ofSeconds(120));
+      cluster.run(ofMinutes(2));
 
       assertThat(cluster.isAtRest()).as("seed %d", seed).isTrue();
       cluster.catalog().nodes().stream()

@@ -30,7 +30,7 @@ final class Beat {
   /** The last sync of several entries near a beat, which is the sign of a stream. */
   private volatile long streamedAt;
 
-private volatile boolean wasSecondInARow;
+  private volatile boolean wasSecondInARow;
 
   /** Takes the shortest time between two cuts, and {@link StreamBeat#beatAfter}. */
   Beat(Duration tick, LongUnaryOperator beatAfter, long now) {
@@ -52,12 +52,16 @@ private volatile boolean wasSecondInARow;
   void onSync(long now, int entries) {
     syncAt = now;
     if (entries > 1 && beatAfter.applyAsLong(now - GATHER_NANOS) - now < GATHER_NANOS) {
-      wasSecondInARow = hadLastBeat(now); streamedAt = now; }
+      wasSecondInARow = hadLastBeat(now);
+      streamedAt = now;
+    }
   }
 
-  boolean hadLastTwoBeats(long now) { return wasSecondInARow && hadLastBeat(now); }
+  boolean hadLastTwoBeats(long now) {
+    return wasSecondInARow && hadLastBeat(now);
+  }
 
-private boolean hadLastBeat(long now) {
+  private boolean hadLastBeat(long now) {
     return now - streamedAt < StreamBeat.PERIOD_NANOS + GATHER_NANOS;
   }
 

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka;
 
-import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.AbstractSet;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 
@@ -33,7 +33,7 @@ final class Fetches extends AbstractSet<Integer> {
   private final Set<Integer> asked = new HashSet<>();
   private final Set<Integer> answered = new HashSet<>();
   private boolean isLimited;
-private IntConsumer hold = _ -> {};
+  private IntConsumer hold = _ -> {};
 
   Fetches(LongSupplier nanos) {
     this.nanos = nanos;

@@ -126,7 +126,8 @@ final class Session implements AutoCloseable {
     long now = System.nanoTime();
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
     cursors.forEach(cursor -> cursor.fetches().expectSilence(isAsleep()));
-hurries = taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
+    hurries =
+        taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
     if (hurries) {
       dueAt = now;
     } else if (!isSteady() && !context.topic().own().isEmpty()) {
