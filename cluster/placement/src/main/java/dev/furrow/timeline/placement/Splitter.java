@@ -32,9 +32,7 @@ public final class Splitter {
     this.roster = roster;
   }
 
-  /**
-   * @param time of the registry's newest entry
-   */
+  /** The commands to put in the log, whose newest entry has this time. */
   public List<Command> propose(long time) {
     Splits splits = catalog.splits();
     List<Command> commands = new ArrayList<>();
