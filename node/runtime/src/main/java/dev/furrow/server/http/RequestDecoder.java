@@ -109,7 +109,8 @@ final class RequestDecoder {
   /** Passes on what has come of the body, and returns whether that was its end. */
   boolean readBody(Sink sink) {
     while (place != Place.HEAD) {
-      if (!(place == Place.BODY || place == Place.CHUNK ? readData(sink) : readLineOfChunks())) {
+      boolean isData = place == Place.BODY || place == Place.CHUNK;
+ if (!(isData ? readData(sink) : readLineOfChunks())) {
         return false;
       }
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 abstract class RequestReader extends ChannelInboundHandlerAdapter {
   static final int READ_BYTES = 32 << 10;
   private static final Duration HEAD_TIME = Duration.ofSeconds(10);
-  private static final Duration SILENCE = Duration.ofSeconds(120);
+  private static final Duration SILENCE = Duration.ofMinutes(2);
 
   private final RequestDecoder decoder = new RequestDecoder();
   private @Nullable Future<?> headAlarm;
