@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Head.Malformed}, it can only be released.
  *
  * <p>Netty's decoder keeps a dozen objects for a connection, and a request finds each of them out
- * of the processor's caches. See journal/score-path.md.
+ * of the processor's caches. See journal/serving-loop.md.
  */
 final class RequestDecoder {
   private static final int MOST_SIZE_DIGITS = 15;
@@ -110,7 +110,7 @@ final class RequestDecoder {
   boolean readBody(Sink sink) {
     while (place != Place.HEAD) {
       boolean isData = place == Place.BODY || place == Place.CHUNK;
- if (!(isData ? readData(sink) : readLineOfChunks())) {
+      if (!(isData ? readData(sink) : readLineOfChunks())) {
         return false;
       }
     }
