@@ -40,7 +40,6 @@ final class Sidecar implements AutoCloseable {
   static final int MAX_PAGE_BYTES = 2 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Sidecar.class);
-  private static final int CACHE_LINE = 64;
   private static final int SPAN_BITS = 16;
   private static final long MIXER = 0x9E37_79B9_7F4A_7C15L;
 
