@@ -60,6 +60,17 @@ A batch also warms the code for all but its first request. So cold code is not t
 
 More room for cached summaries was not tried. By estimate it would spare a small slice 12% of its reads, and a full-size node under half of that.
 
+## Other shapes
+
+One run each with 20,000 borrowers at 6,000 requests/s. The new build also has the same day's other work, but not yet the links.
+
+| | `5220c06c`: per CPU-second; p99 ms | New |
+|---|---|---|
+| `stored` | 5,412; 6.0 | 7,510; 2.7 |
+| `standard` | 2,219; 8.0 | 3,115; **147** |
+
+The test suite shared the machine and its disk. We did not trace that p99.
+
 ## The distance to the floor
 
 | µs in a node | Now | Floor | What is left to try |
