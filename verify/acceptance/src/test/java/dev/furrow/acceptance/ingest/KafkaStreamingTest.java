@@ -117,6 +117,15 @@ class KafkaStreamingTest {
     return FurrowPartitioner.partitionOf(EntityKey.of(borrower), partitions);
   }
 
+  private static void promoteStrict(TestTopic topic, Accounts accounts) {
+    eventually()
+        .untilAsserted(
+            () -> {
+              topic.heartbeatEverywhere(Times.wallClock(), "any");
+              accounts.promote("strict");
+            });
+  }
+
   private static void awaitSeconds(Accounts accounts, int seconds) {
     long until = accounts.now() + seconds * Times.SECOND;
     eventually().until(() -> accounts.now() > until);
@@ -181,12 +190,7 @@ class KafkaStreamingTest {
         Accounts accounts = KAFKA.reading(topic, "event_time", TestTopic.RANGED)) {
       accounts.register("strict");
       topic.send(List.of(event(1), new Event(other, 1, hourAgo, 1)));
-      eventually()
-          .untilAsserted(
-              () -> {
-                topic.heartbeatEverywhere(Times.wallClock(), "any");
-                accounts.promote("strict");
-              });
+      promoteStrict(topic, accounts);
       eventually()
           .untilAsserted(
               () -> {
@@ -212,12 +216,7 @@ class KafkaStreamingTest {
       topic.send(
           List.of(
               new Event(IN_PARTITION_0, 1, hourAgo, 1), new Event(IN_PARTITION_1, 2, hourAgo, 1)));
-      eventually()
-          .untilAsserted(
-              () -> {
-                topic.heartbeatEverywhere(Times.wallClock(), "any");
-                accounts.promote("strict");
-              });
+      promoteStrict(topic, accounts);
       eventually()
           .untilAsserted(
               () -> {

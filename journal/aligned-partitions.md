@@ -1,0 +1,38 @@
+# Partitions that follow shards
+
+## The problem
+
+A partition's records may belong to any shard, so each reader writes to each shard on each beat, and each shard keeps an offset for each partition.
+If a partition is a range of Furrow's hashes, its reader needs only that range's shards. But producers make mistakes, topics gain partitions and
+definitions change. The other shards must then start from somewhere, with no record lost or stored twice.
+
+## Options
+
+| A record in the wrong partition | Verdict |
+|---|---|
+| Is a bad record | Simple, but a valid event would mark its entity until someone replays it. It also leaves open how to give the partitioner up. |
+| Goes to its shard first, and only then do its partition's own shards pass it | Exactly once with no modes, but every topic's shards would wait for each other. |
+| Ends the trust, and the catalog records where the other shards start | A frozen reader that wakes can pass a stray after that was recorded. Nothing fences it. |
+| Ends the trust, and they start from their own old offsets | Right, but they read weeks again, and report what Kafka has dropped as lost. |
+| **Ends the trust, and they skip to an offset that a lane vouches for** | Chosen. The proof is stored with the offset, so the same compare-and-set fences it. It names its count of partitions, so it outlasts growth and splits. |
+
+The proof takes spare bits of the lane's lineage, so no format changed. `Recipients` has the rules, and the model `ranges` breaks each.
+Without the skip, `KafkaStreamingTest` finds a false gap.
+
+Lag is judged as under `keyed_by_entity`: by the declared fact, until a record refutes it. It is trusted for 2 s more, since every score would otherwise be refused until the readers reach all shards.
+[The counts](groups.md) show what it gains, together with groups.
+
+## What went wrong
+
+- A partition whose shards had all dropped out was paused. Kafka's consumer sets a paused partition's half-read fetch aside, and our one unpacker would have gone on to another.
+  Resuming at that very offset could have skipped records. We found it by reading, and no test shows it. Such a partition is now unassigned.
+- A partition that joined a fetch under way waited for the broker's 500 ms. A session now lets its feeds open together.
+- Partitions follow primaries, and each move restarts two readers, for about 200 ms. After a restart of all nodes, a run of moves passed for a slow link.
+- **One fault run with `--ranged` failed, and we did not find why.** The registry's leader, which also read the topic, was frozen while the topic was distrusted and then declared anew.
+  Three scores were refused at a lag of 5.2 to 5.5 s, and none was wrong. The successor took 3 s to move the watermark. After the two changes above, and one tick less in a
+  restart, the same seed passed once. Its faults struck other nodes, so that proves little.
+
+## One topic for several sources
+
+Each source still fetches and parses for itself. [Three such readers](fraud-benchmark.md) take 4.4% of `fraud`'s CPU, so sharing could save 3%. But each source has its own offsets, owners, rejects
+and definition, and a shared cursor would have to fall apart and merge again as any of them lags. Not built.
