@@ -25,6 +25,7 @@ def furrow(*arguments: object) -> None:
 
 def start(home: Path, *options: object) -> Cluster:
     furrow("cluster", "start", "--dir", home, *options)
+    os.environ["FURROW_CA"] = str(folder / "bench/cluster/identity/ca.pem")
     return Cluster(home)
 
 
@@ -59,15 +60,16 @@ def replay() -> None:
         furrow("cluster", "stop")
 
 
-def train(cluster: Cluster, where: str) -> None:
+def train(cluster: Cluster, where: str, kind: str) -> None:
     """In the sparse set no two labels share an event, as in a sample of a real population."""
     rng = random.Random(1)
     sets = {
         "warm-up": [(b, days - rng.random()) for b in BORROWERS for _ in range(50)],
-        "sparse": [(b, day + rng.random()) for b in BORROWERS for day in range(33, days // 2, 32)],
-        "dense": [(b, rng.uniform(days // 2 + 30, days - 45)) for b in BORROWERS for _ in range(500)],
+        "sparse": [(b, day + rng.random()) for b in BORROWERS for day in range(31, days - 42, 32)],
+        "dense": [(b, rng.uniform(31, days - 42)) for b in BORROWERS for _ in range(250)],
     }
-    for name, labels in sets.items():
+    for name in ("warm-up", kind):
+        labels = sets[name]
         rng.shuffle(labels)
         rows = "".join(f"{b},{(first_day + timedelta(day)).isoformat()}\n" for b, day in labels)
         (folder / "labels.csv").write_text("borrower_id,event_time\n" + rows)
@@ -87,18 +89,24 @@ def train(cluster: Cluster, where: str) -> None:
     furrow("cluster", "stop")
 
 
-parts = sys.argv[2:] or ["replay", "archived", "local"]
-for part in parts:
-    if part == "replay":
-        replay()
-    elif part == "archived":
-        train(archived(), part)
-    elif (folder / "local").exists():
-        train(start(folder / "local"), part)
-    else:
+def local() -> Cluster:
+    home = folder / "local"
+    if not home.exists():
         archived()
         furrow("backup", folder / "backup")
         furrow("cluster", "stop")
-        start(folder / "local", "--restore", folder / "backup", "--nothing-lost=a trial")
+        start(home, "--restore", folder / "backup", "--nothing-lost=a trial")
         furrow("nightly")  # Builds the checkpoints.
-        train(Cluster(folder / "local"), part)
+        furrow("cluster", "stop")
+        described, original = (json.loads((c / "cluster.json").read_text()) for c in (home, folder / "bench/cluster"))
+        described["jvm_options"] = [option for option in original["jvm_options"] if "simulateFrom" not in option]
+        (home / "cluster.json").write_text(json.dumps(described))
+    return start(home)
+
+
+for part in sys.argv[2:] or ["replay", "archived", "local"]:
+    if part == "replay":
+        replay()
+    else:
+        for labels_kind in ("sparse", "dense"):
+            train(archived() if part == "archived" else local(), part, labels_kind)

@@ -25,7 +25,7 @@ public final class S3Server implements AutoCloseable {
   public static final String ACCESS_KEY = "test";
   public static final String SECRET_KEY = "test-secret";
   public static final String REGION = "us-east-1";
-  private static final Duration TO_START = Duration.ofSeconds(120);
+  private static final Duration TO_START = Duration.ofMinutes(2);
 
   private static final String BUCKET_PATH = "/buckets/" + BUCKET + "/";
   private static final Pattern ENTRY =

@@ -38,8 +38,6 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   private final Map<Account, Load> loads = new ConcurrentHashMap<>();
   private final int longestLine;
   private final int size;
-  private final Runnable worker =
-      () -> ScopedValue.where(ArchiveWaits.OF_THREAD, this).run(this::work);
   private final ThreadPoolExecutor threads;
   private final @Nullable Overflow overflow;
 
@@ -168,7 +166,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
     arrivals.add(new Arrival(ticket, task, System.nanoTime()));
     // One call is enough for any number of tasks, since a thread works until there are none.
     if (threads.getQueue().size() < threads.getCorePoolSize()) {
-      threads.execute(worker);
+      threads.execute(this::runWorker);
     }
   }
 
@@ -184,7 +182,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
       return wait.get();
     }
     try {
-      threads.execute(worker);
+      threads.execute(this::runWorker);
       return wait.get();
     } finally {
       var _ = addStandIns(-1, ticket);
@@ -213,6 +211,10 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   private Load loadOf(Ticket ticket) {
     Load known = loads.get(ticket.team());
     return known != null ? known : loads.computeIfAbsent(ticket.team(), _ -> new Load());
+  }
+
+  private void runWorker() {
+    ScopedValue.where(ArchiveWaits.OF_THREAD, this).run(this::work);
   }
 
   private void work() {
