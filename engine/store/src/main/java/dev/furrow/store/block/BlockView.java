@@ -310,6 +310,16 @@ public final class BlockView extends BlockHeader implements Block {
     return ordinal;
   }
 
+  /** Where its body starts in its file, or {@code Long.MAX_VALUE} if that is already in memory. */
+  public long fileOffset() {
+    return array == null ? offset : Long.MAX_VALUE;
+  }
+
+  /** Where its body ends in its file, or 0 if that is already in memory. */
+  public long fileEnd() {
+    return array == null ? offset + length : 0;
+  }
+
   @Override
   public void prefetch() {
     if (loaded == null && array == null && part instanceof StoredPart segment) {

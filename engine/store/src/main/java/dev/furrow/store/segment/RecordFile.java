@@ -27,6 +27,8 @@ public final class RecordFile {
 
   static final int RECORD_AHEAD = 1280;
 
+  private static final int MOST_BODIES_CHECKED = 128 << 10;
+
   private final ByteSource file;
   private final HashIndex index;
 
@@ -103,7 +105,7 @@ public final class RecordFile {
     return mayHave;
   }
 
-  /** Whether a look-up of a hash would probably not wait. It is only a hint. */
+  /** Whether a read of a hash would probably not wait. It is only a hint. */
   boolean isAtHand(long hash) {
     long line = index.home(hash);
     if (line == index.lines()) {
@@ -116,7 +118,14 @@ public final class RecordFile {
     file.words(index.lineOffset(line), slots);
     return Arrays.stream(slots)
         .filter(slot -> HashIndex.matches(slot, hash))
-        .allMatch(slot -> file.isResident(HashIndex.recordOffset(slot), RECORD_HEADER));
+        .map(HashIndex::recordOffset)
+        .allMatch(this::isResidentWithBodies);
+  }
+
+  /** A record may have come with its neighbour's bodies, and without its own. */
+  private boolean isResidentWithBodies(long record) {
+    int before = (int) Math.min(record, Math.min(meanBytes(), MOST_BODIES_CHECKED));
+    return file.isResident(record - before, before + RECORD_HEADER);
   }
 
   private boolean isRecordOf(EntityKey entity, long offset, BlockSet blocks) {

@@ -49,6 +49,8 @@ public final class SegmentFile implements StoredPart {
    */
   private static final int GRACE_SECONDS = 10;
 
+  private static final int MOST_EXPECTED_BYTES = 1 << 20;
+
   /** A busy entity's other blocks are mostly read from checkpoints. */
   private static final int MOST_EXPECTED_BLOCKS = 64;
 
@@ -193,11 +195,27 @@ public final class SegmentFile implements StoredPart {
       sidecar.readAhead(sidecar.size() - 1, 1);
     }
     BlockSet blocks = new BlockSet();
+    if (requestWhole(entity, blocks)) { return; }
     blocks.reset(dictionaries, from, to);
     find(entity, blocks);
     for (int i = 0; i < Math.min(blocks.size(), MOST_EXPECTED_BLOCKS); i++) {
       blocks.get(i).prefetch();
     }
+  }
+
+  /** Asks for all of an entity's blocks, if one call can bring them. */
+  private boolean requestWhole(EntityKey entity, BlockSet blocks) {
+    blocks.reset(dictionaries, TimeRange.ALL.from(), TimeRange.ALL.to());
+    find(entity, blocks);
+    long start = file.size();
+    long end = 0;
+    for (int i = 0; i < blocks.size(); i++) {
+      start = Math.min(start, blocks.get(i).fileOffset());
+      end = Math.max(end, blocks.get(i).fileEnd());
+    }
+    if (end <= start || end - start > MOST_EXPECTED_BYTES) { return false; }
+    file.readAhead(start, end - start);
+    return true;
   }
 
   @Override
