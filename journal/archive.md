@@ -19,6 +19,9 @@ file that a node opens. Roots and manifests name only the SHA-256, so mending an
 `verify/models/archive.py` needs all seven of its rules. Writing it showed a hole in my first code: the leader released an old root once every copy had *written* a newer one, but a
 copy that inherits a condemned object is safe only once it has uploaded that anew. So a root now gets a confirmation.
 
+The first fault run found what the model had no reason to: the collector read the roots and then listed the objects, so it condemned every upload that came between. That is safe, but 7,121 files were uploaded
+again. It now lists first.
+
 Leases have no roots. A lender's root stays until every copy, the borrower too, has one from later. A backup to a folder relies on the two days' grace, and fails loudly beyond it.
 
 ## Reads that reach all history
@@ -49,6 +52,45 @@ time with the file's, and gave the file up. The cluster test found that a view's
 
 Runs of 64 days would have kept 33 to 97 days on disk for a 30-day window, so with an archive that merge waits 64 days, and a table with short windows never makes it. Nightly loads wait until sixteen
 have merged. Otherwise a node would list 3 M files after 25 months, in place of 300,000. The decision log merged by size, differently on each copy; it now ends as one run for two days, which copies agree on.
+
+## Measurements
+
+The scripts are in [experiments/archive](../experiments/archive/README.md). All ran once, on a machine that was overloaded by other work, so counts are good and times are rough.
+
+**400 days** of one copy, in one process: 50 borrowers with `harrow`'s events, 20 nightly loads and made-up decisions, and the store's sizes scaled down to match.
+
+| | Aim | Found |
+|---|---|---|
+| The disk's mean over days 45-60, and 385-400 | Under 10% more | 49.4 and 49.6 MB, so 0.5% more. It swings from 45 to 55. |
+| In the archive at the end | | 574 MB, in 858 files |
+| Reads of the archive, by each day's features of a known and an unknown key, loads and upkeep | 0 | 0 |
+| 200 features as of a year ago, with nothing cached and the archive 20 ms away | Under 1 s | 286 ms, and the same bits |
+| Opening the store | | 27-225 ms |
+
+**100 days** of three nodes with 200 borrowers, and SeaweedFS 20 ms away. Every trial began with empty caches. "Local" is a backup of that cluster, restored without an archive.
+
+| | Archived | Local |
+|---|---|---|
+| A score as of 67 days ago | 196 ms, 10 reads | |
+| Explaining a decision of that day, which reproduces | 361 ms, 7 reads | |
+| A training set of 200 rows, one for each borrower | 8.5 s, 2,116 reads | 3.0 s |
+| One of 50,000 rows | 38.5 s, 11,414 reads of 740 MB | 7.0 s |
+
+The sets had the same SHA-256 both ways, but **their rate missed the aim of a half**, at 35% and 18%. Nearly every read was of one chunk, and the look-ahead skipped an entity whose
+record had come with its neighbour's blocks. It now asks for all of an entity's blocks in a file at once, up to 1 MiB. That has not been measured.
+
+Each of a shard's copies takes some of a set's rows, so all three fetch the same bytes. Sending an entity's rows to one copy would save up to two thirds.
+
+Not measured: the main job with an archive against without, and a training set's memory, which the number of calls under way bounds.
+
+## Fault runs
+
+**Neither of two runs with `--archive` passed.** Both had seed 11, three nodes, and rounds of two seconds.
+
+| Run | Outcome |
+|---|---|
+| Nine faults, on cores of its own | The cluster recovered from each. The last check, a scrub, never answered in time, and the run was cut off before its history was checked. On the same disks `furrow archive scrub` took 63 s, and found all 8,054 files sound. The check now has two minutes. |
+| The same, at a load average of 150 | No wrong answer and no lost write, but 333 findings of availability and 3 of recovery. After the sixth fault, an old disk, the node was still warming up two minutes later. Its thread yields, and it scans the last day, which at that pace is thousands of archived files. |
 
 ## What erasure needs
 

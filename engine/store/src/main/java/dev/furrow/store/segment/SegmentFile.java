@@ -195,7 +195,9 @@ public final class SegmentFile implements StoredPart {
       sidecar.readAhead(sidecar.size() - 1, 1);
     }
     BlockSet blocks = new BlockSet();
-    if (requestWhole(entity, blocks)) { return; }
+    if (requestWhole(entity, blocks)) {
+      return;
+    }
     blocks.reset(dictionaries, from, to);
     find(entity, blocks);
     for (int i = 0; i < Math.min(blocks.size(), MOST_EXPECTED_BLOCKS); i++) {
@@ -213,7 +215,9 @@ public final class SegmentFile implements StoredPart {
       start = Math.min(start, blocks.get(i).fileOffset());
       end = Math.max(end, blocks.get(i).fileEnd());
     }
-    if (end <= start || end - start > MOST_EXPECTED_BYTES) { return false; }
+    if (end <= start || end - start > MOST_EXPECTED_BYTES) {
+      return false;
+    }
     file.readAhead(start, end - start);
     return true;
   }
