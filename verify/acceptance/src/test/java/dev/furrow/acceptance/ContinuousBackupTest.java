@@ -260,13 +260,18 @@ class ContinuousBackupTest {
     original.promote("limit", Promotion.of(version));
     Score score = original.score(SCORE);
     await().atMost(1, MINUTES).ignoreExceptions().until(() -> isLogged(original, score));
-    long time = write(original);
-    HISTORY.add(
-        new Moment(time, readEveryone(original, time), score, version, shardCount(original)));
+    // Shards may be splitting, so an instant's count is known only between two equal ones.
+    int shards;
+    long time;
+    do {
+      shards = shardCount(original);
+      time = write(original);
+    } while (shards != shardCount(original));
+    HISTORY.add(new Moment(time, readEveryone(original, time), score, version, shards));
   }
 
   private static int shardCount(FurrowClient client) {
-    return client.get("/v1/status").path("shards").asInt();
+    return client.get("/v1/shards").path("shards").asInt();
   }
 
   private static boolean isLogged(FurrowClient client, Score score) {
