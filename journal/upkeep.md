@@ -64,7 +64,7 @@ That checksum also lets an older release refuse the file as newer, where it woul
 | Three loads of 20 values a row | 1.35, 0.94, 1.00 | 1.03, 1.00, 1.04 |
 
 They had gained two costs of about 0.04 µs each: SHA-256, and clearing fresh memory. Against those, a new load with one row for each entity is now counted without a walk,
-and the index of entities grows without a branch on each slot.
+and the index of entities grows without a branch on each slot. The first load is still 13% dearer, and we did not find out how much of that is warming up.
 
 ## Turned down
 

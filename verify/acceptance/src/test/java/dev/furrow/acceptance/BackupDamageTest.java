@@ -49,9 +49,7 @@ class BackupDamageTest {
     Path store = CLUSTER.nodes().dir().resolve(CLUSTER.nodes().nodes().getLast().dataDir());
     Path manifest = store.resolve("shards/0/1/manifest");
     await().until(() -> Files.exists(manifest));
-    // A folder that is not empty keeps the copy from writing its next manifest.
-    Path obstacle = manifest.resolveSibling("manifest.draft");
-    await().ignoreExceptions().until(() -> Files.createDirectories(obstacle.resolve("x")) != null);
+    Path obstacle = StuckStore.obstruct(manifest);
     try {
       byte[] before = Files.readAllBytes(manifest);
 

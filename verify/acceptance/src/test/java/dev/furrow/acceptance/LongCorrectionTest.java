@@ -70,13 +70,8 @@ class LongCorrectionTest {
     client.send(nightly);
     // Another shard can't write its manifest, so the one thread of upkeep waits for its flush.
     int other = (EntityKey.of(1).shard(12) + 1) % 12;
-    Path obstacle =
-        CLUSTER
-            .nodes()
-            .dir()
-            .resolve(stuck.dataDir())
-            .resolve("shards/" + other + "/1/manifest.draft");
-    await().ignoreExceptions().until(() -> Files.createDirectories(obstacle.resolve("x")) != null);
+    Path data = CLUSTER.nodes().dir().resolve(stuck.dataDir());
+    Path obstacle = StuckStore.obstruct(data.resolve("shards/" + other + "/1/manifest"));
     CompletableFuture<?> upkeep = client.sendAsync(nightly);
     try {
       await()
