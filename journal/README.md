@@ -39,6 +39,11 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [storage](storage.md) | Our own segments |
 | | [backup](backup.md) | A backup at one exact instant |
 | | [backup-leases](backup-leases.md) | Backups that outlast their lenders |
+| | [archive](archive.md) | The archive |
+| | [continuous-backup](continuous-backup.md) | Continuous backup |
+| | [splits](splits.md) | Splitting shards |
+| | [groups](groups.md) | Copies in groups of three |
+| | [aligned-partitions](aligned-partitions.md) | Partitions that follow shards |
 | | [upgrades](upgrades.md) | Levels, and a registry that logs rulings in place of commands |
 | Interfaces | [serving-path](serving-path.md) | Reaching a shard, ONNX Runtime's version, and other protocols |
 | | [score-encoding](score-encoding.md) | CBOR, and what really made answers cheaper |
@@ -88,6 +93,10 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [fraud-benchmark](fraud-benchmark.md) | The fraud benchmark |
 | | [one-read](one-read.md) | One device read for a score |
 | | [second-store](second-store.md) | What the rebuilt paths gained together |
+| | [serving-loop](serving-loop.md) | The serving loop, a second time |
+| | [read-misses](read-misses.md) | A score's read waits for memory |
+| | [upkeep](upkeep.md) | Cheaper upkeep |
+| | [fewer-frames](fewer-frames.md) | Fewer frames, turns and questions |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
