@@ -64,7 +64,9 @@ That checksum also lets an older release refuse the file as newer, where it woul
 | Three loads of 20 values a row | 1.35, 0.94, 1.00 | 1.03, 1.00, 1.04 |
 
 They had gained two costs of about 0.04 µs each: SHA-256, and clearing fresh memory. Against those, a new load with one row for each entity is now counted without a walk,
-and the index of entities grows without a branch on each slot. The first load is still 13% dearer, and we did not find out how much of that is warming up.
+and the index of entities grows without a branch on each slot.
+
+The first load is still dearer, but only in a new process. Three like it in a row took 0.60, 0.32 and 0.32, against 0.52, 0.37 and 0.27. Touching each chunk's end ahead of a flush gained nothing.
 
 ## Turned down
 
