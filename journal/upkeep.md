@@ -49,7 +49,8 @@ These are profile samples of old and new, side by side on the same input (`exper
 ### The manifest
 
 A torn last edit must be dropped, but a damaged one must not: the log may have been trimmed by then. A second sync for a length would tell them apart.
-We chose to move the file's leading checksum after the edit's sync, without another. After a power cut it may be one edit behind, and damage to just that edit would pass for tearing.
+We move the file's leading checksum after the edit's sync. At first that had no sync of its own, so after a power cut, damage to just the last edit would have passed for tearing.
+It has one now; the figures here are from before that.
 That checksum also lets an older release refuse the file as newer, where it would have taken it for damaged.
 
 ### Loads

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>An edit is <i>torn</i>, <i>whole</i> or <i>confirmed</i>. It is appended and synced, and
- *       only then does the file's checksum move on to cover it.
+ *       only then does the file's checksum move on to cover it, with a second sync.
  *   <li>That checksum always ends with an edit. So a bad edit before there is damage, and a bad one
  *       after it was never acted on.
  *   <li>Only a file that this object has written without a failure is appended to. Any other is
@@ -83,6 +83,7 @@ final class ManifestFile {
       size += edit.length;
       checksum.update(edit);
       put(head().toArray(), file, 0);
+      file.force(false);
     }
   }
 
