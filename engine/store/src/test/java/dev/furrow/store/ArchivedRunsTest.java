@@ -2,6 +2,7 @@ package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -44,13 +45,19 @@ class ArchivedRunsTest {
     Storage storage = new Storage(64 << 20, 1, SegmentHook.NONE, 4 << 20);
     storage.useArchive(archive.cache);
     harness = new Harness(folder.resolve("store"), storage);
+    writeRun(Harness.START);
+    nothing = nothingBefore(harness.now);
+    values = scan();
+  }
+
+  private void writeRun(long lastTime) {
     List<Written> rows =
         LongStream.range(0, 40_000)
             .mapToObj(
                 i ->
                     new Written(
                         EntityKey.of(i % 300),
-                        Harness.START - i,
+                        lastTime - i,
                         i,
                         false,
                         Times.NEVER,
@@ -60,10 +67,10 @@ class ArchivedRunsTest {
     harness.tick(20 * Times.DAY);
     harness.flush();
     harness.store.compact().join();
-    nothing =
-        new LocalNeed(
-            harness.now, Times.BEGINNING, harness.now, LocalNeed.Carry.NEWEST_EVENT, harness.now);
-    values = scan();
+  }
+
+  private static LocalNeed nothingBefore(long time) {
+    return new LocalNeed(time, Times.BEGINNING, time, LocalNeed.Carry.NEWEST_EVENT, time);
   }
 
   @AfterEach
@@ -117,6 +124,24 @@ class ArchivedRunsTest {
     ShardMap map = ShardMap.of(7);
     assertThat(map.rangeOf(12).split(2))
         .isEqualTo(map.childrenOf(12).stream().map(map::rangeOf).toList());
+  }
+
+  @Test
+  void aChildDoesNotSearchTheArchiveForItsSiblingsEntities() throws IOException {
+    writeRun(harness.now);
+    writeRun(harness.now + 100 * Times.DAY);
+    harness.store.archived().shed(_ -> nothing, archive);
+    Heritage half =
+        new Heritage(HashRange.ALL.split(2).getFirst(), Heritage.Birth.LOWER_HALF, () -> 0);
+    ShardStore child = harness.fork(folder.resolve("child"), half);
+    await().until(() -> harness.storage.isIdle() && child.stats().segmentRows() < 50_000);
+    archive.emptyCache();
+    long reads = archive.cache.reads();
+
+    child.archived().shed(_ -> nothingBefore(harness.now), archive);
+
+    assertThat(child.archived().files()).hasSize(2);
+    assertThat(archive.cache.reads()).isEqualTo(reads);
   }
 
   private long digestOfParts(int count) {

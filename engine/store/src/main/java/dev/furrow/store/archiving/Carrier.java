@@ -50,14 +50,16 @@ final class Carrier {
     List<Run> added = new ArrayList<>();
     covered.forEach(
         run -> (former.covers(run.files().getFirst()) ? coveredBefore : added).add(run));
-    walk = new EntityWalk(added, table.dictionaries(), TimeRange.ALL);
+    walk = new EntityWalk(added, table.dictionaries(), TimeRange.ALL).within(table.hashes());
     walk.skipBodies();
   }
 
   /** Returns the file's size. */
   long writeTo(Path path) throws IOException {
     try (var out = new CarriedRows.Writer(path)) {
-      Iterator<EntityKey> formerEntities = former.entities().iterator();
+      // A sibling's entities have no local rows, so each would be looked up in the archive.
+      Iterator<EntityKey> formerEntities =
+          former.entities().filter(entity -> table.hashes().contains(entity.hash())).iterator();
       EntityKey known = next(formerEntities);
       EntityKey walked = nextWalked();
       while (first(known, walked) instanceof EntityKey entity) {
