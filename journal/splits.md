@@ -52,9 +52,12 @@ and its disk was shared, so the times are not the design's alone. No wrong answe
 | Longest write in all | 1,391 ms | 880 ms |
 | p99 before, and during | 16, 316 ms | 8, 48 ms |
 
-Of the 872, all but one came in three seconds, when the first four copies left two old nodes. Later moves had no such stall. The cause was not found: those nodes
+Of the 872, all but one came in three seconds, when the first four copies left two old nodes. Later moves had no such stall. The cause was not proved: those nodes
 forwarded scores for the first time, unlinked files and lent stores, all on one core. The other miss was a score whose store was closed under it, so a copy
 is now hidden a second before it is deleted.
+
+One cause was found later, by reading. A node that joined spent its warm-up while it had no copy, and never had another. It leads a shard as soon as its copy replaces the
+primary's, so its first scores ran in the interpreter. It now warms up on its first copy. Placement does not wait for that, and the gain was not measured.
 
 ## The distance to the target
 

@@ -72,6 +72,13 @@ class ColdScoresTest {
         assertThat(metric(metrics, "furrow_cache_bytes")).isPositive();
       }
     }
+    assertThatANewNodeWarmsUpOnItsFirstCopy();
+  }
+
+  private static void assertThatANewNodeWarmsUpOnItsFirstCopy() {
+    Path log = Path.of(CLUSTER.nodes().add("n3").log());
+    CLUSTER.cli().text("node", "drain", "n2");
+    await().atMost(Duration.ofMinutes(1)).until(() -> Files.readString(log).contains("Warming up"));
   }
 
   private static FurrowClient fill(Owner owner) {

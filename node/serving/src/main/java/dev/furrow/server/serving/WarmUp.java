@@ -20,6 +20,7 @@ import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
+import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +46,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Rehearses scoring on a node that has just started, so that the JIT compiler has done its work
  * before the node says that it is ready. One that started with nothing to serve rehearses when it
- * gets its first models. The answers go nowhere, and are not logged.
+ * gets its first models or copies. The answers go nowhere, and are not logged.
  */
 public final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -75,6 +77,7 @@ public final class WarmUp implements AutoCloseable {
   private final Periodic watch;
   private volatile boolean compiled;
   private volatile int modelsSeen;
+  private volatile long copiesSeen;
   private @Nullable CompletableFuture<Void> rehearsal;
 
   public WarmUp(
@@ -84,7 +87,7 @@ public final class WarmUp implements AutoCloseable {
     this.shards = shards;
     this.models = models;
     this.evaluators = evaluators;
-    watch = new Periodic("warm-up", Duration.ofSeconds(1), this::rehearseNewModels);
+    watch = new Periodic("warm-up", Duration.ofSeconds(1), this::rehearseWhatIsNew);
   }
 
   /** The first call that finds the models loaded starts the rehearsal. */
@@ -95,11 +98,24 @@ public final class WarmUp implements AutoCloseable {
     return rehearsal != null && rehearsal.isDone();
   }
 
-  /** A node with few rows has no traffic that a cold start would hurt. */
-  private void rehearseNewModels() {
-    if (!compiled && served().size() > modelsSeen && isDone()) {
-      Futures.await(start(SUBJECTS));
+  /**
+   * A node's first copy counts as its start. After that, one with few rows has no traffic that cold
+   * code would hurt.
+   */
+  private void rehearseWhatIsNew() {
+    if (!compiled
+        && !served().isEmpty()
+        && (served().size() > modelsSeen || freshCopies() > copiesSeen)
+        && isDone()) {
+      Futures.await(start(copiesSeen == 0 ? 1 : SUBJECTS));
     }
+  }
+
+  private long freshCopies() {
+    return shards.status().stream()
+        .flatMap(copy -> Stream.ofNullable(shards.local(copy.shard())))
+        .filter(store -> CatalogFreshness.isFresh(timeline, store.readableAt()))
+        .count();
   }
 
   /** It yields, since a stream that is catching up and real requests need the CPU more. */
@@ -118,10 +134,15 @@ public final class WarmUp implements AutoCloseable {
   private void rehearse(int leastSubjects) {
     List<Model> served = served();
     modelsSeen = served.size();
+    copiesSeen = freshCopies();
     List<Subject> subjects = served.isEmpty() ? List.of() : subjects(timeline.catalog());
+    if (subjects.size() < leastSubjects) {
+      return;
+    }
+    LOG.info("Warming up on {} entities", subjects.size());
     if (subjects.size() >= SUBJECTS) {
       rehearseUntilCompiled(served, subjects);
-    } else if (subjects.size() >= leastSubjects) {
+    } else {
       rehearseOneRound(served, subjects);
     }
   }
@@ -217,10 +238,11 @@ public final class WarmUp implements AutoCloseable {
       for (Table table : catalog.tables()) {
         if (found.size() < SUBJECTS && shards.local(copy.shard()) instanceof ShardStore store) {
           long now = store.readableAt();
+          long from = Math.max(now - Times.DAY, store.archived().localFrom(table.id()));
           int[] rows = {0};
           store.scan(
               table.id(),
-              new TimeRange(now - Times.DAY, Times.NEVER),
+              new TimeRange(from, Times.NEVER),
               Sight.at(now, timeline.catalog()::loadStates),
               row -> {
                 if (rows[0] % ROWS_PER_SUBJECT == 0) {
