@@ -31,6 +31,9 @@ Lag is judged as under `keyed_by_entity`: by the declared fact, until a record r
 - **One fault run with `--ranged` failed, and we did not find why.** The registry's leader, which also read the topic, was frozen while the topic was distrusted and then declared anew.
   Three scores were refused at a lag of 5.2 to 5.5 s, and none was wrong. The successor took 3 s to move the watermark. After the two changes above, and one tick less in a
   restart, the same seed passed once. Its faults struck other nodes, so that proves little.
+- **A third run of that seed failed on freshness.** After a restart of all nodes, one score lacked the workload's misplaced record, which lay unread in a partition that had yet to catch up.
+  That is the price of trusting the declaration, as with `keyed_by_entity`, and the manual now says so. The checker was left as it is. To close it, every shard would have to learn
+  the least watermark of all partitions, as through the tick, and one lagging partition would again stop every score.
 
 ## One topic for several sources
 

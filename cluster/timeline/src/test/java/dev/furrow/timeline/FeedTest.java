@@ -26,6 +26,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -36,6 +37,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -162,13 +164,15 @@ class FeedTest {
   void aPrimaryThatIsHeardButHearsNothingIsReplaced() throws Exception {
     try (var cluster = new TestCluster(root, 4).startAll()) {
       TestNode deaf = cluster.node("n4");
-      await().atMost(PATIENCE).until(() -> deaf.shards.leads(3));
+      Callable<OptionalInt> led =
+          () -> IntStream.range(0, 4).filter(deaf.shards::leads).findFirst();
+      int shard = await().atMost(PATIENCE).until(led, OptionalInt::isPresent).orElseThrow();
       cluster.filter((_, to, _) -> !to.equals(deaf.name));
 
       await()
           .atMost(PATIENCE)
-          .until(() -> cluster.nodesBut(deaf).stream().anyMatch(n -> n.shards.leads(3)));
-      cluster.write(cluster.nodesBut(deaf), 3, PATIENCE);
+          .until(() -> cluster.nodesBut(deaf).stream().anyMatch(n -> n.shards.leads(shard)));
+      cluster.write(cluster.nodesBut(deaf), shard, PATIENCE);
       assertThat(cluster.node("n1").timeline.liveNodes())
           .containsExactlyInAnyOrder("n1", "n2", "n3");
     }
