@@ -49,8 +49,8 @@ The last three changes were not measured apart.
 I had expected building to be the hard part. It was the compiler: the second key's start cost little, and the first one's seconds. The likely cause is
 that branches which had never run threw away the compiled code of all reads. Copies as plain rows were also a third class at call sites that had known two.
 
-The rehearsal is off by default. In one pair of calm runs at 10,000/s the nodes took 54.1 CPU-seconds without it and 57.8 with it, which may be noise.
-Alternating runs on an idle machine should decide.
+The rehearsal was off by default. In one pair of calm runs at 10,000/s the nodes took 54.1 CPU-seconds without it and 57.8 with it, which may be noise.
+[Alternating runs](slowest-requests.md#busy-keys) have since turned it on.
 
 ## `--merchant`, 20 s
 

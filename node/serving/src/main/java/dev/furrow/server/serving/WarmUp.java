@@ -60,13 +60,6 @@ public final class WarmUp implements AutoCloseable {
   /** A round in which the compilers worked for less than this share of the time is the last. */
   private static final double QUIET_COMPILERS = 0.5;
 
-  /**
-   * It cuts the stall at a node's first very busy key from about six seconds to two slow ones. It
-   * is off because compiled code that allows for such keys cost all other requests 7% more CPU in
-   * the one comparison made. Turn it on where keys turn busy in seconds. See journal/busy-keys.md.
-   */
-  private static final boolean REHEARSES_BUSY_KEYS = Boolean.getBoolean("furrow.rehearseBusyKeys");
-
   private record Subject(ShardStore store, EntityKey entity) {}
 
   private final Path scratch;
@@ -150,9 +143,7 @@ public final class WarmUp implements AutoCloseable {
   private void rehearseUntilCompiled(List<Model> served, List<Subject> subjects) {
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     long deadline = System.nanoTime() + LONGEST.toNanos();
-    if (REHEARSES_BUSY_KEYS) {
-      rehearseBusyKeys(served, subjects);
-    }
+    rehearseBusyKeys(served, subjects);
     while (!compiled) {
       long began = System.nanoTime();
       long compilingBefore = compilers.getTotalCompilationTime();
