@@ -60,6 +60,12 @@ public final class LoopQueue {
     }
   }
 
+  /** Goes on with work that has had its turn in the line. Shedding it now would waste that. */
+  public void resume(Ticket ticket, Runnable task) {
+    queue.resume(ticket, task, System.nanoTime());
+    wake();
+  }
+
   /**
    * Whether the team has so much waiting that no more of it should be read for now. That hides its
    * line in the sockets, where it can't be shed, so it is done only for other teams' sake.
@@ -81,10 +87,8 @@ public final class LoopQueue {
     DiskWaits.Wait wait = diskWaits.begin(ticket);
     queue.charge(ticket, DISK_WAIT_NANOS);
     return () -> {
-      long now = System.nanoTime();
-      wait.end(now);
-      queue.resume(ticket, task, now);
-      wake();
+      wait.end(System.nanoTime());
+      resume(ticket, task);
     };
   }
 

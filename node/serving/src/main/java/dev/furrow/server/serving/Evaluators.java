@@ -100,6 +100,10 @@ public final class Evaluators {
 
   /** For a request that another node has passed on. */
   Executor threadsForForwarded(Ticket ticket) {
+    return threads(ticket, task -> LoopQueue.ofThisLoop().add(ticket, task));
+  }
+
+  private Executor threads(Ticket ticket, Executor queue) {
     return task -> {
       EventLoop loop =
           Crew.Member.ofThisThread() instanceof Crew.Member here
@@ -108,26 +112,26 @@ public final class Evaluators {
       if (loop == null) {
         workers.interactive().execute(ticket, task);
       } else if (loop.inEventLoop()) {
-        queueHere(ticket, task);
+        queueHere(queue, task);
       } else {
-        loop.execute(() -> queueHere(ticket, task));
+        loop.execute(() -> queueHere(queue, task));
       }
     };
   }
 
   /**
-   * Goes on here if the step is done, and else in its team's turn on a thread that may evaluate.
+   * Goes on here if the step is done, and else in its team's next turn on a thread that may evaluate.
    */
   <T, R> CompletableFuture<R> after(
       CompletableFuture<T> step, Ticket ticket, Function<T, CompletableFuture<R>> next) {
     return step.isDone()
         ? step.thenCompose(next)
-        : step.thenComposeAsync(next, threadsForForwarded(ticket));
+        : step.thenComposeAsync(next, threads(ticket, task -> LoopQueue.ofThisLoop().resume(ticket, task)));
   }
 
-  private void queueHere(Ticket ticket, Runnable task) {
+  private void queueHere(Executor queue, Runnable task) {
     adoptThread();
-    LoopQueue.ofThisLoop().add(ticket, task);
+    queue.execute(task);
   }
 
   /** Assesses on this event loop, which never waits, and otherwise on another thread. */
