@@ -31,7 +31,7 @@ In all, 501 writes were refused before and 92 after. The script, which allows no
 **Failed attempts.** The control lane's thread did not help alone, nor with the first fix. Without their niceness, threads reach a safepoint sooner, but writes stopped longer, in four floods of four.
 With two `excess` threads, writes paused for 1.2 to 5 s, and the script held in 2 floods of 6. That would also cost a team most of its reads from disk, so it was not kept.
 
-**Still open.** The fourth cause. `WorkersTest.oneTeamsReadsDoNotComputeOnMoreThreadsThanThereAreCores` shows the threads, and is expected to fail. It does not show the lost leader, which takes a starved machine.
+**Still open.** The fourth cause is [now bounded](../slowest-requests.md#neighbours), but a starved machine still pauses writes.
 Reads can also wait a second for a yielding thread in `WantedViews.plans`. A model's page and its readiness probe start rehearsals as the status does, off the control lane; a flood of those was not tried.
 
 **Cost.** One more thread. The protocol between nodes is 6, so all nodes change release together. A call of the status may wait for one look before its own.

@@ -120,13 +120,15 @@ public final class Evaluators {
   }
 
   /**
-   * Goes on here if the step is done, and else in its team's next turn on a thread that may evaluate.
+   * Goes on here if the step is done, and else in its team's next turn on a thread that may
+   * evaluate.
    */
   <T, R> CompletableFuture<R> after(
       CompletableFuture<T> step, Ticket ticket, Function<T, CompletableFuture<R>> next) {
     return step.isDone()
         ? step.thenCompose(next)
-        : step.thenComposeAsync(next, threads(ticket, task -> LoopQueue.ofThisLoop().resume(ticket, task)));
+        : step.thenComposeAsync(
+            next, threads(ticket, task -> LoopQueue.ofThisLoop().resume(ticket, task)));
   }
 
   private void queueHere(Executor queue, Runnable task) {
