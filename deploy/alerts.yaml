@@ -68,6 +68,10 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The archive lacks recent writes; see restore_point in furrow status"}
+      - alert: FurrowRestorePointsDamaged
+        expr: max(furrow_restore_points_damaged) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Some instants can't be restored; see restore_point in furrow status"}
       - alert: FurrowNightlyOverdue
         expr: min(furrow_nightly_age_seconds) > 26 * 3600
         labels: {severity: ticket}

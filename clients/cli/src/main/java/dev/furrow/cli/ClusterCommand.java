@@ -90,7 +90,7 @@ final class ClusterCommand extends Subcommand {
     }
     session().remember(cluster);
     show(cluster);
-    shape.restoring.advise(output(), shape.archive);
+    shape.restoring.advise(output(), shape.archive, cluster.identityFolder());
   }
 
   @Command(name = "stop", description = "Shut the nodes down. Their data stays.")

@@ -53,6 +53,6 @@ final class InitCommand extends Subcommand implements Runnable {
   @Override
   public void run() {
     output().result(object("token", ClusterInit.run(givenOptions())));
-    restoring.advise(output(), archive);
+    restoring.advise(output(), archive, dir);
   }
 }

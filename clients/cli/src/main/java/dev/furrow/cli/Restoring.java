@@ -2,6 +2,10 @@ package dev.furrow.cli;
 
 import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.core.backup.RestoreOptions;
+import dev.furrow.core.backup.RestorePoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,11 +40,21 @@ final class Restoring {
     return RestoreOptions.parse(source, at, cluster, nothingLost);
   }
 
-  void advise(Output output, @Nullable String archive) {
+  /** Whatever the options say, it does if the archive has lost a record of later revocations. */
+  private static boolean needsConfirming(Path identityFolder) {
+    try {
+      return RestorePoint.read(identityFolder) instanceof RestorePoint point
+          && point.nothingLost() == null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void advise(Output output, @Nullable String archive, Path identityFolder) {
     if (!(options() instanceof RestoreOptions options)) {
       return;
     }
-    if (options.confirmation() == null) {
+    if (needsConfirming(identityFolder)) {
       output.note(
           "With the new token, repeat whatever followed the backup, rollbacks and revocations first. Values are degraded, promotions are refused and older tokens change nothing until `furrow confirm-restore --reason TEXT`.");
     }

@@ -169,6 +169,10 @@ public final class LocalCluster {
     return ClusterFile.read(dir).token();
   }
 
+  public Path identityFolder() {
+    return ClusterFounder.identity(dir);
+  }
+
   /** The certificate that signed the nodes' own, or null if they do without TLS. */
   public @Nullable Path caFile() {
     return urls().getFirst().startsWith("https:")

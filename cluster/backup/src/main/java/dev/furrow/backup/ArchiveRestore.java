@@ -4,6 +4,7 @@ import dev.furrow.archive.Archive;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Durations;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
@@ -12,15 +13,18 @@ import dev.furrow.core.backup.Backup;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.registry.LastingChanges;
-import dev.furrow.registry.Registry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code init} does for a restore from an archive. Nodes then use {@link ArchiveSeeds}. */
 public final class ArchiveRestore {
@@ -28,6 +32,12 @@ public final class ArchiveRestore {
   private static final long HOLD = 2 * Times.DAY;
 
   private static final long ON_ITS_WAY = 10 * Times.SECOND;
+
+  private enum Finding {
+    RESTORABLE,
+    SPOILED,
+    UNRECORDED
+  }
 
   private final ObjectStore store;
   private final RestoreOptions wish;
@@ -37,6 +47,8 @@ public final class ArchiveRestore {
   private final Catalog catalog;
   private final byte[] answers;
   private final List<Origin.Shard> shards;
+  private final boolean knowsAllRevocations;
+  private final Set<String> filesSeen = new HashSet<>();
 
   /** Writes nothing, and refuses an instant that can't be restored. */
   public ArchiveRestore(ObjectStore store, RestoreOptions wish) {
@@ -45,22 +57,24 @@ public final class ArchiveRestore {
     List<Lineage> all = awaitInstant(store, Objects.requireNonNullElse(wish.at(), 0L));
     lineage = Lineages.choose(all, wish);
     time = Objects.requireNonNullElse(wish.at(), lineage.head.through());
-    Catalog newest = lineage.newestCatalog();
-    var _ = newest.cluster().level(); // It throws for a later release's.
-    requireInWindow(newest);
-    point = lineage.covering(time);
-    Registry registry = lineage.registryAt(time, point.id());
-    answers = registry.answers();
-    Catalog amended = registry.catalog();
+    Lineage.Newest newest = lineage.newest();
+    var _ = newest.catalog().cluster().level(); // It throws for a later release's.
+    Recipe recipe = recipeWithin(newest.catalog());
+    point = recipe.point();
+    shards = recipe.shards();
+    answers = recipe.registry().answers();
+    Catalog amended = recipe.registry().catalog();
+    boolean isWhole = true;
     for (Lineage each : all) {
-      Catalog later = each.equals(lineage) ? newest : each.newestCatalog();
+      Lineage.Newest later = each.equals(lineage) ? newest : each.newest();
       // A restored cluster keeps the time at which its original was created.
-      if (later.cluster().createdAt() == newest.cluster().createdAt()) {
-        amended = LastingChanges.applied(amended, later);
+      if (later.catalog().cluster().createdAt() == newest.catalog().cluster().createdAt()) {
+        amended = LastingChanges.applied(amended, later.catalog());
+        isWhole &= later.isWhole() || each.head.time() < time;
       }
     }
     catalog = amended;
-    shards = new Survey(lineage, point, catalog, time).shards();
+    knowsAllRevocations = isWhole;
   }
 
   /** An instant of a moment ago may still be on its way from a running cluster. */
@@ -75,14 +89,66 @@ public final class ArchiveRestore {
     }
   }
 
-  private void requireInWindow(Catalog newest) {
+  private Recipe recipeWithin(Catalog newest) {
+    long first = lineage.start();
     if (newest.archive() instanceof ArchiveSettings(_, Duration window) && window != null) {
-      long first = lineage.firstWithin(window);
+      first = lineage.firstWithin(window);
       if (time < first) {
         throw FurrowException.refused(
             "%s is before the restore window of %s, which starts at %s"
                 .formatted(Times.format(time), Durations.format(window), Times.format(first)));
       }
+    }
+    try {
+      return recipeOf(time);
+    } catch (LostObjectException e) {
+      throw restorableBefore(first) instanceof Long earlier
+          ? FurrowException.refused(e.getMessage() + ", as with --at " + Times.format(earlier))
+          : e;
+    }
+  }
+
+  private Recipe recipeOf(long instant) {
+    Recipe recipe = Recipe.of(lineage, instant);
+    requireFiles(filesOf(recipe.shards(), Base.Contents::files));
+    return recipe;
+  }
+
+  /** An earlier instant that can be restored, within a second of one that a loss has spoiled. */
+  private @Nullable Long restorableBefore(long first) {
+    long spoiled = time;
+    long earlier = time;
+    Finding found = Finding.SPOILED;
+    for (long step = Times.SECOND; found == Finding.SPOILED && earlier > first; step *= 4) {
+      spoiled = earlier;
+      earlier = Math.max(first, time - step);
+      found = lookAt(earlier);
+    }
+    while (found != Finding.SPOILED
+        && spoiled - earlier > (found == Finding.RESTORABLE ? Times.SECOND : 1)) {
+      long middle = (earlier + spoiled) >>> 1;
+      Finding between = lookAt(middle);
+      if (between == Finding.RESTORABLE || between == found) {
+        earlier = middle;
+        found = between;
+      } else {
+        spoiled = middle;
+      }
+    }
+    return found == Finding.RESTORABLE ? earlier : null;
+  }
+
+  private Finding lookAt(long instant) {
+    try {
+      var _ = recipeOf(instant);
+      return Finding.RESTORABLE;
+    } catch (LostObjectException _) {
+      return Finding.SPOILED;
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.REFUSED) {
+        throw e;
+      }
+      return Finding.UNRECORDED;
     }
   }
 
@@ -128,23 +194,37 @@ public final class ArchiveRestore {
                 identityFolder.resolve(Backup.CATALOG), out -> out.write(catalog.encode())),
             Backup.File.write(identityFolder.resolve(Backup.ANSWERS), out -> out.write(answers)),
             shards.stream().map(shard -> new Backup.Shard(shard.position(), List.of())).toList());
-    new RestorePoint(wish.source(), backup, wish.confirmation()).write(identityFolder);
+    new RestorePoint(wish.source(), backup, knowsAllRevocations ? wish.confirmation() : null).write(identityFolder);
   }
 
   private void holdFiles(Archive archive, boolean whole) {
-    Set<String> fetched = new HashSet<>();
-    Set<String> left = new HashSet<>();
-    Lookahead.inOrder(
-        shards,
-        _ -> 0,
-        shard -> lineage.objects.contentsOf(shard.base()),
-        contents -> {
-          contents.files().forEach(file -> fetched.add(file.sha256()));
-          contents.archived().forEach(file -> (whole ? fetched : left).add(file.sha256()));
-        });
-    Lookahead.runAll(List.copyOf(fetched), sha256 -> archive.read(sha256, 0, 1));
-    if (!left.isEmpty()) {
-      archive.hold(Origin.ROOT, left);
+    List<Backup.File> archived = filesOf(shards, Base.Contents::archived);
+    if (whole) {
+      requireFiles(archived);
+    } else if (!archived.isEmpty()) {
+      archive.hold(
+          Origin.ROOT, archived.stream().map(Backup.File::sha256).collect(Collectors.toSet()));
     }
+  }
+
+  private List<Backup.File> filesOf(
+      List<Origin.Shard> some, Function<Base.Contents, List<Backup.File>> kind) {
+    List<Backup.File> files = new ArrayList<>();
+    Lookahead.inOrder(
+        some, _ -> 0, shard -> kind.apply(lineage.objects.contentsOf(shard.base())), files::addAll);
+    return files;
+  }
+
+  private void requireFiles(List<Backup.File> files) {
+    Lookahead.inOrder(
+        files.stream().filter(file -> !filesSeen.contains(file.sha256())).toList(),
+        _ -> 0,
+        file -> {
+          if (!Archive.lists(store, file.sha256(), file.bytes())) {
+            throw new LostObjectException("files/" + file.sha256() + "/");
+          }
+          return file.sha256();
+        },
+        filesSeen::add);
   }
 }

@@ -196,7 +196,7 @@ public final class ArchiveSeeds implements Seed.Source, AutoCloseable {
 
     private List<Stretch> stretches() {
       List<Stretch> own = new ArrayList<>();
-      Lineage.held(objects(), origin.point())
+      Lineage.held(objects(), origin.point(), origin.hold())
           .forEachAfter(
               shard.base().time(),
               origin.point(),

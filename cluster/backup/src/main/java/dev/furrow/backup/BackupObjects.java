@@ -2,8 +2,6 @@ package dev.furrow.backup;
 
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.core.Bytes;
-import dev.furrow.core.ErrorCode;
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.registry.Registry;
 import java.io.ByteArrayInputStream;
@@ -13,13 +11,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * One cluster's objects, each at {@code backup/KIND/CLUSTER/NAME}. A name starts with a time.
@@ -190,34 +189,34 @@ final class BackupObjects {
   private byte[] get(String key) {
     byte[] stored = store.get(key);
     if (stored == null) {
-      throw lost(key);
+      throw new LostObjectException(key);
     }
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(stored))) {
       Bytes.Reader content = new Bytes.Reader(in.readAllBytes()).expectVersion(VERSION, key);
       return content.raw(content.remaining());
     } catch (IOException e) {
-      throw lost(key);
+      throw new LostObjectException(key);
     }
   }
 
-  /** Null if an object is lost. Recording must go on without it, or nothing could be restored. */
-  static <T> @Nullable T unlessLost(Supplier<@Nullable T> reading) {
+  /** Their bytes are not read. */
+  void requireLogs(Set<String> keys) {
+    Set<String> missing = new TreeSet<>(keys);
+    keys.stream()
+        .map(key -> key.substring(0, key.lastIndexOf('/') + 1))
+        .distinct()
+        .forEach(folder -> store.list(folder, object -> missing.remove(object.key())));
+    if (!missing.isEmpty()) {
+      throw new LostObjectException(missing.iterator().next());
+    }
+  }
+
+  /** Null if an object is lost or damaged. An archive that is away still throws. */
+  static <T> @Nullable T unlessLost(Supplier<T> reading) {
     try {
       return reading.get();
-    } catch (FurrowException e) {
-      if (e.code() != ErrorCode.REFUSED) {
-        throw e;
-      }
-      LoggerFactory.getLogger(BackupObjects.class)
-          .error("Some instants can't be restored: {}", e.getMessage());
+    } catch (LostObjectException _) {
       return null;
     }
-  }
-
-  static FurrowException lost(String what) {
-    return FurrowException.refused(
-        "the archive has lost or damaged "
-            + what
-            + "; put it back from a copy, or restore another instant");
   }
 }

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Uploads a node's stores in the background, as the leader's orders show them to be due. */
 public final class Bases {
   private static final Logger LOG = LoggerFactory.getLogger(Bases.class);
+  static final int ROUNDS_TO_READ_ALL = 4 * 7;
 
   /** One shard's attempts. */
   private static final class Attempts {
@@ -71,7 +72,7 @@ public final class Bases {
     }
     boolean due =
         track.base() instanceof Base last
-            ? order.time() >= last.time() + order.period()
+            ? last.time() <= order.staleBy()
             : track.position() != AcceptedLog.NO_POSITION;
     if (due
         && !own.running
@@ -134,13 +135,20 @@ public final class Bases {
       Set<String> there = trusted ? earlier.digests() : Set.of();
       for (int i = 0; i < contents.files().size(); i++) {
         String sha256 = contents.files().get(i).sha256();
-        if (!there.contains(sha256)) {
+        if (!trusted && isTurnToRead(sha256, base.time())) {
+          archive.secure(sha256, snapshot.files().get(i));
+        } else if (!there.contains(sha256)) {
           archive.upload(sha256, snapshot.files().get(i));
         }
       }
       objects.putContents(base, contents);
       return base;
     }
+  }
+
+  /** A run may be in every base for months, so one damaged object would spoil the whole window. */
+  private static boolean isTurnToRead(String sha256, long time) {
+    return Math.floorMod(time / Rounds.LENGTH - sha256.hashCode(), ROUNDS_TO_READ_ALL) == 0;
   }
 
   /** It only saves work, so a list that is lost counts as empty. */

@@ -1,15 +1,18 @@
 package dev.furrow.backup;
 
+import static dev.furrow.backup.BackupObjects.unlessLost;
+
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.registry.LastingChanges;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Ruling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,36 +22,60 @@ import org.jspecify.annotations.Nullable;
 final class Lineage {
   final BackupObjects objects;
   final Point head;
-  private final Set<Chapter> kept;
+  private final long floor;
 
-  private Lineage(BackupObjects objects, Point head, List<Chapter> kept) {
+  /** Oldest first. */
+  final List<Chapter> chapters;
+
+  private final boolean hasDamageAfterHead;
+
+  /**
+   * @param isWhole if not, the catalog has only the {@link LastingChanges} that could still be read
+   */
+  record Newest(Catalog catalog, boolean isWhole) {}
+
+  private Lineage(
+      BackupObjects objects,
+      Point head,
+      long floor,
+      List<Chapter> chapters,
+      boolean hasDamageAfterHead) {
     this.objects = objects;
     this.head = head;
-    this.kept = Set.copyOf(kept);
+    this.floor = floor;
+    this.chapters = chapters;
+    this.hasDamageAfterHead = hasDamageAfterHead;
   }
 
-  /** Null if the cluster has no point. A deposed leader's chapter may have begun last. */
+  /** Null if the cluster has no sound point. A deposed leader's chapter may have begun last. */
   static @Nullable Lineage of(BackupObjects objects) {
     long floor = objects.floor();
     List<Chapter> kept =
         objects.chapters().stream()
             .filter(chapter -> chapter.end() > floor)
-            .sorted(Comparator.comparingLong(Chapter::end).reversed())
+            .sorted(Comparator.comparingLong(Chapter::end))
             .toList();
-    Point.Id newest = null;
-    for (Chapter chapter : kept) {
+    Point newest = null;
+    long newestListed = 0;
+    for (Chapter chapter : kept.reversed()) {
       if (newest == null || chapter.end() > newest.time()) {
-        for (Point.Id id : objects.pointsOf(chapter)) {
-          newest = newest == null || id.time() > newest.time() ? id : newest;
+        for (Point.Id id : objects.pointsOf(chapter).reversed()) {
+          newestListed = Math.max(newestListed, id.time());
+          if ((newest == null || id.time() > newest.time())
+              && unlessLost(() -> objects.point(id)) instanceof Point sound) {
+            newest = sound;
+          }
         }
       }
     }
-    return newest == null ? null : new Lineage(objects, objects.point(newest), kept);
+    return newest == null
+        ? null
+        : new Lineage(objects, newest, floor, kept, newestListed > newest.time());
   }
 
   /** One that a hold keeps, whatever the floor has become. */
-  static Lineage held(BackupObjects objects, Point.Id head) {
-    return new Lineage(objects, objects.point(head), objects.chapters());
+  static Lineage held(BackupObjects objects, Point.Id head, BackupObjects.Hold hold) {
+    return new Lineage(objects, objects.point(head), hold.from(), objects.chapters(), false);
   }
 
   /** The newest restorable instant is always within the window. */
@@ -57,13 +84,32 @@ final class Lineage {
   }
 
   long start() {
-    return kept.stream().mapToLong(Chapter::start).min().orElseThrow();
+    return chapters.stream().mapToLong(Chapter::start).min().orElseThrow();
   }
 
   /** The last point before a point's chapter, unless there is none or it was pruned. */
   Point.@Nullable Id beforeChapterOf(Point.Id id) {
-    Point.Id before = objects.pointBefore(id.chapter());
-    return before != null && kept.contains(before.chapter()) ? before : null;
+    Point.Id before = pointBefore(id.chapter());
+    return before != null && before.chapter().end() > floor ? before : null;
+  }
+
+  /** A lost opening would cut off every earlier chapter, but the first point says nearly as much. */
+  private Point.@Nullable Id pointBefore(Chapter chapter) {
+    try {
+      return objects.pointBefore(chapter);
+    } catch (LostObjectException e) {
+      long after = objects.point(new Point.Id(chapter, chapter.start())).after();
+      List<Point.Id> fitting =
+          chapters.stream()
+              .filter(other -> other.start() <= after && after < other.end())
+              .map(other -> new Point.Id(other, after))
+              .filter(id -> objects.pointsOf(id.chapter()).contains(id))
+              .toList();
+      if (fitting.size() > 1) {
+        throw e;
+      }
+      return fitting.isEmpty() ? null : fitting.getFirst();
+    }
   }
 
   /** The last point of each chapter, from the first that reaches a time. */
@@ -77,26 +123,30 @@ final class Lineage {
 
   /** The point that made an instant restorable, which must be no later than the head's. */
   Point covering(long time) {
-    Point.Id end =
-        chapterEnds(time, head.id()).stream()
-            .filter(id -> objects.point(id).through() >= time)
-            .findFirst()
-            .orElseThrow();
-    List<Point.Id> ids = chapterThrough(end);
-    int low = 0;
-    for (int high = ids.size() - 1; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (objects.point(ids.get(middle)).through() >= time) {
-        high = middle;
-      } else {
-        low = middle + 1;
+    for (Point.Id end : chapterEnds(time, head.id())) {
+      List<Point.Id> ids = new ArrayList<>(chapterThrough(end));
+      Point found = null;
+      int low = 0;
+      for (int high = ids.size(); low < high; ) {
+        int middle = (low + high) >>> 1;
+        Point point = unlessLost(() -> objects.point(ids.get(middle)));
+        if (point == null) {
+          ids.remove(middle);
+          high--;
+        } else if (point.through() >= time) {
+          found = point;
+          high = middle;
+        } else {
+          low = middle + 1;
+        }
+      }
+      if (found != null && found.since() > time) {
+        throw hole(time, low > 0 ? ids.get(low - 1) : beforeChapterOf(end), found);
+      } else if (found != null) {
+        return found;
       }
     }
-    Point point = objects.point(ids.get(low));
-    if (point.since() > time) {
-      throw hole(time, low > 0 ? ids.get(low - 1) : beforeChapterOf(end), point);
-    }
-    return point;
+    throw new LostObjectException("the point " + head.time());
   }
 
   private FurrowException hole(long time, Point.@Nullable Id before, Point after) {
@@ -131,7 +181,7 @@ final class Lineage {
         objects::point,
         point -> {
           if (point.after() > reached.getAndSet(point.time())) {
-            throw BackupObjects.lost("the point " + point.after());
+            throw new LostObjectException("the point " + point.after());
           }
           visitor.accept(point);
         });
@@ -157,7 +207,7 @@ final class Lineage {
     while (opening.chapter().start() > time) {
       opening = beforeChapterOf(opening);
       if (opening == null) {
-        throw BackupObjects.lost("the registry of " + Times.format(time));
+        throw new LostObjectException("the registry of " + Times.format(time));
       }
     }
     Registry registry = objects.registryAtStartOf(opening.chapter());
@@ -175,7 +225,32 @@ final class Lineage {
   /**
    * The registry goes on being shipped while a shard is not, so this may be newer than any instant.
    */
-  Catalog newestCatalog() {
-    return registryAt(head.time(), head.id()).catalog();
+  Newest newest() {
+    Registry whole = unlessLost(() -> registryAt(head.time(), head.id()));
+    return whole == null
+        ? new Newest(salvagedThrough(head.id()), false)
+        : new Newest(whole.catalog(), !hasDamageAfterHead);
+  }
+
+  private Catalog salvagedThrough(Point.Id end) {
+    Catalog start;
+    try {
+      start = objects.registryAtStartOf(end.chapter()).catalog();
+    } catch (LostObjectException e) {
+      if (!(beforeChapterOf(end) instanceof Point.Id before)) {
+        throw e;
+      }
+      start = salvagedThrough(before);
+    }
+    List<Change> changes = new ArrayList<>();
+    Lookahead.inOrder(
+        chapterThrough(end),
+        _ -> 0,
+        id ->
+            unlessLost(() -> objects.point(id)) instanceof Point point
+                ? point.rulings()
+                : List.<byte[]>of(),
+        rulings -> rulings.forEach(ruling -> changes.addAll(Ruling.decode(ruling).changes())));
+    return start.with(changes.stream().filter(LastingChanges::restsOn).toList());
   }
 }

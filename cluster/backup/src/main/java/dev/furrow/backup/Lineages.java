@@ -67,7 +67,7 @@ final class Lineages {
       return usable;
     }
     Map<Lineage, ClusterRecord> records = new HashMap<>();
-    usable.forEach(each -> records.put(each, each.newestCatalog().cluster()));
+    usable.forEach(each -> records.put(each, each.newest().catalog().cluster()));
     return usable.stream()
         .filter(
             each ->

@@ -46,6 +46,7 @@ public final class PointWriter {
 
   private @Nullable Point last;
   private volatile long through;
+  private volatile long distrustedThrough;
   private volatile @Nullable String problem;
 
   /**
@@ -73,16 +74,18 @@ public final class PointWriter {
     return problem;
   }
 
+  /** Asks for a new chapter and new bases, so that later instants need nothing from until then. */
+  void startAfreshAfter(long time) {
+    distrustedThrough = time;
+  }
+
   /** Writes a point, and says whether more is waiting to be shipped. */
   public boolean step(Duration window) {
     boolean resumes = !writing;
     writing = false;
     try {
       if (resumes) {
-        last =
-            BackupObjects.unlessLost(() -> Lineage.of(objects.get())) instanceof Lineage found
-                ? found.head
-                : null;
+        last = Lineage.of(objects.get()) instanceof Lineage found ? found.head : null;
         through = last == null ? 0 : last.through();
       } else {
         ask(Objects.requireNonNull(last), period(window));
@@ -105,6 +108,7 @@ public final class PointWriter {
     RegistryNews news = cluster.newsAfter(from.time(), false);
     Chapter chapter = from.id().chapter();
     long time = Math.min(news.time(), chapter.end() - 1);
+    long staleBy = Math.max(time - period, distrustedThrough);
     Map<String, List<Track>> byNode = new TreeMap<>();
     for (Track track : tracksAt(news).values()) {
       if (news.catalog().placement(track.shard()).primary() instanceof String node
@@ -118,7 +122,7 @@ public final class PointWriter {
                 node,
                 Futures.attempt(
                     () ->
-                        cluster.ship(node, Json.bytes(new Order(chapter, time, period, tracks))))));
+                        cluster.ship(node, Json.bytes(new Order(chapter, time, period, staleBy, tracks))))));
     CompletableFuture.allOf(
             byNode.keySet().stream().map(asked::get).toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
@@ -135,7 +139,7 @@ public final class PointWriter {
       return false;
     }
     Chapter chapter = before == null || resumes ? null : before.id().chapter();
-    if (chapter == null || news.time() >= chapter.end() || !registryGoesOn(news)) {
+    if (chapter == null || news.time() >= chapter.end() || chapter.start() <= distrustedThrough || !registryGoesOn(news)) {
       news = cluster.newsAfter(after, true);
       chapter = new Chapter(news.time(), news.time() + period, UUID.randomUUID().toString());
       objects

@@ -30,7 +30,7 @@ record Stretch(
   List<Entry> read(ObjectStore objects) {
     byte[] bytes = objects.read(object, offset, length, InputStream::readAllBytes);
     if (bytes == null || bytes.length != length || Bytes.checksum(bytes) != checksum) {
-      throw BackupObjects.lost(object);
+      throw new LostObjectException(object);
     }
     Bytes.Reader in = new Bytes.Reader(bytes);
     return LongStream.rangeClosed(after + 1, through)

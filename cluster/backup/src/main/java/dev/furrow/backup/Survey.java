@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Finds each shard's base and position at an instant, and sees that the archive has all of it. */
@@ -44,7 +43,7 @@ final class Survey {
               long reached = requireNonNull(positions.get(shard));
               if (stretch.firstTime() <= time && reached < stretch.through()) {
                 if (stretch.after() > reached) {
-                  throw BackupObjects.lost("entry %d of shard %d".formatted(reached + 1, shard));
+                  throw new LostObjectException("entry %d of shard %d".formatted(reached + 1, shard));
                 }
                 positions.put(shard, positionAtTheInstant(stretch));
                 logs.add(stretch.object());
@@ -52,7 +51,7 @@ final class Survey {
             }
           }
         });
-    requirePresent(logs);
+    lineage.objects.requireLogs(logs);
     return map.ids().stream()
         .map(
             shard ->
@@ -99,17 +98,5 @@ final class Survey {
             + stretch.read(lineage.objects.store).stream()
                 .filter(entry -> entry.acceptedAt() <= time)
                 .count();
-  }
-
-  private void requirePresent(Set<String> logs) {
-    Set<String> missing = new TreeSet<>(logs);
-    logs.stream()
-        .map(key -> key.substring(0, key.lastIndexOf('/') + 1))
-        .distinct()
-        .forEach(
-            folder -> lineage.objects.store.list(folder, object -> missing.remove(object.key())));
-    if (!missing.isEmpty()) {
-      throw BackupObjects.lost(missing.iterator().next());
-    }
   }
 }

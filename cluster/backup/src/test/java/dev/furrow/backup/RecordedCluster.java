@@ -177,6 +177,11 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
     shippers.put(node, new Shipper(archive, id, this::logAfter, bases, folder));
   }
 
+  void pass(long time) {
+    now += time;
+    commit(new Command.Tick(List.of()));
+  }
+
   void trimLog(int shard) {
     trimmed[shard] = logs.get(shard).size();
   }

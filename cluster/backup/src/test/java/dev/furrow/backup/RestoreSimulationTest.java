@@ -21,6 +21,7 @@ import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
 import dev.furrow.replication.Seed;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreSimulationTest {
   private static final int SHARDS = 3;
@@ -48,6 +50,7 @@ class RestoreSimulationTest {
   private RecordedCluster cluster;
   private PointWriter leader;
   private PointWriter deposed;
+  private Duration window = WINDOW;
 
   private void found(long seed) throws IOException {
     random = new Random(seed);
@@ -95,6 +98,7 @@ class RestoreSimulationTest {
     for (int round = 0; round < 8; round++) {
       playWithFaults(80, /* losesLogs= */ true);
       collectGarbage();
+      assertThat(scrubEveryChapter(new PointScrub(leader, cluster.id))).isNull();
 
       Path identity = prepare(null);
       assertSeeds(identity);
@@ -210,6 +214,153 @@ class RestoreSimulationTest {
     assertThat(refused).isGreaterThan(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"points", "registry"})
+  void aLossInTheLastChapterLeavesEarlierInstantsToBeConfirmed(String kind) throws IOException {
+    found(7);
+    cluster.commit(
+        new Command.CreateToken("leaver", "cards", List.of(Role.READER), "1".repeat(64)));
+    settle();
+    long before = leader.through();
+    assertThat(RestorePoint.read(prepare(before)).nothingLost()).isNotNull();
+    leader = cluster.newWriter();
+    writeAPoint();
+    writeAPoint();
+    cluster.objects.delete(newestOf(kind));
+    cluster.commit(new Command.RevokeToken("leaver", null));
+    writeAPoint();
+
+    Path identity = prepare(before);
+
+    assertThat(catalogIn(identity).findToken("leaver").active()).isFalse();
+    assertThat(RestorePoint.read(identity).nothingLost()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"points", "logs"})
+  void aRefusalNamesTheLastInstantBeforeALoss(String kind) throws IOException {
+    found(8);
+    writeAPoint();
+    long before = leader.through();
+    writeAPoint();
+    cluster.objects.delete(newestOf(kind));
+    writeAPoint();
+
+    String refusal = catchThrowable(() -> prepare(null)).getMessage();
+
+    assertThat(refusal).contains("has lost", "--at ");
+    long named = Times.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+    assertThat(named).isGreaterThan(before - Times.SECOND);
+    assertRestores(named);
+  }
+
+  @Test
+  void aNewLeaderThatFindsTheLastPointDamagedKeepsTheWindow() throws IOException {
+    found(9);
+    long early = leader.through();
+    play(6);
+    cluster.objects.objects.put(newestOf("points"), new byte[9]);
+    leader = cluster.newWriter();
+    settle();
+
+    assertRestores(early);
+    assertSeeds(prepare(null));
+  }
+
+  @Test
+  void aLostOpeningCutsOffNoEarlierChapter() throws IOException {
+    found(10);
+    long early = leader.through();
+    leader = cluster.newWriter();
+    play(6);
+    String opening = newestOf("chapters");
+    leader = cluster.newWriter();
+    play(6);
+    cluster.objects.delete(opening);
+
+    assertRestores(early);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"points", "logs", "registry", "chapters", "bases"})
+  void theScrubReportsALossAndHasRecordingStartAfresh(String kind) throws IOException {
+    found(11);
+    window = Duration.ofDays(1);
+    leader = cluster.newWriter();
+    play(12);
+    writeAPoint();
+    cluster.objects.delete(newestOf(kind));
+    writeAPoint();
+    PointScrub scrub = new PointScrub(leader, cluster.id);
+
+    scrub.step(cluster.objects, cluster.time(), window);
+    play(24);
+    settle();
+
+    assertThat(scrub.problem()).contains("has lost");
+    assertRestores(leader.through());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"points", "logs", "registry"})
+  void theScrubReportsALossInAnOldChapterUntilItIsPutBack(String kind) throws IOException {
+    found(12);
+    writeAPoint();
+    String key = newestOf(kind);
+    play(50);
+    byte[] copy = cluster.objects.objects.remove(key);
+    PointScrub scrub = new PointScrub(leader, cluster.id);
+    assertSeeds(prepare(null));
+
+    assertThat(scrubEveryChapter(scrub)).contains("has lost");
+    cluster.objects.objects.put(key, copy);
+    assertThat(scrubEveryChapter(scrub)).isNull();
+  }
+
+  @Test
+  void aDamagedRunThatEveryBaseNamesIsUploadedAgainWithinAWeek() throws IOException {
+    found(13);
+    cluster.write(0, LoadState.STREAMED);
+    Futures.await(cluster.store(0).flush());
+    passRounds(40);
+    for (String key : cluster.objects.keys("files/")) {
+      cluster.objects.objects.get(key)[0] ^= 1;
+    }
+
+    passRounds(Bases.ROUNDS_TO_READ_ALL);
+
+    assertSeeds(prepare(null));
+  }
+
+  private void passRounds(int count) {
+    for (int round = 0; round < count; round++) {
+      cluster.pass(Rounds.LENGTH);
+      for (int step = 0; step < 2 * SHARDS; step++) {
+        cluster.pass(0);
+        leader.step(window);
+        finishOne(cluster.uploads);
+      }
+    }
+  }
+
+  private String scrubEveryChapter(PointScrub scrub) {
+    for (int turn = cluster.objects.keys("backup/chapters/").size(); turn > 0; turn--) {
+      scrub.step(cluster.objects, cluster.time() - turn * PointScrub.pause(window), window);
+    }
+    return scrub.problem();
+  }
+
+  private void writeAPoint() {
+    cluster.write(0, LoadState.STREAMED);
+    leader.step(window);
+  }
+
+  private String newestOf(String kind) {
+    return kind.equals("logs")
+        ? Lineage.of(new BackupObjects(cluster.objects, cluster.id)).head.stretches().getLast().object()
+        : cluster.objects.keys("backup/" + kind + "/").getLast();
+  }
+
   @Test
   void aPointTakesOnePutForEachNodeAndOneMore() throws IOException {
     found(5);
@@ -246,7 +397,7 @@ class RestoreSimulationTest {
     for (int i = 0; i < steps; i++) {
       work();
       if (i % 3 == 0) {
-        leader.step(WINDOW);
+        leader.step(window);
         finishOne(cluster.uploads);
       }
     }
@@ -317,7 +468,7 @@ class RestoreSimulationTest {
       cluster.commit(new Command.Tick(List.of()));
       finishOne(cluster.uploads);
       finishOne(cluster.lateAnswers);
-      leader.step(WINDOW);
+      leader.step(window);
     }
     assertThat(leader.through()).isGreaterThanOrEqualTo(wanted);
   }

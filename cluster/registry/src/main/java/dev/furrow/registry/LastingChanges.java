@@ -27,6 +27,11 @@ public final class LastingChanges {
     return restored.with(changes);
   }
 
+  /** Whether {@link #applied} reads what a change sets. Each of these stands without the others. */
+  public static boolean restsOn(Change change) {
+    return change instanceof Change.PutToken || change instanceof Change.PutReaders;
+  }
+
   private static void addRevocations(Catalog restored, Catalog later, List<Change> changes) {
     for (Token token : restored.tokens()) {
       if (token.active()

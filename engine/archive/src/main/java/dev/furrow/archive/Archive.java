@@ -146,7 +146,7 @@ public final class Archive implements AutoCloseable {
   }
 
   /** Whether the file has an object of its size, condemned or not. */
-  public boolean lists(String sha256, long bytes) {
+  public static boolean lists(ObjectStore objects, String sha256, long bytes) {
     List<Long> sizes = new ArrayList<>();
     objects.list(FILES + sha256 + "/", object -> sizes.add(object.bytes()));
     return sizes.contains(bytes);

@@ -295,6 +295,13 @@ class ArchiveTest {
     S3.delete("history/furrow-archive");
     assertThat(tended("furrow_archive_failing")).containsOnly(1.0);
     assertThat(client.get("/v1/status").at("/archive/problems").toString()).contains("unmounted");
+
+    // Changing the window must not make that place the archive.
+    CLUSTER.cli().json("archive", "set", S3.url("history"), "--restore-window", "15d");
+    assertThat(S3.keys("history/")).doesNotContain("history/furrow-archive");
+    await()
+        .atMost(PATIENCE)
+        .until(() -> client.get("/v1/status").at("/restore_point").toString().contains("unmounted"));
   }
 
   /** A copy whose files differ from the primary's waits for a round. */

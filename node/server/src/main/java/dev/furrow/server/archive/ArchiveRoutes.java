@@ -62,7 +62,8 @@ public final class ArchiveRoutes implements RouteGroup {
     Wanted wanted = request.json(Wanted.class);
     ArchiveUrl url = new ArchiveUrl(wanted.url());
     ArchiveSettings former = timeline.currentCatalog().archive();
-    if (former == null || former.url().equals(url)) {
+    // Later, it might label a folder that this node has not mounted.
+    if (former == null) {
       NodeArchive.prepare(url);
     }
     Duration window =

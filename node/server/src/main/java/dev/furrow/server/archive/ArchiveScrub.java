@@ -55,7 +55,7 @@ final class ArchiveScrub {
           : node.cache().suspects().contains(sha256)
               || Math.floorMod(sinceTurn, ROUNDS_TO_READ_ALL) < passed
               || (Math.floorMod(sinceTurn, ROUNDS_TO_LIST_ALL) < passed
-                  && !archive.lists(sha256, file.bytes()))) {
+                  && !Archive.lists(archive.objects(), sha256, file.bytes()))) {
         var _ = check(archive, shard, file);
       }
     }

@@ -2,6 +2,7 @@ package dev.furrow.server.archive;
 
 import dev.furrow.archive.Archive;
 import dev.furrow.backup.Bases;
+import dev.furrow.backup.PointScrub;
 import dev.furrow.backup.PointWriter;
 import dev.furrow.backup.Pruner;
 import dev.furrow.backup.Shipper;
@@ -25,7 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a node's {@link Shipper}, and on the leader the {@link PointWriter} and {@link Pruner}. */
+/** Runs a node's {@link Shipper}, and on the leader the {@link PointWriter}, {@link Pruner} and {@link PointScrub}. */
 public final class ContinuousBackup implements AutoCloseable {
   private static final MessageType SHIP = new MessageType(110, MessageType.Lane.DATA);
   private static final Duration BEAT = Duration.ofSeconds(1);
@@ -40,7 +41,7 @@ public final class ContinuousBackup implements AutoCloseable {
   public record Standing(@Nullable String asOf, @Nullable Long ageMs, @Nullable String problem) {}
 
   /** A node's time as the leader. */
-  private record Turn(PointWriter writer, long began) {}
+  private record Turn(PointWriter writer, PointScrub scrub, long began) {}
 
   private final Transport transport;
   private final Timeline timeline;
@@ -54,6 +55,7 @@ public final class ContinuousBackup implements AutoCloseable {
   private volatile boolean closed;
   private @Nullable Shipper shipper;
   private long prunedAt;
+  private long scrubbedAt;
 
   public ContinuousBackup(
       Transport transport,
@@ -68,13 +70,17 @@ public final class ContinuousBackup implements AutoCloseable {
     transport.on(
         SHIP,
         (_, order) ->
-            CompletableFuture.supplyAsync(() -> shipper().ship(order), Thread::startVirtualThread));
+            CompletableFuture.supplyAsync(() -> shipper(connection()).ship(order), Thread::startVirtualThread));
     Gauge.builder(
             "furrow.restore.point.age.seconds",
             () -> turn instanceof Turn own ? (double) age(own) / Times.SECOND : 0)
         .register(metrics);
+    Gauge.builder(
+            "furrow.restore.points.damaged",
+            () -> turn instanceof Turn own && own.scrub.problem() != null ? 1 : 0)
+        .register(metrics);
     recording = new Periodic("restore-points", BEAT, this::record);
-    pruning = new Periodic("pruner", BEAT, this::pruneIfDue);
+    pruning = new Periodic("pruner", BEAT, this::tendIfDue);
   }
 
   /** Null on any node but the leader, and without an archive. */
@@ -98,7 +104,7 @@ public final class ContinuousBackup implements AutoCloseable {
     return new Standing(
         through == 0 ? null : Times.format(through),
         age(own) / Times.MILLISECOND,
-        own.writer.problem());
+        own.writer.problem() instanceof String text ? text : own.scrub.problem());
   }
 
   private long age(Turn own) {
@@ -120,11 +126,8 @@ public final class ContinuousBackup implements AutoCloseable {
       if (own == null) {
         // A leader that carries on from one disk first says what was lost.
         long began = Futures.await(timeline.barrier());
-        turn =
-            own =
-                new Turn(
-                    new PointWriter(() -> connection().objects(), cluster(), new Calls(), BEAT),
-                    began);
+        var writer = new PointWriter(() -> connection().objects(), cluster(), new Calls(), BEAT);
+        turn = own = new Turn(writer, new PointScrub(writer, cluster()), began);
       }
       if (!own.writer.step(window)) {
         return;
@@ -133,25 +136,31 @@ public final class ContinuousBackup implements AutoCloseable {
     turn = null;
   }
 
-  private void pruneIfDue() {
+  private void tendIfDue() {
     long now = timeline.time();
-    if (window() instanceof Duration window && now >= prunedAt + PointWriter.period(window)) {
+    if (!(window() instanceof Duration window)) {
+      return;
+    }
+    if (now >= prunedAt + PointWriter.period(window)) {
       prunedAt = now;
       Pruner.prune(connection(), cluster(), now, window);
+    } else if (now >= scrubbedAt + PointScrub.pause(window) && turn instanceof Turn own) {
+      scrubbedAt = now;
+      own.scrub.step(connection().objects(), now, window);
     }
   }
 
-  private synchronized Shipper shipper() {
+  private synchronized Shipper shipper(Archive to) {
     if (shipper == null) {
-      Bases bases = new Bases(connection(), cluster(), shards::local, timeline::time, uploads);
-      shipper =
-          new Shipper(connection(), cluster(), shards::acceptedAfter, bases, archive.scratch());
+      Bases bases = new Bases(to, cluster(), shards::local, timeline::time, uploads);
+      shipper = new Shipper(to, cluster(), shards::acceptedAfter, bases, archive.scratch());
     }
     return shipper;
   }
 
+  /** Checked at each use, or points would name what a node has put into an unmounted folder. */
   private Archive connection() {
-    if (archive.find() instanceof Archive found) {
+    if (archive.findLabelled() instanceof Archive found) {
       return found;
     }
     throw FurrowException.unavailable("it has not heard of the archive yet");

@@ -70,7 +70,7 @@ public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
     Archive found = find();
     if (found != null && found.objects().get(LABEL) == null) {
       throw new ArchiveException(
-          "the archive lacks its object %s, so this node sees an unmounted folder or another store than the one that was set"
+          "the archive lacks its object %s, so this node sees an unmounted folder or another store than the one that was set; if only that object was deleted, put an empty one back"
               .formatted(LABEL),
           null);
     }
