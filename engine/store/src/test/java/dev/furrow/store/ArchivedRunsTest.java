@@ -116,6 +116,22 @@ class ArchivedRunsTest {
   }
 
   @Test
+  void aScrubFindsDamageInTheCarriedRows() throws IOException {
+    shed();
+    harness.store.scrub();
+    try (Stream<Path> files = Files.walk(folder.resolve("store"))) {
+      Path carried = files.filter(file -> file.toString().endsWith(".carried")).findAny().orElseThrow();
+      byte[] bytes = Files.readAllBytes(carried);
+      bytes[bytes.length / 2] ^= 4;
+      Files.write(carried, bytes);
+    }
+
+    assertThatThrownBy(harness.store::scrub).hasMessageContaining(".carried");
+    assertThat(harness.damage).isNotEmpty();
+    harness.damage.clear();
+  }
+
+  @Test
   void theDigestsOfAShardThatHasSplitOftenAddUp() throws IOException {
     long whole = harness.store.digest(harness.now);
     shed();

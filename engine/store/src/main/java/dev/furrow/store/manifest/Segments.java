@@ -491,6 +491,24 @@ public final class Segments {
     for (SegmentFile segment : tables.segments()) {
       scrub(tables.get(segment.tableId()), segment);
     }
+    for (Table table : tables.all()) {
+      try (ByteSource file = holdCarried(table)) {
+        if (file != null) {
+          CarriedRows.open(file).entities().forEach(_ -> health.check()); // It verifies each record.
+        }
+      }
+    }
+  }
+
+  private synchronized @Nullable ByteSource holdCarried(Table table) throws IOException {
+    for (CarriedRows.Entry entry : manifest.carried()) {
+      if (entry.tableId() == table.id()) {
+        ByteSource file = folder.open(folder.require(entry.fileName(), entry.bytes()), entry.bytes());
+        file.holdOpen();
+        return file;
+      }
+    }
+    return null;
   }
 
   /** Opens the file afresh, since a small segment is served from a copy in memory. */
