@@ -64,8 +64,24 @@ A copy's files now wait in `0.incoming` under their SHA-256, and a node takes fr
 showed that every copy has its own random names for the same bytes. Runs that are only in the archive are not sent at all. Others come from the peer even if the archive has them,
 so repair does not depend on it.
 
+## When the archive loses an object
+
+The first version was thought to lose an hour of instants at most. Tests showed more:
+
+| Lost or damaged | Did | Now |
+|---|---|---|
+| A point or snapshot of the last chapter | Refused every restore, since a revocation might be in it | The revocations that can be read apply, and the restore needs confirming, which suspends the old tokens. |
+| The last point, when the leader changed | The new leader began from nothing, so no earlier instant could be found. | It follows the last sound point. |
+| A chapter's opening | Cut off all earlier chapters | The chapter's first point gives the time of the one before. |
+| The bytes of a run that every base names | Spoiled every instant for as long as the run lived | It is read once a week, and uploaded again. |
+| A log or point that the newest instant needs | `status` went on showing an age of one second. | The scrub reports it, and recording starts afresh. A refusal names an earlier instant. |
+
+Putting each point twice would have healed single losses, but not a folder deleted by hand. The scrub does not read logs, because the whole cluster's writes would pass through the leader.
+
+Recording also ignored the archive's label. A node with an unmounted folder would ship to its own disk, and the leader's points would name those objects.
+
 ## Left
 
-- Nothing scrubs points or logs, and a base's spills are not verified before they are uploaded.
+- Only a restore reads the bytes of logs, and a base's spills are not verified before they are uploaded.
 - Nobody prunes the points of a cluster that is gone.
 - A restore does not replay newer logs from surviving disks, and no write can ask to be acknowledged only once archived.
