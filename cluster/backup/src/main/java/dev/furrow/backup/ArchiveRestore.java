@@ -194,7 +194,8 @@ public final class ArchiveRestore {
                 identityFolder.resolve(Backup.CATALOG), out -> out.write(catalog.encode())),
             Backup.File.write(identityFolder.resolve(Backup.ANSWERS), out -> out.write(answers)),
             shards.stream().map(shard -> new Backup.Shard(shard.position(), List.of())).toList());
-    new RestorePoint(wish.source(), backup, knowsAllRevocations ? wish.confirmation() : null).write(identityFolder);
+    new RestorePoint(wish.source(), backup, knowsAllRevocations ? wish.confirmation() : null)
+        .write(identityFolder);
   }
 
   private void holdFiles(Archive archive, boolean whole) {

@@ -93,7 +93,9 @@ final class Lineage {
     return before != null && before.chapter().end() > floor ? before : null;
   }
 
-  /** A lost opening would cut off every earlier chapter, but the first point says nearly as much. */
+  /**
+   * A lost opening would cut off every earlier chapter, but the first point says nearly as much.
+   */
   private Point.@Nullable Id pointBefore(Chapter chapter) {
     try {
       return objects.pointBefore(chapter);
@@ -181,7 +183,8 @@ final class Lineage {
         objects::point,
         point -> {
           if (point.after() > reached.getAndSet(point.time())) {
-            throw new LostObjectException("the point " + point.after());
+            throw new LostObjectException(
+                "backup/points/" + objects.cluster + "/*/" + point.after());
           }
           visitor.accept(point);
         });

@@ -121,7 +121,8 @@ public final class PointScrub {
 
   private void note(long time, LostObjectException loss) {
     String text =
-        "some instants near %s can't be restored: %s".formatted(Times.format(time), loss.getMessage());
+        "some instants near %s can't be restored: %s"
+            .formatted(Times.format(time), loss.getMessage());
     if (losses.put(time, text) == null) {
       LOG.error("In the archive, {}", text);
     }

@@ -122,7 +122,8 @@ public final class PointWriter {
                 node,
                 Futures.attempt(
                     () ->
-                        cluster.ship(node, Json.bytes(new Order(chapter, time, period, staleBy, tracks))))));
+                        cluster.ship(
+                            node, Json.bytes(new Order(chapter, time, period, staleBy, tracks))))));
     CompletableFuture.allOf(
             byNode.keySet().stream().map(asked::get).toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
@@ -139,7 +140,10 @@ public final class PointWriter {
       return false;
     }
     Chapter chapter = before == null || resumes ? null : before.id().chapter();
-    if (chapter == null || news.time() >= chapter.end() || chapter.start() <= distrustedThrough || !registryGoesOn(news)) {
+    if (chapter == null
+        || news.time() >= chapter.end()
+        || chapter.start() <= distrustedThrough
+        || !registryGoesOn(news)) {
       news = cluster.newsAfter(after, true);
       chapter = new Chapter(news.time(), news.time() + period, UUID.randomUUID().toString());
       objects

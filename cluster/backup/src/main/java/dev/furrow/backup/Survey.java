@@ -43,7 +43,8 @@ final class Survey {
               long reached = requireNonNull(positions.get(shard));
               if (stretch.firstTime() <= time && reached < stretch.through()) {
                 if (stretch.after() > reached) {
-                  throw new LostObjectException("entry %d of shard %d".formatted(reached + 1, shard));
+                  throw new LostObjectException(
+                      "entry %d of shard %d".formatted(reached + 1, shard));
                 }
                 positions.put(shard, positionAtTheInstant(stretch));
                 logs.add(stretch.object());

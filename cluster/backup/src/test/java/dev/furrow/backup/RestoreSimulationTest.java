@@ -357,7 +357,11 @@ class RestoreSimulationTest {
 
   private String newestOf(String kind) {
     return kind.equals("logs")
-        ? Lineage.of(new BackupObjects(cluster.objects, cluster.id)).head.stretches().getLast().object()
+        ? Lineage.of(new BackupObjects(cluster.objects, cluster.id))
+            .head
+            .stretches()
+            .getLast()
+            .object()
         : cluster.objects.keys("backup/" + kind + "/").getLast();
   }
 

@@ -120,7 +120,8 @@ class ArchivedRunsTest {
     shed();
     harness.store.scrub();
     try (Stream<Path> files = Files.walk(folder.resolve("store"))) {
-      Path carried = files.filter(file -> file.toString().endsWith(".carried")).findAny().orElseThrow();
+      Path carried =
+          files.filter(file -> file.toString().endsWith(".carried")).findAny().orElseThrow();
       byte[] bytes = Files.readAllBytes(carried);
       bytes[bytes.length / 2] ^= 4;
       Files.write(carried, bytes);

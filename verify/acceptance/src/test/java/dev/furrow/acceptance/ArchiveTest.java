@@ -301,7 +301,8 @@ class ArchiveTest {
     assertThat(S3.keys("history/")).doesNotContain("history/furrow-archive");
     await()
         .atMost(PATIENCE)
-        .until(() -> client.get("/v1/status").at("/restore_point").toString().contains("unmounted"));
+        .until(
+            () -> client.get("/v1/status").at("/restore_point").toString().contains("unmounted"));
   }
 
   /** A copy whose files differ from the primary's waits for a round. */

@@ -494,7 +494,9 @@ public final class Segments {
     for (Table table : tables.all()) {
       try (ByteSource file = holdCarried(table)) {
         if (file != null) {
-          CarriedRows.open(file).entities().forEach(_ -> health.check()); // It verifies each record.
+          CarriedRows.open(file)
+              .entities()
+              .forEach(_ -> health.check()); // It verifies each record.
         }
       }
     }
@@ -503,7 +505,8 @@ public final class Segments {
   private synchronized @Nullable ByteSource holdCarried(Table table) throws IOException {
     for (CarriedRows.Entry entry : manifest.carried()) {
       if (entry.tableId() == table.id()) {
-        ByteSource file = folder.open(folder.require(entry.fileName(), entry.bytes()), entry.bytes());
+        ByteSource file =
+            folder.open(folder.require(entry.fileName(), entry.bytes()), entry.bytes());
         file.holdOpen();
         return file;
       }

@@ -26,7 +26,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a node's {@link Shipper}, and on the leader the {@link PointWriter}, {@link Pruner} and {@link PointScrub}. */
+/**
+ * Runs a node's {@link Shipper}, and on the leader the {@link PointWriter}, {@link Pruner} and
+ * {@link PointScrub}.
+ */
 public final class ContinuousBackup implements AutoCloseable {
   private static final MessageType SHIP = new MessageType(110, MessageType.Lane.DATA);
   private static final Duration BEAT = Duration.ofSeconds(1);
@@ -70,7 +73,8 @@ public final class ContinuousBackup implements AutoCloseable {
     transport.on(
         SHIP,
         (_, order) ->
-            CompletableFuture.supplyAsync(() -> shipper(connection()).ship(order), Thread::startVirtualThread));
+            CompletableFuture.supplyAsync(
+                () -> shipper(connection()).ship(order), Thread::startVirtualThread));
     Gauge.builder(
             "furrow.restore.point.age.seconds",
             () -> turn instanceof Turn own ? (double) age(own) / Times.SECOND : 0)
