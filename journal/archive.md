@@ -77,20 +77,24 @@ The scripts are in [experiments/archive](../experiments/archive/README.md). All 
 | One of 50,000 rows | 38.5 s, 11,414 reads of 740 MB | 7.0 s |
 
 The sets had the same SHA-256 both ways, but **their rate missed the aim of a half**, at 35% and 18%. Nearly every read was of one chunk, and the look-ahead skipped an entity whose
-record had come with its neighbour's blocks. It now asks for all of an entity's blocks in a file at once, up to 1 MiB. That has not been measured.
+record had come with its neighbour's blocks. It now asks for all of an entity's blocks in a file at once, up to 1 MiB.
+That saved only a tenth of the reads, and where the rest come from is not known. On cores of their own the sets then took 5.4 s against 2.5, and 24.7 s against 6.2: **46% and 25%**. The local rate is that of 200 borrowers in memory.
 
 Each of a shard's copies takes some of a set's rows, so all three fetch the same bytes. Sending an entity's rows to one copy would save up to two thirds.
+
+With the archive cut off from before they started, those nodes ran the main job at 500 requests/s for 90 s, with no miss and no read of it. The benchmark's check of the answers had not ended 75 s later, when the trial was stopped.
 
 Not measured: the main job with an archive against without, and a training set's memory, which the number of calls under way bounds.
 
 ## Fault runs
 
-**Neither of two runs with `--archive` passed.** Both had seed 11, three nodes, and rounds of two seconds.
+One of three runs with `--archive` passed. All had seed 11, three nodes, and rounds of two seconds.
 
 | Run | Outcome |
 |---|---|
 | Nine faults, on cores of its own | The cluster recovered from each. The last check, a scrub, never answered in time, and the run was cut off before its history was checked. On the same disks `furrow archive scrub` took 63 s, and found all 8,054 files sound. The check now has two minutes. |
 | The same, at a load average of 150 | No wrong answer and no lost write, but 333 findings of availability and 3 of recovery. After the sixth fault, an old disk, the node was still warming up two minutes later. Its thread yields, and it scans the last day, which at that pace is thousands of archived files. |
+| The first six of those kinds, on cores of its own | Passed |
 
 ## What erasure needs
 
