@@ -1,6 +1,7 @@
 // Calls to the node that served the page.
 
 import { session } from "./session.js";
+import { renewToken } from "./signon.js";
 
 const TIMEOUT_MS = 30_000;
 
@@ -63,8 +64,16 @@ export function post(path, body, { exact = false, idempotencyKey } = {}) {
  * @param {RequestInit} request
  * @param {boolean} exact
  * @param {string | null} token
+ * @returns {Promise<any>}
  */
-async function call(path, request, exact, token = session.token()) {
+async function call(
+  path,
+  request,
+  exact,
+  token = session.token(),
+  mayRenew = token === session.token(),
+) {
+  const id = session.id();
   const response = await fetch(`.${path}`, {
     ...request,
     headers: { ...request.headers, authorization: `Bearer ${token}` },
@@ -79,6 +88,14 @@ async function call(path, request, exact, token = session.token()) {
   const answer = JSON.parse(await response.text(), exact ? keepDigits : undefined);
   if (response.ok) {
     return answer;
+  }
+  if (response.status === 401 && mayRenew) {
+    if (token === session.token()) {
+      await renewToken();
+    }
+    if (session.isOpen() && session.id() === id && token !== session.token()) {
+      return call(path, request, exact, session.token(), false);
+    }
   }
   if (response.status === 401 && token !== null && token === session.token()) {
     session.expire("The cluster no longer accepts your token.");

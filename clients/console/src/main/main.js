@@ -26,6 +26,7 @@ import {
   submitButton,
 } from "./parts.js";
 import { SIGNED_OUT, session } from "./session.js";
+import { findProvider, finishSignOn, isBackFromIssuer, leaveForIssuer } from "./signon.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Actor, Visit } from "./types.js" */
@@ -48,8 +49,11 @@ let actor;
 let visit = new AbortController();
 
 async function start() {
+  const problem = isBackFromIssuer()
+    ? await finishSignOn((token) => get("/v1/whoami", { token })).then(() => undefined, failure)
+    : undefined;
   if (!session.isOpen()) {
-    return showSignIn();
+    return showSignIn(problem);
   }
   const signal = newVisit();
   const answer = await get("/v1/whoami").catch((error) => error);
@@ -117,15 +121,28 @@ function showSignIn(problem) {
     actor = answer;
     await showPage();
   };
+  const submit = submitButton("Sign in");
   showAlone(
     "Sign in",
     signIn,
     problem,
     field("Token", token),
-    submitButton("Sign in"),
+    submit,
     muted("An administrator makes one with furrow tokens create. It is kept in this tab only."),
   );
   token.focus();
+  offerSignOn(submit);
+}
+
+/** @param {Element} after */
+async function offerSignOn(after) {
+  // A node that does not answer is reported once a token is tried.
+  const provider = await findProvider().catch(() => undefined);
+  if (provider) {
+    const click = () =>
+      leaveForIssuer(provider).catch((error) => after.isConnected && showSignIn(failure(error)));
+    after.after(h("button", { type: "button", click }, "Use single sign-on"));
+  }
 }
 
 /**
@@ -207,7 +224,7 @@ function sidebar(actor, current) {
     h(
       "div",
       { class: "account" },
-      h("strong", {}, actor.name),
+      h("strong", { title: actor.name }, actor.identity?.username ?? actor.name),
       muted(`${actor.team} · ${actor.roles.map(words).join(", ")}`),
       theme,
       h("button", { type: "button", click: signOut }, "Sign out"),

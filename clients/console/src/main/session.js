@@ -20,6 +20,7 @@ window.addEventListener("storage", () => {
 
 export const session = {
   token: () => (localStorage.getItem(sharedKey()) === null ? null : sessionStorage.getItem(TOKEN)),
+  id: () => sessionStorage.getItem(ID),
   isOpen: () => session.token() !== null,
 
   /** @param {string} token one that the cluster has accepted */
@@ -29,6 +30,9 @@ export const session = {
     localStorage.setItem(sharedKey(), "");
     sessionStorage.setItem(TOKEN, token);
   },
+
+  /** @param {string} token */
+  replaceToken: (token) => sessionStorage.setItem(TOKEN, token),
 
   /** Ends it in every copy of the tab. */
   close() {

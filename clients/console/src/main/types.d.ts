@@ -7,6 +7,7 @@ export type Numeral = number | string;
 export type Cell = Numeral | boolean | null;
 
 export interface Actor {
+  identity?: { username?: string };
   name: string;
   team: string;
   roles: string[];

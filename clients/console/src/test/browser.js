@@ -18,7 +18,7 @@ export const test = base.extend({
     page.on("request", (request) => {
       const url = request.url();
       if (
-        !url.startsWith(`${process.env.FURROW_URL}/`) ||
+        ![process.env.FURROW_URL, process.env.ISSUER_ORIGIN].includes(new URL(url).origin) ||
         url.includes(`${process.env.FURROW_TOKEN}`)
       ) {
         problems.push(`request for ${url}`);

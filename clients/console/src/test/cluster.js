@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { seed } from "./lending.js";
 
-const FURROW = fileURLToPath(new URL("../../../../furrow", import.meta.url));
+export const FURROW = fileURLToPath(new URL("../../../../furrow", import.meta.url));
 export const PORT = Number(process.env.FURROW_TEST_PORT ?? 11500);
 
 export default async function start() {

@@ -397,6 +397,17 @@ paths:
                   name: {type: string}
                   team: {type: string}
                   roles: {type: array, items: {$ref: '#/components/schemas/Role'}}
+                  identity:
+                    type: object
+                    description: Only for a JWT. What its issuer has signed.
+                    required: [issuer, audiences, subject, groups, expires_at]
+                    properties:
+                      issuer: {type: string}
+                      audiences: {type: array, items: {type: string}}
+                      subject: {type: string}
+                      username: {type: string}
+                      groups: {type: array, items: {type: string}}
+                      expires_at: {$ref: '#/components/schemas/Time'}
   /v1/tokens:
     post:
       operationId: createToken

@@ -61,6 +61,21 @@ paths:
                   gates: {type: array, items: {$ref: '#/components/schemas/Gate'}}
                   policies: {type: array, items: {$ref: '#/components/schemas/Policy'}}
                   retired: {type: array, items: {type: string}}
+                  oidc:
+                    type: object
+                    description: Only while single sign-on is on.
+                    required: [issuer, audience, groups]
+                    properties:
+                      issuer: {type: string}
+                      audience: {type: string}
+                      groups:
+                        type: object
+                        additionalProperties:
+                          type: object
+                          required: [team, roles]
+                          properties:
+                            team: {type: string}
+                            roles: {type: array, items: {$ref: '#/components/schemas/Role'}}
                   descriptions:
                     type: object
                     description: By SOURCE, SOURCE:FIELD, VIEW@vN, VIEW@vN:FEATURE or "model NAME".

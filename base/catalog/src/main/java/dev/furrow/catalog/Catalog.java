@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
@@ -92,6 +93,7 @@ public final class Catalog {
   private final Splits splits;
   private final @Nullable ShardMap shardMap;
   private final Readers readers;
+  private final @Nullable SignOn signOn;
   private final CatalogSize size;
 
   private Catalog() {
@@ -119,6 +121,7 @@ public final class Catalog {
     splits = Splits.NONE;
     shardMap = null;
     readers = Readers.NONE;
+    signOn = null;
     size = CatalogSize.NONE;
   }
 
@@ -147,6 +150,7 @@ public final class Catalog {
     splits = draft.splits;
     shardMap = cluster == null ? null : new ShardMap(cluster.shards(), splits.done());
     readers = draft.readers;
+    signOn = draft.signOn;
     size = draft.size.finish();
   }
 
@@ -190,6 +194,7 @@ public final class Catalog {
     if (!readers.equals(Readers.NONE)) {
       all.add(new Change.PutReaders(readers));
     }
+    Stream.ofNullable(signOn).map(Change.PutSignOn::new).forEach(all::add);
     Stream.ofNullable(nightlyRun).map(Change.PutNightlyRun::new).forEach(all::add);
     if (archive != null) {
       all.add(new Change.PutArchive(archive));
@@ -629,6 +634,11 @@ public final class Catalog {
         && tokens.get(hash) instanceof Token token
         && restores.doubts(token);
   }
+
+  /** Null while single sign-on is off. */
+  public @Nullable SignOn signOn() {
+ return signOn;
+ }
 
   public Readers readers() {
     return readers;

@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Token;
@@ -57,6 +58,7 @@ final class CatalogDraft {
   Splits splits;
   AuditLog audit;
   Readers readers;
+  @Nullable SignOn signOn;
   final Index.Draft<String, NodeRecord> nodes;
   final Index.Draft<Integer, ShardPlacement> placements;
   final Index.Draft<Integer, Partitions> partitions;
@@ -88,6 +90,7 @@ final class CatalogDraft {
     archive = base.archive();
     splits = base.splits();
     readers = base.readers();
+    signOn = base.signOn();
     nodes = base.nodes.edit();
     placements = base.placements.edit();
     partitions = base.partitions.edit();
@@ -139,6 +142,7 @@ final class CatalogDraft {
       case Change.PutBaseline(var kept) ->
           baselines.put(Map.entry(kept.model(), kept.version()), kept);
       case Change.PutToken(var token) -> tokens.put(token.hash(), token);
+      case Change.PutSignOn put -> signOn = put.signOn();
       case Change.PutReaders(var all) -> readers = all;
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.PutRestores(var all) -> restores = all;

@@ -1,5 +1,7 @@
 package dev.furrow.catalog;
 
+import dev.furrow.catalog.access.SignOn;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
@@ -74,6 +76,9 @@ public sealed interface Change {
   record AddOverride(LagOverride override) implements Change {}
 
   record PutToken(Token token) implements Change {}
+
+  /** Null turns it off. */
+  record PutSignOn(@Nullable SignOn signOn) implements Change {}
 
   record PutReaders(Readers readers) implements Change {}
 

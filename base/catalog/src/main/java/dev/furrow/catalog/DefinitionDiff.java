@@ -1,5 +1,7 @@
 package dev.furrow.catalog;
 
+import dev.furrow.catalog.access.SignOnDefinition;
+import dev.furrow.catalog.access.SignOn;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
@@ -69,6 +71,9 @@ public final class DefinitionDiff {
     named
         .monitors()
         .forEach(one -> objects.put("monitor " + one.name(), side -> side.monitor(one.name())));
+    if (named.oidc() != null) {
+ objects.put(SignOnDefinition.SUBJECT, DefinitionDiff::signOn);
+ }
     List<Difference> differences = new ArrayList<>();
     objects.forEach(
         (object, reader) -> {
@@ -179,6 +184,14 @@ public final class DefinitionDiff {
   private void monitor(String name) {
     if (catalog.findMonitor(name) instanceof Monitor monitor) {
       checked(tree(monitor.definition()), monitor.definition().checks());
+    }
+  }
+
+  private void signOn() {
+    if (catalog.signOn() instanceof SignOn(var oidc, _)) {
+      put("issuer", oidc.issuer());
+      put("audience", oidc.audience());
+      oidc.groups().forEach((name, group) -> put("groups." + name, group));
     }
   }
 

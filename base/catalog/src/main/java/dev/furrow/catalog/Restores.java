@@ -54,9 +54,14 @@ public record Restores(List<Restore> all) {
    * Whether a token came from a backup that is not confirmed, so that its revocation may be lost.
    */
   public boolean doubts(Token token) {
+    return doubts(token.createdAt());
+  }
+
+  /** The same for any right that was granted at this time. */
+  public boolean doubts(long grantedAt) {
     for (int i = 0; i < all.size(); i++) {
       Restore restore = all.get(i);
-      if (restore.confirmedAt() == Times.NEVER && token.createdAt() < restore.restoredAt()) {
+      if (restore.confirmedAt() == Times.NEVER && grantedAt < restore.restoredAt()) {
         return true;
       }
     }

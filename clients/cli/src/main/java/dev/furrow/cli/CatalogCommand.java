@@ -45,6 +45,14 @@ final class CatalogCommand extends Subcommand implements Runnable {
           .putArray("policies")
           .addAll(catalog.path("policies").valueStream().map(CatalogCommand::gate).toList());
     }
+    JsonNode oidc = catalog.path("oidc");
+    if (oidc.isObject()) {
+      shown.set("oidc", object("issuer", oidc.get("issuer"), "audience", oidc.get("audience")));
+      oidc.path("groups")
+          .forEachEntry(
+              (name, group) ->
+                  shown.withArrayProperty("groups").add(object("group", name).setAll(group.asObject())));
+    }
     for (Map.Entry<String, JsonNode> rule : catalog.path("readers").properties()) {
       shown
           .withArrayProperty("restricted")

@@ -1,5 +1,7 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Names;
 import dev.furrow.catalog.access.Actor;
@@ -37,6 +39,12 @@ final class AccessRules {
       throw actor.forbidden("can't give a command that only the cluster's nodes give");
     }
     // The node that took the request may not have heard of a revocation yet.
+    if (actor.identity() instanceof Identity identity) {
+      if (!SignOn.actorOf(identity, decision.catalog, decision.time).equals(actor)) {
+        throw actor.forbidden("has had its rights changed since it sent this; send it again");
+      }
+      return;
+    }
     Token token = decision.catalog.findToken(actor.name());
     if (token == null || !token.worksAt(decision.time) || !token.actor().equals(actor)) {
       throw new FurrowException(
@@ -124,7 +132,7 @@ final class AccessRules {
     return decision.done();
   }
 
-  private static String keys(Collection<Role> roles) {
+  static String keys(Collection<Role> roles) {
     return roles.stream().map(Role::key).collect(Collectors.joining(", "));
   }
 }

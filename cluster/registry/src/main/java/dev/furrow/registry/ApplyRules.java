@@ -38,6 +38,9 @@ final class ApplyRules {
           Stream.ofNullable(GateRules.define(decision, policy)).toList());
     }
     definitions.monitors().forEach(monitor -> MonitorRules.define(plan, monitor));
+    if (definitions.oidc() != null) {
+ SignOnRules.define(plan, definitions.oidc());
+ }
     plan.requireValid();
     AnnotationRules.define(plan);
     List<String> changes = plan.finish();

@@ -1,5 +1,7 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.access.SignOnDefinition;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
@@ -24,6 +26,7 @@ public final class LastingChanges {
     List<Change> changes = new ArrayList<>();
     addRevocations(restored, later, changes);
     addRestrictions(restored, later, changes);
+    addSignOn(restored, later, changes);
     return restored.with(changes);
   }
 
@@ -64,6 +67,24 @@ public final class LastingChanges {
             });
     if (!teams.equals(restored.readers().teams())) {
       changes.add(new Change.PutReaders(new Readers(teams, changedAt)));
+    }
+  }
+
+  /** The later groups and issuer hold, and are in doubt as long as the restored ones would be. */
+  private static void addSignOn(Catalog restored, Catalog later, List<Change> changes) {
+    if (restored.signOn() instanceof SignOn old) {
+      SignOn kept =
+          later.signOn() instanceof SignOn newer ? new SignOn(newer.definition(), old.appliedAt()) : null;
+      if (!old.equals(kept)) {
+        changes.add(new Change.PutSignOn(kept));
+        long changedAt =
+            later.audit().stream()
+                .filter(entry -> entry.subject().equals(SignOnDefinition.SUBJECT))
+                .mapToLong(AuditEntry::time)
+                .max()
+                .orElse(old.appliedAt());
+        changes.add(audit(changedAt, "apply", SignOnDefinition.SUBJECT));
+      }
     }
   }
 

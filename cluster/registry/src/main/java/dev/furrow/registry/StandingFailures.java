@@ -1,5 +1,6 @@
 package dev.furrow.registry;
 
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.GateDefinition;
@@ -45,7 +46,7 @@ final class StandingFailures {
   static boolean isIndependent(Model model, GateResult result, Level level) {
     ModelVersion judged = model.version(result.version());
     boolean ofItsTeam = result.team().equals(judged.spec().team());
-    boolean byItsAuthor = result.author().equals(judged.author());
+    boolean byItsAuthor = Identity.areSame(result.author(), judged.author());
     if (!level.isAtLeast(Level.V0_3)) {
       return !ofItsTeam && !byItsAuthor;
     }

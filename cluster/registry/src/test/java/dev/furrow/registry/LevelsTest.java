@@ -68,6 +68,15 @@ class LevelsTest {
   }
 
   @Test
+  void signOnIsSetOnlyOnceTheUpgradeIsFinished() {
+    apply(100, CREATE, Level.V0_3);
+    apply(200, Harness.applying(SignOnTest.OIDC), Level.V0_3);
+    assertThat(registry.catalog().signOn()).isNull();
+    apply(300, Harness.applying(SignOnTest.OIDC), Level.V0_4);
+    assertThat(registry.catalog().signOn()).isNotNull();
+  }
+
+  @Test
   void aNewClusterHasAlwaysBeenAtTheNewestLevel() {
     assertThat(apply(100, CREATE, Level.NEWEST).beganAt(Level.NEWEST)).isEqualTo(Times.BEGINNING);
   }

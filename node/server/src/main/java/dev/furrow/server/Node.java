@@ -215,14 +215,15 @@ final class Node implements AutoCloseable {
     }
     serve(new BackupRoutes(timeline, shards.leases()));
 
+    Tokens tokens = new Tokens(timeline);
     HttpServer http =
         own(
             new HttpServer(
                 self,
                 routes,
                 accounts,
-                new Tokens(timeline),
-                serve(new Metrics(self, dataFolder, timeline, shards, storage, metrics))));
+                tokens,
+                serve(new Metrics(self, dataFolder, timeline, shards, storage, tokens, metrics))));
     transport.carryRequestsOn(http.crew());
     timeline.start();
     LOG.info("Node {} of {} has started", self, self.cluster());
@@ -364,7 +365,7 @@ final class Node implements AutoCloseable {
 
   private void addAdministration(Rehearsals rehearsals, WarmUp warmUp) {
     serve(new DefinitionRoutes(transport, timeline, calls, changes, largeBodies));
-    serve(new ConsoleRoutes());
+    serve(new ConsoleRoutes(timeline));
     serve(new OpenApi());
     serve(new AccessRoutes(self, timeline, changes, annex));
     serve(new UpgradeRoutes(timeline, changes));

@@ -1,13 +1,19 @@
 package dev.furrow.catalog.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** Whoever makes a request: a token's holder, or the cluster itself. */
-public record Actor(String name, String team, Set<Role> roles) {
+/**
+ * Whoever makes a request: a token's holder, someone who has signed on, or the cluster itself.
+ *
+ * @param identity only of someone who has signed on
+ */
+public record Actor(String name, String team, Set<Role> roles, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Identity identity) {
   /** The nodes, acting on their own. No token can have this name. */
   public static final Actor CLUSTER =
       new Actor("(cluster)", "(cluster)", Set.of(Role.ADMINISTRATOR));
@@ -17,6 +23,10 @@ public record Actor(String name, String team, Set<Role> roles) {
     ordered.addAll(roles);
     roles = Collections.unmodifiableSet(ordered);
   }
+
+  public Actor(String name, String team, Set<Role> roles) {
+ this(name, team, roles, null);
+ }
 
   public boolean administrator() {
     return roles.contains(Role.ADMINISTRATOR);

@@ -1,5 +1,7 @@
 package dev.furrow.catalog.definitions;
 
+import dev.furrow.catalog.access.SignOnDefinition;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.PolicyDefinition;
@@ -29,6 +31,7 @@ public record Definitions(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> readers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Boolean> retired,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> descriptions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOnDefinition oidc,
     Map<String, String> locations) {
   public Definitions {
     sources = List.copyOf(sources);
@@ -48,7 +51,7 @@ public record Definitions(
       List<ViewDefinition> views,
       List<GateDefinition> gates,
       Map<String, String> locations) {
-    this(sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), locations);
+    this(sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), null, locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.gates;
 
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
@@ -32,7 +33,7 @@ public record GateHistory(Model model) {
   }
 
   public boolean isAuthor(String token, int version) {
-    return twinsOf(version).stream().anyMatch(twin -> model.version(twin).author().equals(token));
+    return twinsOf(version).stream().anyMatch(twin -> Identity.areSame(model.version(twin).author(), token));
   }
 
   /** The version is among them. */

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.parse;
 
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.Names;
 import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.definitions.AggregatedView;
@@ -52,6 +53,7 @@ public final class DefinitionParser {
   private final Map<String, Boolean> retired = new HashMap<>();
   private final Map<String, String> descriptions = new HashMap<>();
   private final Map<String, String> locations = new HashMap<>();
+  private @Nullable SignOnDefinition oidc;
 
   private DefinitionParser() {}
 
@@ -75,6 +77,7 @@ public final class DefinitionParser {
         parser.readers,
         parser.retired,
         parser.descriptions,
+        parser.oidc,
         parser.locations);
   }
 
@@ -82,7 +85,7 @@ public final class DefinitionParser {
     if (document.optional("model").isPresent() && document.optional("features").isPresent()) {
       throw document.error("this is a model, not a definition; use `furrow model register`");
     }
-    document.allowing("sources", "views", "gates", "policies", "monitors");
+    document.allowing("sources", "views", "gates", "policies", "monitors", "oidc");
     document.itemsOf("sources").forEach(source -> sources.add(source(source)));
     document.itemsOf("views").forEach(view -> views.add(view(view)));
     for (Element element : document.itemsOf("gates")) {
@@ -100,6 +103,10 @@ public final class DefinitionParser {
       declare("monitor " + monitor.name(), element);
       monitors.add(monitor);
     }
+    document.optional("oidc").ifPresent(element -> {
+      declare(SignOnDefinition.SUBJECT, element);
+      oidc = SignOnParser.parse(element);
+    });
     if (sources.size() + views.size() + gates.size() + policies.size() + monitors.size()
         > MAX_DEFINITIONS) {
       throw document.error(

@@ -1,5 +1,6 @@
 package dev.furrow.server.gates;
 
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
@@ -160,12 +161,12 @@ final class Evidence implements LiveEvidence {
                   Durations.format(ShadowReplay.RECENT),
                   recent.size(),
                   named.isEmpty()
-                      ? "tokens with the role model_owner, unless the gate's `callers` names them"
+                      ? "JWTs or tokens with the role model_owner, unless the gate's `callers` names them"
                       : "tokens other than " + String.join(", ", named)));
     }
     callers =
         recent.stream()
-            .collect(Collectors.toMap(Decision::caller, _ -> 1, Integer::sum, TreeMap::new));
+            .map(request -> Identity.lastingPart(request.caller())).collect(Collectors.toMap(caller -> caller, _ -> 1, Integer::sum, TreeMap::new));
     return run.trials.computeIfAbsent(
         version.version(),
         _ ->

@@ -29,7 +29,7 @@ final class Authenticator {
     }
     boolean isNew = header == null || !header.equals(lastHeader);
     String hash = isNew ? Tokens.hashOf(header) : lastHash;
-    Actor actor = tokens.actorOf(hash);
+    Actor actor = tokens.actorOf(hash, header);
     if (isNew) {
       // A token's connections share these, so that they stay in the processor's caches.
       lastHash = hash.intern();

@@ -38,6 +38,10 @@ final class Connection extends RequestReader implements Outbox.Owner {
   private @Nullable Backoff backoff;
   private @Nullable Exchange reading;
   private boolean isStarting;
+
+  /** Whether the request that is being read waits for its JWT, with its body unread. */
+  private boolean isVerifying;
+
   private long pausedAt;
 
   /** Whether it was not being read at a thaw, so that any request may be from before that. */
@@ -76,14 +80,36 @@ final class Connection extends RequestReader implements Outbox.Owner {
       readNoMore();
       return;
     }
-    Exchange exchange = begin(head, now);
+    admitOrRefuse(begin(head, now));
+  }
+
+  private void admitOrRefuse(Exchange exchange) {
     try {
       admit(exchange);
+    } catch (Tokens.Unverified jwt) {
+      isVerifying = true;
+      pace();
+      jwt.verification.whenCompleteAsync(
+          (_, failure) -> guard(() -> afterVerifying(exchange, failure)), context.executor());
     } catch (Tokens.Unknown unknown) {
       refuseOnceSure(exchange, unknown);
     } catch (RuntimeException failure) {
       refuseUnread(exchange, failure);
     }
+  }
+
+  private void afterVerifying(Exchange exchange, @Nullable Throwable failure) {
+    isVerifying = false;
+    if (reading == null || outbox.isClosed()) {
+      return; // The connection ends before this request.
+    }
+    if (failure == null) {
+      admitOrRefuse(exchange);
+    } else {
+      outbox.count(exchange);
+      refuseUnread(exchange, FurrowException.of(failure));
+    }
+    pace();
   }
 
   private Exchange begin(Head head, long now) {
@@ -96,6 +122,9 @@ final class Connection extends RequestReader implements Outbox.Owner {
 
   @Override
   boolean onBody(RequestDecoder body) {
+    if (isVerifying) {
+ return false;
+ }
     if (!(reading instanceof Exchange exchange)) {
       return body.readBody(RequestDecoder.Sink.NOWHERE); // Its request was refused.
     }
@@ -181,9 +210,13 @@ final class Connection extends RequestReader implements Outbox.Owner {
     try {
 
       seat(exchange);
-    } finally {
-      outbox.count(exchange);
+    } catch (RuntimeException failure) {
+      if (!(failure instanceof Tokens.Unverified)) {
+        outbox.count(exchange);
+      }
+      throw failure;
     }
+    outbox.count(exchange);
     if (holdsBack) {
       exchange.keepAlive = exchange.head.keepsAlive();
       exchange.awaitsGoAhead = true;
@@ -362,7 +395,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
                 && outbox.offLoop() < MAX_OFF_LOOP
                 && outbox.seatless() < MAX_SEATLESS);
     boolean keepsUp =
-        hasRoom && !addsToACrowd() && !order.hasWaiting() && !outbox.isBackedUp() && !isLeaving;
+        hasRoom && !isVerifying && !addsToACrowd() && !order.hasWaiting() && !outbox.isBackedUp() && !isLeaving;
     if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());

@@ -1,5 +1,7 @@
 package dev.furrow.server.http;
 
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Token;
@@ -27,14 +29,30 @@ public final class Tokens {
     private static final long serialVersionUID = 1;
 
     private final String hash;
+    private final boolean isJwt;
 
-    private Unknown(String hash) {
+    private Unknown(String hash, boolean isJwt) {
       super(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked, or has expired");
       this.hash = hash;
+      this.isJwt = isJwt;
+    }
+  }
+
+  /** A JWT that is new to this node. It is a refusal only where the request can't wait. */
+  static final class Unverified extends FurrowException {
+    private static final long serialVersionUID = 1;
+
+    /** Completes when it is worth asking again, or fails with the refusal. */
+    final transient CompletableFuture<Void> verification;
+
+    private Unverified(CompletableFuture<Void> verification) {
+      super(ErrorCode.UNAVAILABLE, "the JWT has to be verified anew; send the request again");
+      this.verification = verification;
     }
   }
 
   private final Timeline timeline;
+  private volatile @Nullable Issuer issuer;
 
   public Tokens(Timeline timeline) {
     this.timeline = timeline;
@@ -42,30 +60,41 @@ public final class Tokens {
 
   /** Of the token in an {@code Authorization} header. */
   static String hashOf(@Nullable String header) {
+    return Token.hashOf(secretIn(header));
+  }
+
+  private static String secretIn(@Nullable String header) {
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new FurrowException(
           ErrorCode.UNAUTHENTICATED, "send a token, as in 'Authorization: Bearer TOKEN'");
     }
-    return Token.hashOf(header.substring(SCHEME.length()).strip());
+    return header.substring(SCHEME.length()).strip();
   }
 
-  /** Whether a request on a public route has a token that any other route would take. */
+  /** Whether a request on a public route has a token that any other route would take. It may wait. */
   public boolean vouchFor(Request request) {
+    String header = request.header("authorization");
     try {
-      actorOf(hashOf(request.header("authorization")));
+      actorOf(hashOf(header), header);
       return true;
+    } catch (Unverified jwt) {
+      return jwt.verification
+              .handle((_, failure) -> failure == null)
+              .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+              .join()
+          && vouchFor(request);
     } catch (FurrowException _) {
       return false;
     }
   }
 
-  Actor actorOf(String hash) {
+  Actor actorOf(String hash, @Nullable String header) {
     if (proofAgeNanos() > TRUSTED_FOR.toNanos()) {
       throw FurrowException.unavailable("this node is not in touch with the registry; try another");
     }
     Catalog catalog = timeline.catalog();
     if (!(catalog.authenticate(hash, timeline.time()) instanceof Actor actor)) {
-      throw new Unknown(hash);
+      return signedOn(catalog, hash, header);
     }
     if (catalog.isSuspended(hash)) {
       throw actor.forbidden(
@@ -74,15 +103,53 @@ public final class Tokens {
     return actor;
   }
 
+  private Actor signedOn(Catalog catalog, String hash, @Nullable String header) {
+    if (!(catalog.signOn() instanceof SignOn signOn)) {
+      throw new Unknown(hash, isJwt(secretIn(header)));
+    }
+    Issuer named = issuerAt(signOn.definition().issuer());
+    if (named.verified(hash) instanceof Identity identity) {
+      return SignOn.actorOf(identity, catalog, timeline.time());
+    }
+    String secret = secretIn(header);
+    throw isJwt(secret)
+        ? new Unverified(named.verify(secret, hash, timeline.time()))
+        : new Unknown(hash, false);
+  }
+
+  /** No secret of the cluster's own has a dot. */
+  private static boolean isJwt(String secret) {
+    return secret.contains(".");
+  }
+
+  private Issuer issuerAt(String url) {
+    return issuer instanceof Issuer known && known.url.equals(url) ? known : changeIssuer(url);
+  }
+
+  private synchronized Issuer changeIssuer(String url) {
+    Issuer current = issuer;
+    if (current == null || !current.url.equals(url)) {
+      current = new Issuer(url, System::nanoTime);
+      issuer = current;
+    }
+    return current;
+  }
+
   /** Completes with that refusal if no such token has been handed out, and else with a 503. */
   CompletableFuture<FurrowException> confirm(Unknown refusal) {
     return hasEveryToken()
         .thenApply(
             isSure ->
-                isSure && timeline.catalog().authenticate(refusal.hash, timeline.time()) == null
+                isSure && stillHolds(refusal)
                     ? refusal
                     : FurrowException.unavailable(
                         "this node did not know the token, but was behind the registry; try another"));
+  }
+
+  private boolean stillHolds(Unknown refusal) {
+    Catalog catalog = timeline.catalog();
+    return catalog.authenticate(refusal.hash, timeline.time()) == null
+        && (!refusal.isJwt || catalog.signOn() == null);
   }
 
   /** Anyone can cause this, so it asks the registry only between two proofs of a healthy node. */

@@ -70,7 +70,7 @@ class TokensTest {
                           default -> throw new UnsupportedOperationException(method.getName());
                         }));
     return tokens
-        .confirm(catchThrowableOfType(Tokens.Unknown.class, () -> tokens.actorOf(HASH)))
+        .confirm(catchThrowableOfType(Tokens.Unknown.class, () -> tokens.actorOf(HASH, "Bearer secret")))
         .thenApply(FurrowException::code);
   }
 }

@@ -2,6 +2,8 @@ package dev.furrow.server.admin;
 
 import static dev.furrow.server.http.Bodies.required;
 
+import dev.furrow.catalog.access.SignOnDefinition;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.DefinitionDiff;
 import dev.furrow.catalog.access.Actor;
@@ -64,7 +66,8 @@ public final class DefinitionRoutes implements RouteGroup {
       List<Policy> policies,
       Map<String, List<String>> readers,
       List<String> retired,
-      Map<String, String> descriptions) {}
+      Map<String, String> descriptions,
+ @Nullable SignOnDefinition oidc) {}
 
   /**
    * @param forbidden why the caller could not apply it
@@ -223,7 +226,8 @@ public final class DefinitionRoutes implements RouteGroup {
         new TreeMap<>(
             catalog.annotations().stream()
                 .filter(one -> !one.description().isEmpty())
-                .collect(Collectors.toMap(Annotation::subject, Annotation::description))));
+                .collect(Collectors.toMap(Annotation::subject, Annotation::description))),
+ catalog.signOn() instanceof SignOn signOn ? signOn.definition() : null);
   }
 
   private Object stop(Request request) {

@@ -50,9 +50,10 @@ public final class Metrics implements RouteGroup, HttpServer.Observer {
       Timeline timeline,
       Shards shards,
       Storage storage,
+      Tokens tokens,
       PrometheusMeterRegistry registry) {
     this.registry = registry;
-    tokens = new Tokens(timeline);
+    this.tokens = tokens;
     Upkeep upkeep = storage.upkeep();
     new JvmMemoryMetrics().bindTo(registry);
     new DiskSpaceMetrics(dataFolder.toFile()).bindTo(registry);

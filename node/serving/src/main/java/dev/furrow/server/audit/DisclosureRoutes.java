@@ -1,5 +1,6 @@
 package dev.furrow.server.audit;
 
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
@@ -42,7 +43,7 @@ public final class DisclosureRoutes implements RouteGroup {
       return entry ->
           (target == null || entry.targets().contains(target))
               && (team == null || team.equals(entry.team()))
-              && (caller == null || caller.equals(entry.caller()));
+              && (caller == null || Identity.areSame(caller, entry.caller()));
     }
   }
 

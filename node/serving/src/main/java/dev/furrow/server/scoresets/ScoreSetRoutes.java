@@ -1,5 +1,6 @@
 package dev.furrow.server.scoresets;
 
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
@@ -183,7 +184,7 @@ public final class ScoreSetRoutes implements RouteGroup {
     Predicate<AuditEntry> own =
         entry ->
             entry.action().equals(ScoreSet.AUDITED_AS)
-                && entry.author().equals(actor.name())
+                && Identity.areSame(entry.author(), actor.name())
                 && entry.detail().contains(fingerprint);
     if (!annex.hasAudited(set.model(), own)) {
       // NOT_FOUND is confirmed with the registry, in case this node is behind.

@@ -1,0 +1,42 @@
+package dev.furrow.catalog.access;
+
+import dev.furrow.core.Micros;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an issuer has signed about a person or a service.
+ *
+ * @param subject the issuer's id for them, which never changes
+ * @param username for people to read. Its owner may be able to choose it, so no rule rests on it.
+ */
+public record Identity(
+    String issuer,
+    List<String> audiences,
+    String subject,
+    @Nullable String username,
+    List<String> groups,
+    @Micros long expiresAt) {
+  /** No token's name has a colon. */
+  public static final String PREFIX = "oidc:";
+
+  public Identity {
+    audiences = List.copyOf(audiences);
+    groups = List.copyOf(groups);
+    username = username == null ? null : username.replaceAll("[:\\p{C}\\p{Z}]", "_");
+  }
+
+  /** For example {@code ann@example.com oidc:4711}. */
+  public String name() {
+    return (username == null ? "" : username + " ") + PREFIX + subject;
+  }
+
+  /** The part of any actor's name that stays when a person changes their username. */
+  public static String lastingPart(String name) {
+    return name.substring(Math.max(0, name.indexOf(PREFIX)));
+  }
+
+  public static boolean areSame(String name, String other) {
+    return lastingPart(name).equals(lastingPart(other));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.catalog.access.SignOnDefinition;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the {@code oidc} block, which replaces the one in force. */
+final class SignOnRules {
+  private static final SignOn OFF = new SignOn(new SignOnDefinition("", "", Map.of()), Times.NEVER);
+
+  private SignOnRules() {}
+
+  static void define(ApplyPlan plan, SignOnDefinition declared) {
+    Decision decision = plan.decision;
+    SignOn before = decision.catalog.signOn() instanceof SignOn inForce ? inForce : OFF;
+    boolean turnsOff = declared.groups().isEmpty();
+    // The catalog keeps nothing of a block without groups.
+    boolean isSame = before.definition().equals(turnsOff ? OFF.definition() : declared);
+    boolean vouches =
+        !turnsOff
+            && decision.actor.administrator()
+            && decision.catalog.restores().doubts(before.appliedAt());
+    if (isSame && !vouches) {
+      return;
+    }
+    decision.actor.require(Role.ADMINISTRATOR);
+    if (!decision.since(Level.V0_4)) {
+      plan.conflicts(
+          SignOnDefinition.SUBJECT,
+          "it can't be set during an upgrade; run `furrow upgrade finish` first");
+      return;
+    }
+    decision.change(new Change.PutSignOn(turnsOff ? null : new SignOn(declared, decision.time)));
+    plan.record(
+        SignOnDefinition.SUBJECT,
+        isSame ? List.of("in force again after the restore") : edits(before.definition(), declared));
+  }
+
+  private static List<String> edits(SignOnDefinition before, SignOnDefinition after) {
+    if (after.groups().isEmpty()) {
+      return List.of("turned off");
+    }
+    List<String> edits = new ArrayList<>();
+    if (!before.issuer().equals(after.issuer()) || !before.audience().equals(after.audience())) {
+      edits.add("issuer %s, audience %s".formatted(after.issuer(), after.audience()));
+    }
+    after
+        .groups()
+        .forEach(
+            (name, group) -> {
+              if (!group.equals(before.groups().get(name))) {
+                edits.add(
+                    "group %s has team %s, roles %s"
+                        .formatted(name, group.team(), AccessRules.keys(group.roles())));
+              }
+            });
+    before.groups().keySet().stream()
+        .filter(name -> !after.groups().containsKey(name))
+        .forEach(name -> edits.add("group " + name + " removed"));
+    return edits;
+  }
+}

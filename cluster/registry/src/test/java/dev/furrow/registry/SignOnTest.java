@@ -1,0 +1,124 @@
+package dev.furrow.registry;
+
+import static dev.furrow.registry.Harness.ADMIN;
+import static dev.furrow.registry.Harness.applying;
+import static dev.furrow.registry.Harness.gate;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Restores;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Identity;
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Times;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SignOnTest {
+  static final String OIDC =
+      """
+      oidc:
+        issuer: https://login.example.com
+        audience: furrow
+        groups: {modellers: {team: cards, roles: [model_owner, approver]}}
+      """;
+  private static final String OFF = OIDC.replaceAll("groups: .*", "groups: {}");
+  private static final long EXPIRY = Harness.START + Times.DAY;
+  private static final Command REGISTER = Harness.registering("spend@v1:total_30d");
+
+  private final Harness cluster = Harness.lending();
+
+  SignOnTest() {
+    cluster.apply(OIDC);
+  }
+
+  @Test
+  void onlyAnAdministratorChangesIt() {
+    Actor ann = signOn("ann", cluster.catalog());
+    cluster.refused(ErrorCode.FORBIDDEN, ann, applying(OIDC.replace("approver", "administrator")));
+    cluster.refused(ErrorCode.FORBIDDEN, ann, applying(OFF));
+    assertThat(cluster.run(ann, applying(OIDC)).as(Result.Applied.class).changes()).isEmpty();
+    assertThat(Catalog.decode(cluster.catalog().encode()).signOn())
+        .isEqualTo(cluster.catalog().signOn());
+
+    assertThat(cluster.apply(OFF).changes()).containsExactly("oidc: turned off");
+    assertThat(cluster.apply(OFF).changes()).isEmpty();
+  }
+
+  @Test
+  void theRegistryDoesNotTakeTheWordOfANodeThatIsBehind() {
+    Actor ann = signOn("ann", cluster.catalog());
+    Map.of(
+            OFF, ErrorCode.UNAUTHENTICATED,
+            OIDC.replace("login", "other"), ErrorCode.UNAUTHENTICATED,
+            OIDC.replace("furrow", "other"), ErrorCode.UNAUTHENTICATED,
+            OIDC.replace("modellers", "others"), ErrorCode.FORBIDDEN,
+            OIDC.replace("model_owner", "reader"), ErrorCode.FORBIDDEN)
+        .forEach(
+            (changed, code) -> {
+              cluster.apply(changed);
+              cluster.refused(code, ann, REGISTER);
+            });
+
+    cluster.apply(OIDC);
+    cluster.run(ann, REGISTER);
+    assertThat(cluster.catalog().audit().getLast().author()).isEqualTo("ann oidc:4711");
+    cluster.clock = EXPIRY;
+    cluster.refused(ErrorCode.UNAUTHENTICATED, ann, REGISTER);
+  }
+
+  @Test
+  void anAuthorWithANewUsernameIsStillTheAuthor() {
+    cluster.apply(gate("recorded: [review]"));
+    cluster.run(signOn("ann", cluster.catalog()), REGISTER);
+
+    for (String username : List.of("ann", "anne", "bo oidc:12")) {
+      Actor renamed = signOn(username, cluster.catalog());
+      assertThat(cluster.refused(ErrorCode.FORBIDDEN, renamed, Harness.passing(1, "review")).message())
+          .contains("other than its author");
+    }
+  }
+
+  @Test
+  void aBackupsBlockCountsOnceTheRestoreIsConfirmedOrAnAdministratorAppliesItAgain() {
+    var restore = new Restores.Restore(cluster.now(), cluster.now() + 1, Times.NEVER);
+    Catalog restored =
+        cluster.catalog().with(List.of(new Change.PutRestores(Restores.NONE.plus(restore))));
+    assertThatThrownBy(() -> signOn("ann", restored)).hasMessageContaining("confirm-restore");
+
+    for (Command remedy : List.of(applying(OIDC), new Command.ConfirmRestore("checked"))) {
+      Outcome outcome = Registry.preview(restored, cluster.now() + 2, ADMIN, remedy);
+      assertThat(signOn("ann", restored.with(outcome.changes())).team()).isEqualTo("cards");
+    }
+  }
+
+  @Test
+  void aRestoreToAnEarlierInstantGivesNoGroupItsRightsBack() {
+    Catalog earlier = cluster.catalog();
+    cluster.apply(OIDC.replace("modellers", "others"));
+
+    assertThatThrownBy(() -> signOn("ann", LastingChanges.applied(earlier, cluster.catalog())))
+        .hasMessageContaining("in no group");
+  }
+
+  @Test
+  void aMistakeIsNamedWithItsLine() {
+    Map.of(
+            OIDC.replace("https", "http"), "defs.yaml:2.*https URL.*",
+            OIDC.replace("approver", "owner"), "defs.yaml:4.*not one of reader.*",
+            OIDC.replace("model_owner, approver", ""), "defs.yaml:4.*give it a role.*",
+            OIDC + "---\n" + OIDC, "defs.yaml:.*declared already.*")
+        .forEach((text, problem) -> assertThatThrownBy(() -> applying(text)).hasMessageMatching(problem));
+  }
+
+  private Actor signOn(String username, Catalog catalog) {
+    var identity =
+        new Identity(
+            "https://login.example.com", List.of("furrow"), "4711", username, List.of("modellers"), EXPIRY);
+    return SignOn.actorOf(identity, catalog, cluster.now());
+  }
+}
