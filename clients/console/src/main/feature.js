@@ -1,6 +1,7 @@
 // One feature: its definition, its lineage and its feeds.
 
 import { url } from "./api.js";
+import { distributionCard } from "./distribution.js";
 import {
   acceptedGaps,
   feedsBehind,
@@ -38,7 +39,11 @@ export async function featurePage({ path: [ref = ""], live }) {
       (inventory) => draw(featureIn(inventory)),
     );
   const { name } = featureIn(await loadInventory(live));
-  return [heading(name, code(ref), about(stateBadge)), about((feature) => details(live, feature))];
+  return [
+    heading(name, code(ref), about(stateBadge)),
+    about((feature) => details(live, feature)),
+    distributionCard(ref),
+  ];
 }
 
 /**

@@ -6,6 +6,19 @@ import type { Watch } from "./live.js";
 export type Numeral = number | string;
 export type Cell = Numeral | boolean | null;
 
+export interface Distribution {
+  chart?: Chart;
+  days: {
+    time: string;
+    entities: number;
+    null_share?: number;
+    degraded_share?: number;
+    median?: number;
+    psi?: number;
+    problem?: string;
+  }[];
+}
+
 export interface Actor {
   identity?: { username?: string };
   name: string;

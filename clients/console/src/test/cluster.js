@@ -28,13 +28,17 @@ export default async function start() {
  * @param {(dir: string, furrow: (...words: string[]) => void) => string[]} prepare gives the options
  * @returns {{token: string, nodes: {url: string, pid: number}[], stop: () => void}}
  */
-export function startCluster(prepare) {
+export function startCluster(prepare, javaOptions = "") {
   const dir = mkdtempSync(join(tmpdir(), "furrow-console-"));
   const cluster = join(dir, "cluster");
   /** @param {string[]} words */
   const furrow = (...words) =>
     execFileSync(FURROW, words, {
-      env: { ...process.env, XDG_STATE_HOME: dir, FURROW_NODE_JAVA_OPTS: "-Xmx512m" },
+      env: {
+        ...process.env,
+        XDG_STATE_HOME: dir,
+        FURROW_NODE_JAVA_OPTS: `-Xmx512m ${javaOptions}`.trim(),
+      },
     });
   const stop = () => {
     furrow("cluster", "stop", "--dir", cluster);

@@ -118,6 +118,38 @@ paths:
                         aliases: {type: array, items: {type: string}}
                         rollback_for: {type: array, items: {type: string}, description: The aliases that could be rolled back to it.}
                         features: {type: array, items: {$ref: '#/components/schemas/FeatureRef'}}
+  /v1/features/{ref}/distribution:
+    get:
+      operationId: getDistribution
+      tags: [Models]
+      summary: Sample a feature on each of the last days
+      security: [{token: [reader]}]
+      parameters:
+        - {name: ref, in: path, required: true, schema: {type: string}}
+        - {name: days, in: query, schema: {type: integer, minimum: 1, maximum: 31, default: 7}}
+      responses:
+        '200':
+          description: Now and the same time on each earlier day, oldest first. The chart has the first and last day with values.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [days]
+                properties:
+                  chart: {$ref: '#/components/schemas/Chart'}
+                  days:
+                    type: array
+                    items:
+                      type: object
+                      required: [time, entities]
+                      properties:
+                        time: {$ref: '#/components/schemas/Time'}
+                        entities: {type: integer}
+                        null_share: {type: number}
+                        degraded_share: {type: number}
+                        median: {type: number}
+                        psi: {type: number, description: Against the first day with values.}
+                        problem: {type: string, description: Why the day has no values.}
   /v1/shortfalls:
     get:
       operationId: listShortfalls

@@ -1,9 +1,9 @@
 package dev.furrow.catalog;
 
-import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Annotation;
@@ -637,8 +637,8 @@ public final class Catalog {
 
   /** Null while single sign-on is off. */
   public @Nullable SignOn signOn() {
- return signOn;
- }
+    return signOn;
+  }
 
   public Readers readers() {
     return readers;

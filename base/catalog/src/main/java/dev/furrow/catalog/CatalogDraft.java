@@ -1,8 +1,8 @@
 package dev.furrow.catalog;
 
-import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Readers;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.gates.Gate;

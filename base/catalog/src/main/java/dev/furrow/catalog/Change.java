@@ -1,10 +1,9 @@
 package dev.furrow.catalog;
 
-import dev.furrow.catalog.access.SignOn;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.gates.Gate;
@@ -27,6 +26,7 @@ import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.backup.ArchiveSettings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One step from a catalog to the next. A put replaces the record with the same key. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")

@@ -1,10 +1,10 @@
 package dev.furrow.catalog;
 
-import dev.furrow.catalog.access.SignOnDefinition;
-import dev.furrow.catalog.access.SignOn;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.DerivedView;
@@ -72,8 +72,8 @@ public final class DefinitionDiff {
         .monitors()
         .forEach(one -> objects.put("monitor " + one.name(), side -> side.monitor(one.name())));
     if (named.oidc() != null) {
- objects.put(SignOnDefinition.SUBJECT, DefinitionDiff::signOn);
- }
+      objects.put(SignOnDefinition.SUBJECT, DefinitionDiff::signOn);
+    }
     List<Difference> differences = new ArrayList<>();
     objects.forEach(
         (object, reader) -> {

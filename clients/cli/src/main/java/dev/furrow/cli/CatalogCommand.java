@@ -51,7 +51,9 @@ final class CatalogCommand extends Subcommand implements Runnable {
       oidc.path("groups")
           .forEachEntry(
               (name, group) ->
-                  shown.withArrayProperty("groups").add(object("group", name).setAll(group.asObject())));
+                  shown
+                      .withArrayProperty("groups")
+                      .add(object("group", name).setAll(group.asObject())));
     }
     for (Map.Entry<String, JsonNode> rule : catalog.path("readers").properties()) {
       shown

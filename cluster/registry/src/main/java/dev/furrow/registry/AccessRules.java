@@ -1,11 +1,11 @@
 package dev.furrow.registry;
 
-import dev.furrow.catalog.access.SignOn;
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Names;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;

@@ -39,8 +39,8 @@ final class ApplyRules {
     }
     definitions.monitors().forEach(monitor -> MonitorRules.define(plan, monitor));
     if (definitions.oidc() != null) {
- SignOnRules.define(plan, definitions.oidc());
- }
+      SignOnRules.define(plan, definitions.oidc());
+    }
     plan.requireValid();
     AnnotationRules.define(plan);
     List<String> changes = plan.finish();

@@ -1,12 +1,12 @@
 package dev.furrow.registry;
 
-import dev.furrow.catalog.access.SignOnDefinition;
-import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Readers;
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.access.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,7 +74,9 @@ public final class LastingChanges {
   private static void addSignOn(Catalog restored, Catalog later, List<Change> changes) {
     if (restored.signOn() instanceof SignOn old) {
       SignOn kept =
-          later.signOn() instanceof SignOn newer ? new SignOn(newer.definition(), old.appliedAt()) : null;
+          later.signOn() instanceof SignOn newer
+              ? new SignOn(newer.definition(), old.appliedAt())
+              : null;
       if (!old.equals(kept)) {
         changes.add(new Change.PutSignOn(kept));
         long changedAt =

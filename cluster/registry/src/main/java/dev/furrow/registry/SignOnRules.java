@@ -39,7 +39,9 @@ final class SignOnRules {
     decision.change(new Change.PutSignOn(turnsOff ? null : new SignOn(declared, decision.time)));
     plan.record(
         SignOnDefinition.SUBJECT,
-        isSame ? List.of("in force again after the restore") : edits(before.definition(), declared));
+        isSame
+            ? List.of("in force again after the restore")
+            : edits(before.definition(), declared));
   }
 
   private static List<String> edits(SignOnDefinition before, SignOnDefinition after) {

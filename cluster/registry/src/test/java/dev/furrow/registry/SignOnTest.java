@@ -53,11 +53,16 @@ class SignOnTest {
   void theRegistryDoesNotTakeTheWordOfANodeThatIsBehind() {
     Actor ann = signOn("ann", cluster.catalog());
     Map.of(
-            OFF, ErrorCode.UNAUTHENTICATED,
-            OIDC.replace("login", "other"), ErrorCode.UNAUTHENTICATED,
-            OIDC.replace("furrow", "other"), ErrorCode.UNAUTHENTICATED,
-            OIDC.replace("modellers", "others"), ErrorCode.FORBIDDEN,
-            OIDC.replace("model_owner", "reader"), ErrorCode.FORBIDDEN)
+            OFF,
+            ErrorCode.UNAUTHENTICATED,
+            OIDC.replace("login", "other"),
+            ErrorCode.UNAUTHENTICATED,
+            OIDC.replace("furrow", "other"),
+            ErrorCode.UNAUTHENTICATED,
+            OIDC.replace("modellers", "others"),
+            ErrorCode.FORBIDDEN,
+            OIDC.replace("model_owner", "reader"),
+            ErrorCode.FORBIDDEN)
         .forEach(
             (changed, code) -> {
               cluster.apply(changed);
@@ -78,7 +83,8 @@ class SignOnTest {
 
     for (String username : List.of("ann", "anne", "bo oidc:12")) {
       Actor renamed = signOn(username, cluster.catalog());
-      assertThat(cluster.refused(ErrorCode.FORBIDDEN, renamed, Harness.passing(1, "review")).message())
+      assertThat(
+              cluster.refused(ErrorCode.FORBIDDEN, renamed, Harness.passing(1, "review")).message())
           .contains("other than its author");
     }
   }
@@ -108,17 +114,28 @@ class SignOnTest {
   @Test
   void aMistakeIsNamedWithItsLine() {
     Map.of(
-            OIDC.replace("https", "http"), "defs.yaml:2.*https URL.*",
-            OIDC.replace("approver", "owner"), "defs.yaml:4.*not one of reader.*",
-            OIDC.replace("model_owner, approver", ""), "defs.yaml:4.*give it a role.*",
-            OIDC + "---\n" + OIDC, "defs.yaml:.*declared already.*")
-        .forEach((text, problem) -> assertThatThrownBy(() -> applying(text)).hasMessageMatching(problem));
+            OIDC.replace("https", "http"),
+            "defs.yaml:2.*https URL.*",
+            OIDC.replace("approver", "owner"),
+            "defs.yaml:4.*not one of reader.*",
+            OIDC.replace("model_owner, approver", ""),
+            "defs.yaml:4.*give it a role.*",
+            OIDC + "---\n" + OIDC,
+            "defs.yaml:.*declared already.*")
+        .forEach(
+            (text, problem) ->
+                assertThatThrownBy(() -> applying(text)).hasMessageMatching(problem));
   }
 
   private Actor signOn(String username, Catalog catalog) {
     var identity =
         new Identity(
-            "https://login.example.com", List.of("furrow"), "4711", username, List.of("modellers"), EXPIRY);
+            "https://login.example.com",
+            List.of("furrow"),
+            "4711",
+            username,
+            List.of("modellers"),
+            EXPIRY);
     return SignOn.actorOf(identity, catalog, cluster.now());
   }
 }

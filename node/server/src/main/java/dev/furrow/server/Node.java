@@ -29,6 +29,7 @@ import dev.furrow.server.audit.Explainer;
 import dev.furrow.server.decisions.DisclosureLog;
 import dev.furrow.server.decisions.RequestLogs;
 import dev.furrow.server.gates.Baselines;
+import dev.furrow.server.gates.DistributionRoutes;
 import dev.furrow.server.gates.GateRoutes;
 import dev.furrow.server.gates.HoldoutScorer;
 import dev.furrow.server.gates.ShadowReplay;
@@ -308,6 +309,7 @@ final class Node implements AutoCloseable {
     serve(new GateRoutes(timeline, changes, largeBodies, holdouts, shadow, baselines));
     own(new Monitors(timeline, shadow, baselines, models, rehearsals));
     serve(new MonitorRoutes(timeline, metrics));
+    serve(new DistributionRoutes(timeline, calls, training, disclosures));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
     addAdministration(

@@ -266,6 +266,7 @@ class OpenApiTest {
             "inputs",
             Map.of("requested", 5)));
     api.call("POST /v1/history", Map.of("entity", 1));
+    getAll("/v1/features/" + TOTAL + "/distribution?days=2");
     JsonNode snapshot =
         api.call("POST /v1/training-sets", Map.of("model", "risk", "version", 2)).get("snapshot");
     api.call(

@@ -1,19 +1,23 @@
 package dev.furrow.catalog.access;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whoever makes a request: a token's holder, someone who has signed on, or the cluster itself.
  *
  * @param identity only of someone who has signed on
  */
-public record Actor(String name, String team, Set<Role> roles, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Identity identity) {
+public record Actor(
+    String name,
+    String team,
+    Set<Role> roles,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Identity identity) {
   /** The nodes, acting on their own. No token can have this name. */
   public static final Actor CLUSTER =
       new Actor("(cluster)", "(cluster)", Set.of(Role.ADMINISTRATOR));
@@ -25,8 +29,8 @@ public record Actor(String name, String team, Set<Role> roles, @JsonInclude(Json
   }
 
   public Actor(String name, String team, Set<Role> roles) {
- this(name, team, roles, null);
- }
+    this(name, team, roles, null);
+  }
 
   public boolean administrator() {
     return roles.contains(Role.ADMINISTRATOR);

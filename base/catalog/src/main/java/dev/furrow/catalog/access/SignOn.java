@@ -51,7 +51,8 @@ public record SignOn(SignOnDefinition definition, @Micros long appliedAt) {
     if (teams.size() != 1) {
       String why =
           teams.isEmpty()
-              ? " is in no group that `oidc` lists; the JWT's claim `groups` has " + identity.groups()
+              ? " is in no group that `oidc` lists; the JWT's claim `groups` has "
+                  + identity.groups()
               : " is in groups of the teams %s, and a caller has one team; leave all but one, and use tokens for the others"
                   .formatted(String.join(" and ", teams));
       throw new FurrowException(ErrorCode.FORBIDDEN, identity.name() + why);

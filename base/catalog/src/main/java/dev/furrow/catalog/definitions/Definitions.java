@@ -1,8 +1,7 @@
 package dev.furrow.catalog.definitions;
 
-import dev.furrow.catalog.access.SignOnDefinition;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.PolicyDefinition;
 import dev.furrow.catalog.monitors.MonitorDefinition;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a set of definition files declares.
@@ -51,7 +51,8 @@ public record Definitions(
       List<ViewDefinition> views,
       List<GateDefinition> gates,
       Map<String, String> locations) {
-    this(sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), null, locations);
+    this(
+        sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), null, locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

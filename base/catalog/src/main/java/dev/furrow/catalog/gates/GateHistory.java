@@ -33,7 +33,8 @@ public record GateHistory(Model model) {
   }
 
   public boolean isAuthor(String token, int version) {
-    return twinsOf(version).stream().anyMatch(twin -> Identity.areSame(model.version(twin).author(), token));
+    return twinsOf(version).stream()
+        .anyMatch(twin -> Identity.areSame(model.version(twin).author(), token));
   }
 
   /** The version is among them. */

@@ -1,8 +1,8 @@
 package dev.furrow.catalog.parse;
 
-import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.Names;
 import dev.furrow.catalog.access.Readers;
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.DerivedView;
@@ -103,10 +103,13 @@ public final class DefinitionParser {
       declare("monitor " + monitor.name(), element);
       monitors.add(monitor);
     }
-    document.optional("oidc").ifPresent(element -> {
-      declare(SignOnDefinition.SUBJECT, element);
-      oidc = SignOnParser.parse(element);
-    });
+    document
+        .optional("oidc")
+        .ifPresent(
+            element -> {
+              declare(SignOnDefinition.SUBJECT, element);
+              oidc = SignOnParser.parse(element);
+            });
     if (sources.size() + views.size() + gates.size() + policies.size() + monitors.size()
         > MAX_DEFINITIONS) {
       throw document.error(

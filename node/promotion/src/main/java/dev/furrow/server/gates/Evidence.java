@@ -166,7 +166,8 @@ final class Evidence implements LiveEvidence {
     }
     callers =
         recent.stream()
-            .map(request -> Identity.lastingPart(request.caller())).collect(Collectors.toMap(caller -> caller, _ -> 1, Integer::sum, TreeMap::new));
+            .map(request -> Identity.lastingPart(request.caller()))
+            .collect(Collectors.toMap(caller -> caller, _ -> 1, Integer::sum, TreeMap::new));
     return run.trials.computeIfAbsent(
         version.version(),
         _ ->

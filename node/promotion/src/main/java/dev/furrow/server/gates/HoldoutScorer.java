@@ -130,9 +130,7 @@ public final class HoldoutScorer {
     Arrays.setAll(
         numbers,
         column ->
-            plan.type(column).equals(FieldType.STRING) && rows.isPresent(row, column)
-                ? Observations.code(rows.utf8(row, column))
-                : rows.number(row, column));
+            Observations.number(rows, row, column, plan.type(column).equals(FieldType.STRING)));
     return numbers;
   }
 }

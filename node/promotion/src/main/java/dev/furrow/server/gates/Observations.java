@@ -5,6 +5,7 @@ import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.EntityKey;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.gates.ShadowReplay.Trial;
+import dev.furrow.server.training.TrainingRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,12 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
   /** Stands for a string in a sample: as much of its hash as a double holds exactly. */
   static double code(byte[] utf8) {
     return (double) (EntityKey.hash(utf8, 0, utf8.length) >>> 11);
+  }
+
+  static double number(TrainingRows rows, int row, int column, boolean isText) {
+    return isText && rows.isPresent(row, column)
+        ? code(rows.utf8(row, column))
+        : rows.number(row, column);
   }
 
   /** Of the requests that a version answered in its trials. */

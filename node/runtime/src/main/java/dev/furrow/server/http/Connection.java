@@ -123,8 +123,8 @@ final class Connection extends RequestReader implements Outbox.Owner {
   @Override
   boolean onBody(RequestDecoder body) {
     if (isVerifying) {
- return false;
- }
+      return false;
+    }
     if (!(reading instanceof Exchange exchange)) {
       return body.readBody(RequestDecoder.Sink.NOWHERE); // Its request was refused.
     }
@@ -395,7 +395,12 @@ final class Connection extends RequestReader implements Outbox.Owner {
                 && outbox.offLoop() < MAX_OFF_LOOP
                 && outbox.seatless() < MAX_SEATLESS);
     boolean keepsUp =
-        hasRoom && !isVerifying && !addsToACrowd() && !order.hasWaiting() && !outbox.isBackedUp() && !isLeaving;
+        hasRoom
+            && !isVerifying
+            && !addsToACrowd()
+            && !order.hasWaiting()
+            && !outbox.isBackedUp()
+            && !isLeaving;
     if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());

@@ -15,6 +15,7 @@ public interface Disclosures {
     EXPLANATION,
     DECISION,
     TRAINING_SET,
+    DISTRIBUTION,
     LOAD_REPORT,
     REJECT
   }

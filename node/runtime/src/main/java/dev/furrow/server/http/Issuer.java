@@ -116,7 +116,8 @@ final class Issuer {
 
   private @Nullable JWK signerOf(SignedJWT jwt) throws JOSEException {
     JWSAlgorithm algorithm = jwt.getHeader().getAlgorithm();
-    if (!JWSAlgorithm.Family.RSA.contains(algorithm) && !JWSAlgorithm.Family.EC.contains(algorithm)) {
+    if (!JWSAlgorithm.Family.RSA.contains(algorithm)
+        && !JWSAlgorithm.Family.EC.contains(algorithm)) {
       throw SignOn.refusal("must be signed with RSA or ECDSA");
     }
     JWKMatcher fitting = JWKMatcher.forJWSHeader(jwt.getHeader());
@@ -124,7 +125,8 @@ final class Issuer {
       if (fitting.matches(key)
           && key instanceof AsymmetricJWK pair
           && jwt.verify(
-              new DefaultJWSVerifierFactory().createJWSVerifier(jwt.getHeader(), pair.toPublicKey()))) {
+              new DefaultJWSVerifierFactory()
+                  .createJWSVerifier(jwt.getHeader(), pair.toPublicKey()))) {
         return key;
       }
     }
@@ -133,7 +135,8 @@ final class Issuer {
 
   private Identity identityIn(JWTClaimsSet claims, long time) throws ParseException {
     if (!url.equals(claims.getIssuer())) {
-      throw SignOn.refusal("is from %.200s, and the issuer is %s".formatted(claims.getIssuer(), url));
+      throw SignOn.refusal(
+          "is from %.200s, and the issuer is %s".formatted(claims.getIssuer(), url));
     }
     if (claims.getExpirationTime() == null
         || claims.getSubject() == null

@@ -83,7 +83,8 @@ final class IssuerKeys {
           downloadAfter(wait)
               .exceptionally(
                   failure -> {
-                    String problem = "the keys of %s can't be fetched: %s".formatted(issuer, failure);
+                    String problem =
+                        "the keys of %s can't be fetched: %s".formatted(issuer, failure);
                     LOG.warn("Single sign-on: {}", problem);
                     throw FurrowException.unavailable(problem);
                   })

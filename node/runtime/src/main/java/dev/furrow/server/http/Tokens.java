@@ -1,9 +1,9 @@
 package dev.furrow.server.http;
 
-import dev.furrow.catalog.access.SignOn;
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Identity;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -71,7 +71,9 @@ public final class Tokens {
     return header.substring(SCHEME.length()).strip();
   }
 
-  /** Whether a request on a public route has a token that any other route would take. It may wait. */
+  /**
+   * Whether a request on a public route has a token that any other route would take. It may wait.
+   */
   public boolean vouchFor(Request request) {
     String header = request.header("authorization");
     try {

@@ -70,7 +70,8 @@ class TokensTest {
                           default -> throw new UnsupportedOperationException(method.getName());
                         }));
     return tokens
-        .confirm(catchThrowableOfType(Tokens.Unknown.class, () -> tokens.actorOf(HASH, "Bearer secret")))
+        .confirm(
+            catchThrowableOfType(Tokens.Unknown.class, () -> tokens.actorOf(HASH, "Bearer secret")))
         .thenApply(FurrowException::code);
   }
 }

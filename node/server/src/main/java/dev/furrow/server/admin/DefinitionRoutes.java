@@ -2,12 +2,12 @@ package dev.furrow.server.admin;
 
 import static dev.furrow.server.http.Bodies.required;
 
-import dev.furrow.catalog.access.SignOnDefinition;
-import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.DefinitionDiff;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.access.SignOn;
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.KafkaSettings;
@@ -67,7 +67,7 @@ public final class DefinitionRoutes implements RouteGroup {
       Map<String, List<String>> readers,
       List<String> retired,
       Map<String, String> descriptions,
- @Nullable SignOnDefinition oidc) {}
+      @Nullable SignOnDefinition oidc) {}
 
   /**
    * @param forbidden why the caller could not apply it
@@ -227,7 +227,7 @@ public final class DefinitionRoutes implements RouteGroup {
             catalog.annotations().stream()
                 .filter(one -> !one.description().isEmpty())
                 .collect(Collectors.toMap(Annotation::subject, Annotation::description))),
- catalog.signOn() instanceof SignOn signOn ? signOn.definition() : null);
+        catalog.signOn() instanceof SignOn signOn ? signOn.definition() : null);
   }
 
   private Object stop(Request request) {

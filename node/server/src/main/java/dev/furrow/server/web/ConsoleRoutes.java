@@ -1,20 +1,20 @@
 package dev.furrow.server.web;
 
-import dev.furrow.timeline.Timeline;
-import dev.furrow.core.Json;
-import java.net.URI;
-import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.access.SignOn;
-import org.jspecify.annotations.Nullable;
+import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.timeline.Timeline;
 import java.io.IOException;
+import java.net.URI;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the console's files. They hold no data, so they need no token. */
 public final class ConsoleRoutes implements RouteGroup {

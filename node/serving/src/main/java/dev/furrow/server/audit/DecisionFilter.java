@@ -1,7 +1,7 @@
 package dev.furrow.server.audit;
 
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
@@ -47,7 +47,8 @@ public record DecisionFilter(
 
   private boolean matches(Decision decision, Subjects subjects) {
     return outcomes.contains(decision.outcome())
-        && (liveCallers == null || (decision.live() && liveCallers.contains(Identity.lastingPart(decision.caller()))))
+        && (liveCallers == null
+            || (decision.live() && liveCallers.contains(Identity.lastingPart(decision.caller()))))
         && (model == null || model.equals(decision.model()))
         && (reference == null || reference.equals(decision.reference()))
         && (entityType == null || subjects.of(decision).map(entityType::equals).orElse(true));

@@ -1,8 +1,8 @@
 package dev.furrow.server.audit;
 
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;

@@ -1,9 +1,9 @@
 package dev.furrow.server.scoresets;
 
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.ModelVersion;

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a table's keys. Each page takes some of every shard, so that scoring it keeps all busy. */
-final class TableKeys {
+public final class TableKeys {
   private static final int KEYS_PER_PAGE =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 14, 1 << 12, 1 << 17);
 
@@ -192,20 +192,27 @@ final class TableKeys {
   private static List<byte[]> pieces(
       List<EntityKey> all, List<String> keyColumns, TableSchema schema, int rowsPerPiece) {
     List<byte[]> pieces = new ArrayList<>();
-    Row row = new Row(schema.fields().size());
     for (int from = 0; from < all.size(); from += rowsPerPiece) {
-      RowBatch.Builder piece = RowBatch.builder(schema);
-      for (EntityKey key : all.subList(from, Math.min(all.size(), from + rowsPerPiece))) {
-        List<EntityKey> parts = CompositeKey.partsOf(key, keyColumns.size());
-        row.clear().time(0).entity(parts.get(keyColumns.indexOf(schema.entityColumn())));
-        for (int field = 0; field < schema.fields().size(); field++) {
-          row.setString(
-              field, parts.get(keyColumns.indexOf(schema.fields().get(field).name())).text());
-        }
-        piece.add(row);
-      }
-      pieces.add(piece.build().encode());
+      List<EntityKey> piece = all.subList(from, Math.min(all.size(), from + rowsPerPiece));
+      pieces.add(asRows(piece, keyColumns, schema, 0).encode());
     }
     return pieces;
+  }
+
+  /** The parts of each key go to the schema's entity column and to its fields. */
+  public static RowBatch asRows(
+      List<EntityKey> keys, List<String> keyColumns, TableSchema schema, long time) {
+    RowBatch.Builder rows = RowBatch.builder(schema);
+    Row row = new Row(schema.fields().size());
+    for (EntityKey key : keys) {
+      List<EntityKey> parts = CompositeKey.partsOf(key, keyColumns.size());
+      row.clear().time(time).entity(parts.get(keyColumns.indexOf(schema.entityColumn())));
+      for (int field = 0; field < schema.fields().size(); field++) {
+        row.setString(
+            field, parts.get(keyColumns.indexOf(schema.fields().get(field).name())).text());
+      }
+      rows.add(row);
+    }
+    return rows.build();
   }
 }

@@ -38,7 +38,7 @@ public record Recipe(
   }
 
   /** Each feature is written {@code REF} or {@code NAME=REF}. */
-  static Recipe ofFeatures(List<String> features, long snapshot) {
+  public static Recipe ofFeatures(List<String> features, long snapshot) {
     List<ModelSpec.Input> columns = features.stream().map(Recipe::column).toList();
     Set<String> names = new HashSet<>(List.of(SIMULATED, STALE, DEGRADED));
     for (ModelSpec.Input column : columns) {

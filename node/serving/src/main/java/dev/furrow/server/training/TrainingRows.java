@@ -62,7 +62,7 @@ public final class TrainingRows {
   }
 
   /** What was gathered for each row; empty if the plan has no parts. */
-  List<Others> others() {
+  public List<Others> others() {
     return others;
   }
 
