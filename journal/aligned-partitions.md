@@ -22,6 +22,20 @@ Without the skip, `KafkaStreamingTest` finds a false gap.
 Lag is judged as under `keyed_by_entity`: by the declared fact, until a record refutes it. It is trusted for 2 s more, since every score would otherwise be refused until the readers reach all shards.
 [The counts](groups.md) show what it gains, together with groups.
 
+## When trust begins
+
+At first, any edit of the `kafka` block restored trust at once. A stalled partition could still hold misplaced records, and their entities passed as current.
+The same held when the line was added to a topic with records, and for `keyed_by_entity`.
+
+| Option | Verdict |
+|---|---|
+| Never trust a topic again | Safe, but one stray record or added partition would cost the gain for good. |
+| Readers report to the registry when they have passed the declaration | A new command and a state for each partition, to say what shards already store. |
+| **Store when it was declared. A shard counts all lanes until its least watermark has passed that** | Chosen. The watermarks' history gives each instant one verdict, and earlier declarations have no such mark. |
+
+Only adding the line ends a distrust. A reader keeps writing to all shards until each has confirmed a watermark past the declaration, or the others would wait forever.
+A table that is created with `keyed_by_entity` is still taken at its word: that describes Kafka's default, not a change that producers had to make.
+
 ## What went wrong
 
 - A partition whose shards had all dropped out was paused. Kafka's consumer sets a paused partition's half-read fetch aside, and our one unpacker would have gone on to another.

@@ -270,6 +270,9 @@ components:
               always_current: {type: boolean}
               keyed_until: {type: [string, 'null']}
               partitions: {type: integer}
+              grew: {type: boolean}
+              ranged: {type: boolean}
+              rekeyed: {type: boolean}
               max_lag: {$ref: '#/components/schemas/Duration'}
         origin: {$ref: '#/components/schemas/Start'}
         stream: {$ref: '#/components/schemas/Stream'}

@@ -224,15 +224,40 @@ final class TableChanges {
   private Table retireRules(Table before, Table table) {
     Partitions topic = decision.catalog.findPartitions(table.id());
     LagRules ended = before.rules(topic, decision.time);
-    if (topic != null && !Objects.equals(before.kafka(), table.kafka())) {
+    boolean isDeclaredAnew =
+        decision.since(Level.V0_4)
+            ? declaresKeying(before.kafka(), table.kafka())
+            : !Objects.equals(before.kafka(), table.kafka());
+    if (topic != null && isDeclaredAnew) {
       topic = topic.withMisKeyedAt(Times.NEVER);
       decision.change(new Change.PutPartitions(topic));
+    }
+    boolean mayHoldStrays =
+        topic == null
+            ? isDeclaredAnew && table.hasRanges()
+            : isDeclaredAnew || keysOtherRecords(before.kafka(), table.kafka());
+    if (mayHoldStrays && decision.since(Level.V0_4)) {
+      return table.withFormer(ended.endedByRekeying());
     }
     // Its partitions are not known yet, so the rules alone would not show when a topic came.
     boolean gainsTopic =
         before.kafka() == null && table.kafka() != null && decision.since(Level.V0_3);
     boolean same = !gainsTopic && ended.equals(table.rules(topic, decision.time));
     return same || !decision.since(Level.V0_2_LATE) ? table : table.withFormer(ended);
+  }
+
+  private static boolean declaresKeying(@Nullable KafkaSettings old, @Nullable KafkaSettings next) {
+    return next != null
+        && next.keyedByEntity()
+        && (old == null || !old.keyedByEntity() || old.hasRanges() != next.hasRanges());
+  }
+
+  private static boolean keysOtherRecords(
+      @Nullable KafkaSettings old, @Nullable KafkaSettings next) {
+    return old != null
+        && next != null
+        && next.keyedByEntity()
+        && !(old.topic().equals(next.topic()) && Objects.equals(old.startFrom(), next.startFrom()));
   }
 
   /**

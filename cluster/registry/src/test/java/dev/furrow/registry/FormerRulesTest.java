@@ -24,12 +24,15 @@ class FormerRulesTest {
     long four = harness.internal(new Command.ReportPartitions(EVENTS, 4)).time();
     long six = harness.internal(new Command.ReportPartitions(EVENTS, 6)).time();
     long distrusted = harness.internal(new Command.ReportMisKeying(EVENTS)).time();
-    long trusted = harness.apply(SOURCE.formatted(KEYED.formatted("new"))).acceptedAt();
+    String moved = SOURCE.formatted(KEYED.formatted("new"));
+    long edited = harness.apply(moved).acceptedAt();
+    harness.apply(moved.replace(", keyed_by_entity: true", ""));
+    long trusted = harness.apply(moved).acceptedAt();
 
     assertThat(
-            LongStream.of(four, six, distrusted, trusted)
+            LongStream.of(four, six, distrusted, edited, trusted)
                 .mapToInt(asOf -> harness.catalog().keyedPartitions(table(), asOf)))
-        .containsExactly(4, 6, 0, 6);
+        .containsExactly(4, 6, 0, 0, 6);
   }
 
   @Test

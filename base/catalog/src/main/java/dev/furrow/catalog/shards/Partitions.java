@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param trials node by partition, where a node reads beside the owner to prove that it keeps up
  * @param proven the process of each owner, and of each node that has passed its trial
  * @param misKeyedAt when a record was found outside its entity's partition, which voids {@code
- *     keyed_by_entity} until the table's Kafka settings change
+ *     keyed_by_entity} until it is declared anew
  * @param cutOffAt when each reader that can't reach the brokers last said so
  * @param topicId of the topic that has this count; absent in older records
  */

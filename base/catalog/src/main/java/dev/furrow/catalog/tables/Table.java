@@ -312,6 +312,20 @@ public record Table(
     return formerRulesAt(asOf) instanceof LagRules former ? former.ranged() : hasRanges();
   }
 
+  /**
+   * When the keying of {@code asOf} was declared, if earlier records may be in any partition, or
+   * else {@link Times#BEGINNING}.
+   */
+  public long keyedSince(long asOf) {
+    for (int i = formerRules.size() - 1; i >= 0; i--) {
+      LagRules former = formerRules.get(i);
+      if (former.rekeyed() && former.until() <= asOf) {
+        return former.until();
+      }
+    }
+    return hadRangesAt(createdAt) ? createdAt : Times.BEGINNING;
+  }
+
   public boolean everHadRanges() {
     return hasRanges() || formerRules.stream().anyMatch(LagRules::ranged);
   }
@@ -325,7 +339,8 @@ public record Table(
         topic == null ? 0 : topic.count(),
         maxLag,
         /* grew= */ false,
-        hasRanges());
+        hasRanges(),
+        /* rekeyed= */ false);
   }
 
   public Table withFormer(LagRules ended) {

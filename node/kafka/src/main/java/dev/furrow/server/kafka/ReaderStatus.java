@@ -50,7 +50,7 @@ final class ReaderStatus {
   void noteMisKeying() {
     problem(
         KEYING,
-        "keyed_by_entity is set, but records are not where Kafka's default partitioner puts their entity; they are stored, and every partition's lag now counts for every entity");
+        "keyed_by_entity is set, but records are not where Kafka's default partitioner puts their entity; they are stored, and every partition's lag now counts for every entity. Once all producers are right, apply the definition without that line, and then with it");
   }
 
   void noteStrays() {

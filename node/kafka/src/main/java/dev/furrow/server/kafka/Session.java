@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.StreamBeat;
+import dev.furrow.core.Times;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.DefinitionLease;
 import dev.furrow.server.ingest.Present;
@@ -286,7 +287,7 @@ final class Session implements AutoCloseable {
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
       if (recipients == Recipients.HOMES) {
-        if (!feed.wasCleared()) {
+        if (!feed.wasCleared() || !isPastDeclaration(feed)) {
           next = Recipients.CLEARING;
           return;
         }
@@ -304,10 +305,17 @@ final class Session implements AutoCloseable {
       Cursor cursor = cursors.getFirst();
       if (cursor.feeds().stream().allMatch(ShardFeed::isCleared)) {
         next = Recipients.HOMES;
-      } else if (cursor.feeds().stream().allMatch(feed -> cursor.distanceTo(feed) == 0)) {
+      } else if (cursor.feeds().stream()
+          .allMatch(feed -> cursor.distanceTo(feed) == 0 && isPastDeclaration(feed))) {
         cursor.feeds().forEach(ShardFeed::clear);
       }
     }
+  }
+
+  private boolean isPastDeclaration(ShardFeed feed) {
+    Assignment assignment = context.assignment();
+    return assignment.onTrial()
+        || feed.storedThrough() > assignment.table().keyedSince(Times.NEVER);
   }
 
   private Cursor cursorFor(ShardFeed feed) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
@@ -41,10 +42,11 @@ final class ShardFeed {
   /** A round ends early once it has this much for one write. */
   static final long LARGE_WRITE = 4 << 20;
 
-  private record Waiting(ShardWrite write, long bytes, long since, Future<?> rejectsStored) {}
+  private record Waiting(
+      ShardWrite write, long bytes, long since, long through, Future<?> rejectsStored) {}
 
   private record Sent(
-      CompletableFuture<Receipt> receipt, boolean hasMarks, long bytes, long since) {}
+      CompletableFuture<Receipt> receipt, boolean hasMarks, long bytes, long since, long through) {}
 
   /**
    * What a feed is for.
@@ -118,6 +120,7 @@ final class ShardFeed {
   private boolean clears;
   private long clearsSince;
   private boolean isCleared;
+  private long storedThrough;
 
   ShardFeed(
       Function<ShardWrite, CompletableFuture<Receipt>> writer,
@@ -133,6 +136,7 @@ final class ShardFeed {
     markNanos = markInterval(part.among()).toNanos();
     writtenAt = System.nanoTime() - markNanos;
     rows = RowBatch.builder(schema);
+    storedThrough = markedThrough();
   }
 
   /**
@@ -172,6 +176,19 @@ final class ShardFeed {
   /** Whether the shard has stored such a write. */
   boolean isCleared() {
     return isCleared;
+  }
+
+  /** The least watermark that the shard is known to have stored for these partitions. */
+  long storedThrough() {
+    return storedThrough;
+  }
+
+  private long markedThrough() {
+    long least = Times.NEVER;
+    for (int partition : topic.own()) {
+      least = Math.min(least, watermark(partition));
+    }
+    return least;
   }
 
   long[] nextOffsets() {
@@ -263,7 +280,7 @@ final class ShardFeed {
           ShardWrite.streamed(schema.id(), rows.size() == 0 ? RowBatch.EMPTY : rows.build(), marks)
               .readBy(schema)
               .marking(rejectMarks.takeChanges());
-      waiting.add(new Waiting(write, rows.bytes(), nanos, rejectsStored));
+      waiting.add(new Waiting(write, rows.bytes(), nanos, markedThrough(), rejectsStored));
       unconfirmedBytes += rows.bytes();
       rows = rows.size() == 0 ? rows : RowBatch.Builder.like(write.rows());
       writtenAt = nanos;
@@ -281,7 +298,8 @@ final class ShardFeed {
                 writer.apply(first.write()),
                 first.write().rejectMarks().size() > 0,
                 first.bytes(),
-                first.since()));
+                first.since(),
+                first.through()));
       }
     }
     while (!broken && !sent.isEmpty() && sent.getFirst().receipt().isDone()) {
@@ -289,6 +307,7 @@ final class ShardFeed {
       broken = first.receipt().isCompletedExceptionally() || !first.receipt().join().applied();
       unconfirmedBytes -= first.bytes();
       isCleared = clears && !broken && first.since() - clearsSince >= 0;
+      storedThrough = broken ? storedThrough : first.through();
       if (first.hasMarks()) {
         rejectMarks.confirmOldest();
       }

@@ -29,7 +29,7 @@ public final class Watermarks {
   public static long of(Catalog catalog, int tableId, WatermarkHistory store, long asOf) {
     Table table = catalog.table(tableId);
     int ranges = ranges(catalog, table, asOf);
-    if (ranges == 0) {
+    if (ranges == 0 || mayLackStrays(table, store, asOf)) {
       return ofAllLanes(table, store, asOf);
     }
     long least = Times.NEVER;
@@ -42,6 +42,9 @@ public final class Watermarks {
   /** The same for one entity, which needs only its own partition if the topic was keyed then. */
   public static long of(
       Catalog catalog, Table table, WatermarkHistory store, EntityKey entity, long asOf) {
+    if (mayLackStrays(table, store, asOf)) {
+      return ofAllLanes(table, store, asOf);
+    }
     int ranges = ranges(catalog, table, asOf);
     if (ranges > 0) {
       int partition = EntityKey.shardOf(entity.hash(), ranges);
@@ -57,12 +60,20 @@ public final class Watermarks {
         : unlessVoid(table, own, asOf);
   }
 
-  /**
-   * Judges by what a copy keeps of a watermark, so that the verdict on an instant never changes.
-   */
+  /** Whether some partition has yet to be read past the time when the keying was declared. */
+  private static boolean mayLackStrays(Table table, WatermarkHistory store, long asOf) {
+    long since = table.keyedSince(asOf);
+    return since != Times.BEGINNING && kept(store.watermark(table.id(), asOf), asOf) <= since;
+  }
+
+  /** What a copy keeps of a watermark. A verdict on an instant that goes by it never changes. */
+  private static long kept(long watermark, long asOf) {
+    return Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG);
+  }
+
   private static long unlessVoid(Table table, long watermark, long asOf) {
     StreamSettings stream = table.stream();
-    long kept = Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG);
+    long kept = kept(watermark, asOf);
     return stream == null || kept > stream.voidThrough(asOf) ? watermark : ShardStore.NO_WATERMARK;
   }
 

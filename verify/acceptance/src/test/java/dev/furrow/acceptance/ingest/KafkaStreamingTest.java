@@ -30,6 +30,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -205,6 +206,43 @@ class KafkaStreamingTest {
       topic.heartbeat(rangeOf(0, 2), Times.wallClock(), "any");
       awaitSeconds(accounts, 3);
       assertThatThrownBy(() -> accounts.score("strict", 0)).hasMessageContaining("behind");
+    }
+  }
+
+  /** Until then, the lagging partition may hold anyone's records from before the declaration. */
+  @ParameterizedTest
+  @CsvSource({"true,first", "true,late", "true,again", "false,late", "false,again"})
+  void everyPartitionCountsUntilItIsReadPastTheDeclaration(boolean ranged, String when) {
+    String line = ranged ? TestTopic.RANGED : "keyed_by_entity: true";
+    int own = ranged ? rangeOf(IN_PARTITION_0, 2) : 0;
+    try (TestTopic topic = new TestTopic(KAFKA.broker(), "declared_" + when + ranged, 2, ranged);
+        Accounts accounts = KAFKA.reading(topic, "event_time", when.equals("late") ? "" : line)) {
+      topic.heartbeatEverywhere(Times.wallClock() - 5 * Times.MINUTE, "any");
+      accounts.register("tolerant");
+      eventually().untilAsserted(() -> accounts.promote("tolerant"));
+      if (when.equals("again")) {
+        topic.send(1 - own, new Event(IN_PARTITION_0, 1, hourAgo, 1).json());
+        accounts.awaitProblem(ranged ? line : "keyed_by_entity");
+        awaitSeconds(accounts, 1);
+        accounts.define(topic.stream("event_time", ""));
+      }
+      accounts.define(topic.stream("event_time", line));
+      awaitSeconds(accounts, 1);
+      topic.send(own, new Event(IN_PARTITION_0, 2, Times.wallClock(), 1).json());
+      topic.heartbeat(own, Times.wallClock(), "any");
+      awaitSeconds(accounts, 1);
+      assertThat(accounts.score("tolerant", IN_PARTITION_0).degraded()).isTrue();
+
+      topic.heartbeat(1 - own, Times.wallClock(), "any");
+      if (when.equals("again")) {
+        awaitSeconds(accounts, 6); // So that the other partition lags once more.
+      }
+      eventually()
+          .untilAsserted(
+              () -> {
+                topic.heartbeat(own, Times.wallClock(), "any");
+                assertThat(accounts.score("tolerant", IN_PARTITION_0).degraded()).isFalse();
+              });
     }
   }
 
