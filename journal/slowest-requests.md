@@ -65,6 +65,10 @@ A refusal costs about a fifth of an answer, so three times the capacity leaves r
 **The p99 of 50 ms is missed, and the door's gain shows only in `DoorTest`'s simulation.** Our mistake was the size. Six cores answer 30,000 to 45,000 a second, and the driver could not send
 three times that: its own p99 of lateness was 0.6 to 1.3 s here, and 2 to 12 s with 500 connections, where most answers came too late in both builds.
 
+One more run had nodes of one core, 2,500 requests/s and 500 connections. Their answers rose from 8,100 to 20,500 a second during the 5 s in which the capacity was measured, so the mean flattered, here and perhaps above.
+It is now the best of ten seconds. At 22,800 a second all were answered, but a queue of 400 ms stood in the callers for seven seconds, and the door never shut: one quick job in a second keeps it open.
+At 45,600 it refused only 4%, and 90% came too late, with the driver 0.8 s late itself. **So a fixed pool still collapses.** Shutting on the median wait is the next thing to try, but it would refuse more batch callers.
+
 Since parts ran on the loops, a score joined its line again after gathering them, and could be shed with all that work done. It now goes on at the front. That has not been measured.
 
 ## A slow disk
@@ -95,9 +99,19 @@ The trace does not say whose writes they are. Nothing is fixed yet. The leads ar
 ## Busy keys
 
 With the rehearsal the first key's worst second had 50 and 115 ms, against 910 and 950. The second key's had 212 and 695, against 600 and 803, so that is not the compiler; building folds for 60 models is our guess.
-The capacity was the same in one pair, and 14% lower in the other, where the cluster without the rehearsal lost 11%. It is now always on.
+The capacity was the same in one pair, and 14% lower in the other, where the cluster without the rehearsal lost 11%. It is now always on. What it adds to a restart under load has not been measured.
 
 ## Neighbours
 
 One team's reads could compute on three and a half threads for each core. Fewer threads would [cost it its reads from disk](bugs/381-flood-holds-up-heartbeats.md).
 `Cores` lets only as many compute as there are cores, and takes the place of one that Linux shows asleep. In one flood on a starved machine a rollback then took 3.0 s, where 9 had been seen, **but a write still took 12 s.**
+
+Beside `wide-reads`, `experiments/slowest-requests/policies.py` switched running nodes between three policies, 11 seconds each by turns.
+
+| Policy | The loops' wait for a core, s | Median of the seconds' p99, ms |
+|---|---|---|
+| Nice 10, as it is | 22.2 | 19 |
+| Slices of 0.5 ms for the loops | 20.5 | 16 |
+| `SCHED_IDLE` for the threads that yield | 13.8 | 15 |
+
+Neither was kept. The p99s are within their noise, and an idle thread gets 0.3% of a busy core, while it may hold a lock or a user's slow request.

@@ -72,8 +72,8 @@ final class Phases {
     return (int) ((time - span.from()) / Times.SECOND);
   }
 
-  double answersPerSecondDuring() {
-    return during.answers.count() / Clock.seconds(trouble.to() - trouble.from());
+  long answersInTheBestSecond() {
+    return seconds.stream().mapToLong(second -> second.answers.count()).max().orElseThrow();
   }
 
   void describe(Progress progress) {

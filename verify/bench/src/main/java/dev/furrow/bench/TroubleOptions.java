@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 /** The options of {@code furrow bench} that bring {@link Trouble}. */
 final class TroubleOptions {
   private static final Duration USUAL_LENGTH = Duration.ofSeconds(20);
-  private static final Duration SATURATION_LENGTH = Duration.ofSeconds(5);
+  private static final Duration SATURATION_LENGTH = Duration.ofSeconds(10);
 
   /** What a trouble may use. */
   record Stage(Options options, Testbed testbed, OwnWrites writes, Progress progress) {}

@@ -88,9 +88,10 @@ final class Troubles {
     progress.say(act.turn.name() + " has ended");
   }
 
+  /** The mean would be too low, since a backfill takes seconds to give way. */
   private void measureCapacity(Act act) {
     Clock.sleepUntil(act.range.to());
-    capacity = Math.max(1, act.phases.answersPerSecondDuring());
+    capacity = Math.max(1, act.phases.answersInTheBestSecond());
   }
 
   List<String> faults() {
@@ -99,6 +100,7 @@ final class Troubles {
 
   void report(Report report, Slowest slowest, Progress progress) {
     writes.report(report);
+    report.put("capacity_per_s", capacity);
     for (Act act : acts) {
       Report own = report;
       if (acts.size() > 1) {
