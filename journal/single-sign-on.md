@@ -14,3 +14,6 @@ A lender's people have accounts at an identity provider, and nobody wants to han
 | The provider in tests | Keycloak, from Maven Central | mock-oauth2-server, which is lighter but has no clients, redirect URIs or sessions to get wrong. |
 
 Keycloak's ID tokens last five minutes by default, so a console without refresh tokens would have signed people out in the middle of a rollback.
+
+On a cold three-node cluster and a busy machine, the first JWT took 302 ms, with the fetch of the keys, and the next three new ones 9 to 13 ms. The median of 300 scores, by turns
+with a known JWT and with a token, was 3.5 and 2.6 ms, 2.8 and 1.9 ms, and 1.63 and 1.61 ms. The nodes were still warming up, and the JWT went first each time.

@@ -20,6 +20,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.testing.TestPorts;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +43,9 @@ class IssuerTest {
   private volatile ECKey key = newKey();
 
   IssuerTest() throws IOException, JOSEException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", TestPorts.claim()), 0);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), TestPorts.claim()), 0);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     serve("/.well-known", () -> Json.bytes(Map.of("issuer", url, "jwks_uri", url + "/keys")));
     serve(
