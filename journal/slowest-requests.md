@@ -46,12 +46,12 @@ A line was left to grow for a second, so that second's answers were all late. Le
 | Option | Verdict |
 |---|---|
 | Arrivals above their recent mean | Not built. That also holds all through a ramp, and after a failover. |
-| **The line grows while answers leave as fast as before** | Chosen, as `Door`. After a pause the line shrinks, and in a slow spell the answers drop. |
-| Refuse after 20 ms of waiting, as before | Kept as the fallback. Each refusal holds a connection for that long. |
+| **The line grows while answers leave as fast as before** | Built as `Door`, and taken out again. After a pause the line shrinks, and in a slow spell the answers drop. |
+| Refuse after 20 ms of waiting, as before | Kept. Each refusal holds a connection for that long. |
 | Always refuse on arrival | Not built. A caller that asks again at once would leave a tenth of the loop for answers, by our sums. |
 
 A fixed pool with a queue before it looks exactly like a batch job with that many threads. So the door tries refusing, and gives up after 10,000 spare refusals.
-**That has a price:** a batch job that keeps every request waiting 10 to 20 ms for a second now gets those refusals, unless it sends `Furrow-Timeout`.
+**That has a price:** a batch job that keeps every request waiting 10 to 20 ms for a second gets those refusals, unless it sends `Furrow-Timeout`.
 
 A refusal costs about a fifth of an answer, so three times the capacity leaves room for half of it. 90% would need refusals of under 8 µs.
 
@@ -68,6 +68,8 @@ three times that: its own p99 of lateness was 0.6 to 1.3 s here, and 2 to 12 s w
 One more run had nodes of one core, 2,500 requests/s and 500 connections. Their answers rose from 8,100 to 20,500 a second during the 5 s in which the capacity was measured, so the mean flattered, here and perhaps above.
 It is now the best of ten seconds. At 22,800 a second all were answered, but a queue of 400 ms stood in the callers for seven seconds, and the door never shut: one quick job in a second keeps it open.
 At 45,600 it refused only 4%, and 90% came too late, with the driver 0.8 s late itself. **So a fixed pool still collapses.** Shutting on the median wait is the next thing to try, but it would refuse more batch callers.
+
+With that price and no measured gain, the door is not in the product. Its code is `experiments/slowest-requests/door.patch`.
 
 Since parts ran on the loops, a score joined its line again after gathering them, and could be shed with all that work done. It now goes on at the front. That has not been measured.
 

@@ -45,10 +45,6 @@ public final class Crew implements EventExecutorChooserFactory {
       return place < crew.working && !isPressed ? crew.loopAt(place) : crew.anyLoop();
     }
 
-    public boolean allAreAtWork() {
-      return crew.working == crew.size();
-    }
-
     int place() {
       return place;
     }

@@ -20,6 +20,8 @@ public final class LastingChanges {
   private LastingChanges() {}
 
   /**
+   * The restored catalog, with the changes that no restore undoes.
+   *
    * @param later the newest catalog of the same cluster, or of one that shares its history
    */
   public static Catalog applied(Catalog restored, Catalog later) {

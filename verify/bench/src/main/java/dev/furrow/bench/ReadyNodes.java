@@ -30,7 +30,7 @@ final class ReadyNodes {
                 .sendAsync(Request.get("/ready").onlyTo(node).withTimeout(PERIOD))
                 .handle(
                     (answer, failure) ->
-                        failure == null && answer.succeeded()
+                        (failure == null && answer.succeeded())
                             ? failing.remove(node)
                             : failing.add(node));
         Thread.sleep(PERIOD);

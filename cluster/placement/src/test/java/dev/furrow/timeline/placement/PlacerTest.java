@@ -52,7 +52,7 @@ class PlacerTest {
     assertThat(cluster.placements()).hasSize(96).allMatch(child -> child.epochNumber() == 2);
 
     IntStream.range(6, 12).forEach(node -> cluster.join("n" + node, "z" + node % 3));
-    cluster.run(ofSeconds(120));
+    cluster.run(Duration.ofMinutes(2));
     assertThat(spread(cluster, cluster::hosted)).isZero();
     assertOneCopyPerZone(cluster);
   }

@@ -44,6 +44,8 @@ public record SegmentInfo(
   public static final long NO_CHECKSUM = -1;
 
   /**
+   * What is known of a file that only the archive has.
+   *
    * @param shard the hashes of the shard that archived it
    * @param rowDigests one for each shard that this may split into, so that no audit reads the file
    * @param sidecar the one that went with it

@@ -19,8 +19,6 @@ public final class Account {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
-  final Throughput throughput = new Throughput();
-
   private final String name;
   private final LongAdder busyNanos = new LongAdder();
   private final LongAdder diskWaits = new LongAdder();

@@ -82,6 +82,11 @@ final class Cores {
   }
 
   private boolean takesASleepers() {
-    return holders.stream().anyMatch(holder -> holder.isAsleep() && holders.remove(holder));
+    for (Holder holder : holders) {
+      if (holder.isAsleep() && holders.remove(holder)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

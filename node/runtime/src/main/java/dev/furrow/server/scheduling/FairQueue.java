@@ -7,8 +7,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * next, so one within its share never queues behind one that is over it.
  *
  * <p>As in CoDel, a burst or a pause is waited out, and only a line that stands is cut short. That
- * takes no figure for the node's capacity. On a loop, a {@link Door} does so sooner for callers in
- * a hurry. The owner gives the time, and keeps other threads out.
+ * takes no figure for the node's capacity. The owner gives the time, and keeps other threads out.
  */
 final class FairQueue {
   /** How long jobs must keep coming to a line that never clears before any is shed. */
@@ -34,9 +31,6 @@ final class FairQueue {
   /** No more than this since the line was clear are a burst, however slowly they come. */
   static final int SMALL_BURST = 1_000;
 
-  /** A caller is in a hurry unless it says that it waits at least so long. */
-  private static final long UNHURRIED_NANOS = Duration.ofMillis(500).toNanos();
-
   private static final long LONGEST_WAIT_NANOS = LONGEST_WAIT.toNanos();
 
   /**
@@ -46,16 +40,11 @@ final class FairQueue {
 
   private static final class Line {
     final Deque<Job> jobs = new ArrayDeque<>();
-    final @Nullable Door door;
     long spent;
     int underWay;
     long clearAt;
     long joinedAt;
     long joinedSinceClear;
-
-    Line(@Nullable Door door) {
-      this.door = door;
-    }
 
     void markClear(long now) {
       clearAt = now;
@@ -65,7 +54,6 @@ final class FairQueue {
 
   private final int mostUnderWay;
   private final boolean sheds;
-  private final Function<Account, Line> newLine;
   private final Map<Account, Line> lines = new HashMap<>();
   private final List<Line> waiting = new ArrayList<>();
 
@@ -76,27 +64,8 @@ final class FairQueue {
    * @param mostUnderWay a team with this many jobs between {@link #begin} and {@link #end} waits
    */
   FairQueue(int mostUnderWay, boolean sheds) {
-    this(mostUnderWay, sheds, _ -> new Line(null));
-  }
-
-  private FairQueue(int mostUnderWay, boolean sheds, Function<Account, Line> newLine) {
     this.mostUnderWay = mostUnderWay;
     this.sheds = sheds;
-    this.newLine = newLine;
-  }
-
-  static FairQueue withDoors(int mostUnderWay, BooleanSupplier everyLoopWorks) {
-    return new FairQueue(
-        mostUnderWay, true, team -> new Line(new Door(team.throughput, everyLoopWorks)));
-  }
-
-  /** If so, the ticket has been shed, and its job should run at once and not be added. */
-  boolean refuses(Ticket ticket, long now) {
-    Line line = lineOf(ticket);
-    return line.door != null
-        && !line.door.admits(line.jobs.size(), now)
-        && isHurried(ticket, now)
-        && ticket.shed();
   }
 
   void add(Ticket ticket, Runnable task, long now) {
@@ -161,23 +130,12 @@ final class FairQueue {
     long waited = now - job.since();
     if (line.jobs.size() < FEW_JOBS / 2 || waited < LONGEST_WAIT_NANOS / 4) {
       line.markClear(now);
+    } else if (line.jobs.size() >= FEW_JOBS
+        && waited > LONGEST_WAIT_NANOS
+        && line.joinedSinceClear > SMALL_BURST
+        && line.joinedAt - line.clearAt > patienceFor(job)) {
+      job.ticket().shed();
     }
-    boolean isLarge = line.joinedSinceClear > SMALL_BURST;
-    if (line.jobs.size() >= FEW_JOBS && waited > LONGEST_WAIT_NANOS) {
-      boolean stands = isLarge && line.joinedAt - line.clearAt > patienceFor(job);
-      boolean isShutOut =
-          line.door != null && line.door.isShut() && isHurried(job.ticket(), job.since());
-      if ((stands || isShutOut) && job.ticket().shed()) {
-        return;
-      }
-    }
-    if (line.door != null) {
-      line.door.took(waited, line.jobs.size(), isLarge, now);
-    }
-  }
-
-  private static boolean isHurried(Ticket ticket, long arrivedAt) {
-    return ticket.statedTimeoutAt(arrivedAt) < UNHURRIED_NANOS;
   }
 
   /** A burst that trickles through a client's few connections must not pass for overload. */
@@ -191,15 +149,12 @@ final class FairQueue {
     if (line.jobs.isEmpty()) {
       line.spent = Math.max(line.spent, level);
       line.markClear(now);
-      if (line.door != null) {
-        line.door.noteEmpty(now);
-      }
       waiting.add(line);
     }
     return line;
   }
 
   private Line lineOf(Ticket ticket) {
-    return lines.computeIfAbsent(ticket.team(), newLine);
+    return lines.computeIfAbsent(ticket.team(), _ -> new Line());
   }
 }

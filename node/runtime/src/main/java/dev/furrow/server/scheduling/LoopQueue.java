@@ -1,6 +1,5 @@
 package dev.furrow.server.scheduling;
 
-import dev.furrow.net.Crew;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
@@ -29,7 +28,7 @@ public final class LoopQueue {
       ThreadLocal.withInitial(() -> new LoopQueue(ThreadExecutorMap.currentExecutor()));
 
   private final EventExecutor loop;
-  private final FairQueue queue = FairQueue.withDoors(MOST_ON_DISK, LoopQueue::everyLoopWorks);
+  private final FairQueue queue = new FairQueue(MOST_ON_DISK, true);
   private final DiskWaits diskWaits = new DiskWaits(queue, System::nanoTime, this::after);
   private boolean working;
   private Account lastTeam = Ticket.CLUSTER.team();
@@ -44,20 +43,15 @@ public final class LoopQueue {
     return OF_THREAD.get();
   }
 
-  /** The task must start by checking its ticket. One that is refused runs at once. */
+  /** The task must start by checking its ticket. */
   public void add(Ticket ticket, Runnable task) {
     long now = System.nanoTime();
     if (!ticket.team().equals(lastTeam)) {
       lastTeam = ticket.team();
       sharedAt = now;
     }
-    if (queue.refuses(ticket, now)) {
-      queue.charge(ticket, SOCKET_NANOS);
-      ticket.run(task);
-    } else {
-      queue.add(ticket, task, now);
-      wake();
-    }
+    queue.add(ticket, task, now);
+    wake();
   }
 
   /** Goes on with work that has had its turn in the line. Shedding it now would waste that. */
@@ -90,10 +84,6 @@ public final class LoopQueue {
       wait.end(System.nanoTime());
       resume(ticket, task);
     };
-  }
-
-  private static boolean everyLoopWorks() {
-    return !(Crew.Member.ofThisThread() instanceof Crew.Member member) || member.allAreAtWork();
   }
 
   private void after(long nanos, Runnable task) {
