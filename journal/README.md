@@ -61,6 +61,8 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [console-freshness](console-freshness.md) | Nothing stale looks current in the console |
 | | [nested-fields-and-protobuf](nested-fields-and-protobuf.md) | Nested fields and Protobuf |
 | | [score-sets](score-sets.md) | Score sets |
+| | [single-sign-on](single-sign-on.md) | Single sign-on |
+| | [feature-distributions](feature-distributions.md) | A feature's distribution |
 | Speed | [baseline](baseline.md) | The first figures |
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while events are in flight |
 | | [read-speed](read-speed.md) | Cheaper reads |
@@ -97,6 +99,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [read-misses](read-misses.md) | A score's read waits for memory |
 | | [upkeep](upkeep.md) | Cheaper upkeep |
 | | [fewer-frames](fewer-frames.md) | Fewer frames, turns and questions |
+| | [slowest-requests](slowest-requests.md) | The slowest requests |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
