@@ -54,6 +54,8 @@ class StoreModelTest {
   private EntityCache cache;
   private TestArchive archive;
   private long hiddenRows;
+  private long ownedRows;
+  private ModelChecks withoutStaying;
 
   private final Map<Long, List<Written>> patches = new HashMap<>();
 
@@ -123,6 +125,7 @@ class StoreModelTest {
       Reader reader =
           cache == null ? Reader.waiting().staying() : Reader.waiting().caching(cache, () -> true);
       checks = new ModelChecks(TABLE, model, rows, reader);
+      withoutStaying = new ModelChecks(TABLE, model, rows, Reader.waiting());
       if (cache != null) {
         harness.tick(Math.max(0, RandomRows.TIMES.to() - harness.now)); // or nothing is filled
       }
@@ -279,6 +282,7 @@ class StoreModelTest {
         }
         hiddenRows +=
             load == null ? batch.stream().filter(row -> isOwned(row) || isPatched(row)).count() : 0;
+        ownedRows += load == null ? batch.stream().filter(this::isOwned).count() : 0;
       }
     }
     harness.tick(1);
@@ -352,8 +356,11 @@ class StoreModelTest {
         random.nextBoolean() ? TimeRange.ALL : rows.range(),
         anySight());
     for (int i = 0; !hasIds && i < 3; i++) {
-      checks.latestAndEarlier(
-          harness.store, rows.entity(), rows.time(RandomRows.TIMES), anySight());
+      EntityKey entity = rows.entity();
+      long time = rows.time(RandomRows.TIMES);
+      Sight sight = anySight();
+      checks.latestAndEarlier(harness.store, entity, time, sight);
+      withoutStaying.latest(harness.store, entity, time, sight);
     }
     for (int i = 0; cache != null && i < 20; i++) {
       checks.latest(harness.store, rows.entity(), harness.now, anySight());
@@ -412,7 +419,7 @@ class StoreModelTest {
   private void finalChecks() {
     // A row that only an archived patch hides is not counted.
     assertThat(harness.store.hiddenRows(TABLE))
-        .isBetween(archive == null ? hiddenRows : 0, hiddenRows);
+        .isBetween(archive == null ? hiddenRows : ownedRows, hiddenRows);
     ShardStore twin = harness.storage.open(folder.resolve("b"), harness.loads, harness.damage::add);
     harness.replayInto(twin);
     harness.save();
