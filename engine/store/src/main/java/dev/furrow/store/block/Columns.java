@@ -96,10 +96,6 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
     return reference;
   }
 
-  public final long hashText(long reference) {
-    return EntityKey.hash(textBytes(reference), textStart(reference), textLength(reference));
-  }
-
   public final String text(long reference) {
     return new String(textBytes(reference), textStart(reference), textLength(reference), UTF_8);
   }

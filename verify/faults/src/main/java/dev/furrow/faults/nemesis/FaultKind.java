@@ -55,10 +55,10 @@ public enum FaultKind {
   /** The next restart of a rolling upgrade, to the build in the run's {@code next-lib} folder. */
   UPGRADE;
 
-  // The rest are off by default, since they need root or a second build, or put proxies or a second
-  // broker into the
-  // whole run. They gain the faults of journal/bug-072, -073 and -079, and a disk that fills; how
-  // much more they catch was not measured. Name them in --kinds before a release.
+  // The rest are off by default, since they need root or a second build, or put proxies, an archive
+  // or a second broker into the whole run. They gain the faults of journal/bugs/072, 073 and 079,
+  // a disk that fills and an absent archive; how much more they catch was not measured. Name them
+  // in --kinds before a release.
   public static Set<FaultKind> usual() {
     return EnumSet.range(KILL, SPLIT);
   }
