@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -82,7 +83,7 @@ final class Cores {
   }
 
   private boolean takesASleepers() {
-    for (Holder holder : holders) {
+    for (Holder holder : List.copyOf(holders)) {
       if (holder.isAsleep() && holders.remove(holder)) {
         return true;
       }
