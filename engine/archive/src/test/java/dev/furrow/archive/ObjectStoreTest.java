@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,14 +64,21 @@ class ObjectStoreTest {
   @ParameterizedTest
   @MethodSource("stores")
   void oneOfManyPutsWins(ObjectStore store) {
-    List<Integer> winners =
-        IntStream.range(0, 8)
-            .parallel()
-            .filter(i -> store.putIfAbsent("race/key", new byte[] {(byte) i}))
-            .boxed()
-            .toList();
-    assertThat(winners).hasSize(1);
-    assertThat(store.get("race/key")).containsExactly(winners.getFirst());
+    // SeaweedFS has a key's losers wait longer each, so that a seventh would time out.
+    List<List<Boolean>> races =
+        atOnce(
+            5,
+            key ->
+                atOnce(
+                    4, racer -> store.putIfAbsent("race/" + key, new byte[] {racer.byteValue()})));
+    for (int key = 0; key < races.size(); key++) {
+      assertThat(races.get(key)).containsOnlyOnce(true);
+      assertThat(store.get("race/" + key)).containsExactly(races.get(key).indexOf(true));
+    }
+  }
+
+  private static <T> List<T> atOnce(int count, Function<Integer, T> task) {
+    return IntStream.range(0, count).boxed().gather(Gatherers.mapConcurrent(count, task)).toList();
   }
 
   @ParameterizedTest
