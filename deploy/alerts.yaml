@@ -103,3 +103,11 @@ groups:
         expr: max(furrow_archive_lost_files) > 0
         labels: {severity: page}
         annotations: {summary: "The archive has lost or damaged old history; see furrow status"}
+      - alert: FurrowCertificateExpiring
+        expr: furrow_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days; see docs/certificates.md"}
+      - alert: FurrowCertificateAboutToExpire
+        expr: furrow_certificate_remaining_seconds < 2 * 86400
+        labels: {severity: page}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 2 days; see docs/certificates.md"}

@@ -16,8 +16,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -36,9 +36,6 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** The cluster's own certificate authority, with which each node certifies itself as it starts. */
 public record Authority(byte[] certificate, byte[] key) {
-  /** A node's key and certificate, and the authority that it trusts. */
-  public record Credentials(PrivateKey key, X509Certificate certificate, X509Certificate trusted) {}
-
   /** Certificates start this long ago, so that a wrong clock does not lock a node out. */
   private static final Duration BACKDATED = Duration.ofDays(30);
 
@@ -47,7 +44,9 @@ public record Authority(byte[] certificate, byte[] key) {
   static Authority generate(UUID cluster) {
     try {
       KeyPair keys = newKeys();
-      X500Principal name = new X500Principal("CN=Furrow cluster " + cluster);
+      // The time tells a cluster's authorities apart.
+      X500Principal name =
+          new X500Principal("CN=Furrow cluster " + cluster + ", OU=" + Instant.now());
       X509v3CertificateBuilder draft =
           draft(name, name, keys.getPublic())
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -78,15 +77,15 @@ public record Authority(byte[] certificate, byte[] key) {
                   new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
       PrivateKey signer =
           KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key));
-      return new Credentials(keys.getPrivate(), decode(sign(draft, signer)), issuer);
+      return new Credentials(
+          keys.getPrivate(), List.of(decode(sign(draft, signer))), List.of(issuer));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("could not create a certificate for " + host, e);
     }
   }
 
   String certificatePem() {
-    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(certificate);
-    return "-----BEGIN CERTIFICATE-----\n" + body + "\n-----END CERTIFICATE-----\n";
+    return Pem.block("CERTIFICATE", certificate);
   }
 
   private static GeneralName name(String host) {

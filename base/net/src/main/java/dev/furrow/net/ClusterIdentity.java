@@ -1,18 +1,22 @@
 package dev.furrow.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * What every node of a cluster starts from. Whoever holds it can act as a node.
  *
  * @param authority signs the nodes' certificates; null if the cluster lives on loopback without TLS
+ * @param trusted the authorities that nodes trust, as PEM; null means {@code authority}
+ * @param incoming trusted too, during a move; see {@link Certificates}
  */
 public record ClusterIdentity(
     int format,
@@ -31,7 +37,12 @@ public record ClusterIdentity(
     int shards,
     int copies,
     String adminTokenHash,
-    @Nullable Authority authority) {
+    @Nullable Authority authority,
+    @Nullable String trusted,
+    @Nullable Incoming incoming) {
+
+  /** The authorities that a cluster is moving to, with the key unless they are from outside. */
+  public record Incoming(String pem, @Nullable Authority own) {}
 
   /** A node named when the cluster was created. */
   public record Founder(String name, NodeAddress address, String zone) {}
@@ -55,7 +66,9 @@ public record ClusterIdentity(
         shards,
         copies,
         adminTokenHash,
-        local && !tls ? null : Authority.generate(id));
+        local && !tls ? null : Authority.generate(id),
+        null,
+        null);
   }
 
   public static ClusterIdentity read(Path folder) throws IOException {
@@ -77,12 +90,74 @@ public record ClusterIdentity(
     if (Files.exists(file)) {
       throw FurrowException.refused(folder + " already holds a cluster's identity");
     }
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(file, Json.bytes(this), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+    replace(folder);
+  }
+
+  void replace(Path folder) throws IOException {
+    replacePrivately(folder.resolve(FILE), Json.bytes(this));
     if (authority != null) {
-      Files.writeString(folder.resolve(CERTIFICATE_FILE), authority.certificatePem());
+      Files.writeString(folder.resolve(CERTIFICATE_FILE), trustedPem());
     }
+  }
+
+  static void replacePrivately(Path file, byte[] content) throws IOException {
+    Path draft =
+        Files.createTempFile(
+            requireNonNull(file.toAbsolutePath().getParent()),
+            ".draft",
+            "",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.write(draft, content, StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  public Optional<Founder> founder(String name) {
+    return founders.stream().filter(founder -> founder.name().equals(name)).findAny();
+  }
+
+  ClusterIdentity with(Authority issuing, String settled, @Nullable Incoming next) {
+    return new ClusterIdentity(
+        format, id, secret, founders, shards, copies, adminTokenHash, issuing, settled, next);
+  }
+
+  Authority requireAuthority() {
+    if (authority == null) {
+      throw FurrowException.refused("this cluster was created without TLS");
+    }
+    return authority;
+  }
+
+  String settledPem() {
+    return trusted == null ? requireAuthority().certificatePem() : trusted;
+  }
+
+  private String trustedPem() {
+    return settledPem() + (incoming == null ? "" : incoming.pem());
+  }
+
+  List<X509Certificate> trustedAuthorities() {
+    return new Pem(FILE, trustedPem()).certificates();
+  }
+
+  boolean trustsOwnAuthority() {
+    return trustedPem().contains(requireAuthority().certificatePem());
+  }
+
+  /** A fresh key from the cluster's own authority, or null if the cluster has no TLS. */
+  @Nullable Credentials certify(String host) {
+    if (authority == null) {
+      return null;
+    }
+    if (!trustsOwnAuthority()) {
+      throw FurrowException.badInput(
+          "this cluster's certificates come from outside, and this node has none; run `furrow certificates supply`");
+    }
+    Credentials fresh = authority.certify(host);
+    return new Credentials(fresh.key(), fresh.chain(), trustedAuthorities());
   }
 
   /** A signature that only a holder of the cluster's secret can make. */

@@ -9,16 +9,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.security.MessageDigest;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateEncodingException;
+import java.util.HexFormat;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Each end sends its name and a fresh challenge, then signs both challenges with the cluster's
- * secret. The signature names the signer's side, so that it can't be reflected back.
+ * secret. The signature names the signer's side, so that it can't be reflected back. It also covers
+ * the signer's certificate, so that another holder of a trusted one can't relay it.
  *
  * <p>The caller also names its lane, and the listener moves the connection to a loop of that lane
  * before it signs. Until then the caller sends no message, so none is under way during the move.
@@ -90,13 +96,20 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+  protected void channelRead0(ChannelHandlerContext context, Frame frame)
+      throws CertificateEncodingException, SSLPeerUnverifiedException {
     if (peer == null) {
       Bytes.Reader hello = new Bytes.Reader(frame.body());
       requireCommonLevel(hello);
       peer = hello.string();
       peerChallenge = hello.string();
-      byte[] signature = signature(side, self.name(), challenge, peerChallenge);
+      byte[] signature =
+          signature(
+              side,
+              self.name(),
+              challenge,
+              peerChallenge,
+              self.credentials() instanceof Credentials own ? own.certificate() : null);
       Channel channel = context.channel();
       EventLoop loop =
           loops == null
@@ -106,7 +119,10 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
       return;
     }
     Side peerSide = side == Side.CALLER ? Side.LISTENER : Side.CALLER;
-    if (!MessageDigest.isEqual(frame.body(), signature(peerSide, peer, peerChallenge, challenge))) {
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    Certificate shown = tls == null ? null : tls.engine().getSession().getPeerCertificates()[0];
+    if (!MessageDigest.isEqual(
+        frame.body(), signature(peerSide, peer, peerChallenge, challenge, shown))) {
       throw new FurrowException(ErrorCode.UNAUTHENTICATED, "the peer is not of this cluster");
     }
     context.pipeline().get(Frame.Codec.class).trustPeer();
@@ -128,8 +144,12 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  private byte[] signature(Side signer, String name, String own, String other) {
-    return self.cluster().sign(String.join("\n", "peer", signer.name(), name, own, other));
+  private byte[] signature(
+      Side signer, String name, String own, String other, @Nullable Certificate certificate)
+      throws CertificateEncodingException {
+    String shown =
+        certificate == null ? "" : "\n" + HexFormat.of().formatHex(certificate.getEncoded());
+    return self.cluster().sign(String.join("\n", "peer", signer.name(), name, own, other) + shown);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.

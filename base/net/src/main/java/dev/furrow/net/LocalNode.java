@@ -16,12 +16,22 @@ public record LocalNode(
     NodeAddress address,
     String listenHost,
     String zone,
-    Authority.@Nullable Credentials credentials) {
+    @Nullable Credentials credentials) {
 
   public static LocalNode of(
       ClusterIdentity cluster, String name, NodeAddress address, String listenHost, String zone) {
-    Authority authority = cluster.authority();
-    if (authority == null && !NodeAddress.isLoopback(listenHost)) {
+    return of(cluster, name, address, listenHost, zone, null);
+  }
+
+  /** With the credentials that were supplied from outside, if any. */
+  public static LocalNode of(
+      ClusterIdentity cluster,
+      String name,
+      NodeAddress address,
+      String listenHost,
+      String zone,
+      @Nullable Credentials supplied) {
+    if (cluster.authority() == null && !NodeAddress.isLoopback(listenHost)) {
       throw FurrowException.badInput(
           "this cluster has no TLS keys, so it listens on loopback only, not on "
               + listenHost
@@ -33,7 +43,7 @@ public record LocalNode(
         address,
         listenHost,
         zone,
-        authority == null ? null : authority.certify(address.host()));
+        supplied == null ? cluster.certify(address.host()) : supplied);
   }
 
   @Override

@@ -11,9 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.time.Duration;
@@ -81,21 +79,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   NettyTransport(LocalNode self, Duration idleAfter) throws IOException {
     this.self = self;
-    Authority.Credentials keys = self.credentials();
-    listenerTls =
-        keys == null
-            ? null
-            : SslContextBuilder.forServer(keys.key(), keys.certificate())
-                .trustManager(keys.trusted())
-                .clientAuth(ClientAuth.REQUIRE)
-                .build();
-    callerTls =
-        keys == null
-            ? null
-            : SslContextBuilder.forClient()
-                .keyManager(keys.key(), keys.certificate())
-                .trustManager(keys.trusted())
-                .build();
+    Credentials keys = self.credentials();
+    listenerTls = keys == null ? null : keys.forListener();
+    callerTls = keys == null ? null : keys.forCaller();
     control = new EventLoops("peer-control", 1);
     int cores = Runtime.getRuntime().availableProcessors();
     data = new EventLoops("peer", Math.clamp(cores / 8, 1, 4));
@@ -272,7 +258,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   LOG.warn(
                       "Closing the connection with {}: {}",
                       channel.remoteAddress(),
-                      cause.toString());
+                      CertificateChecks.rootOf(cause).toString());
                 }
                 context.close();
               }

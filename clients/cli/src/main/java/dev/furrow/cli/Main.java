@@ -77,6 +77,7 @@ public final class Main {
           DisclosuresCommand.class,
           BackupCommand.class,
           InitCommand.class,
+          CertificatesCommand.class,
           NodeCommand.class,
           BenchCommand.class,
           FaultsCommand.class,

@@ -9,8 +9,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
-/** Has the node program create a cluster's identity. */
+/** Has the node program create a cluster's identity, or change its certificates. */
 public final class ClusterInit {
   private ClusterInit() {}
 
@@ -21,7 +22,16 @@ public final class ClusterInit {
 
   /** With the nodes' system properties, which may say how to reach the archive. */
   static String run(List<String> properties, List<String> options) {
-    List<String> arguments = Stream.concat(Stream.of("init"), options.stream()).toList();
+    return ask(properties, List.of("init"), options).required("token").asString();
+  }
+
+  /** Takes a step and the options of {@code furrow certificates}. */
+  public static JsonNode certificates(String step, List<String> options) {
+    return ask(List.of(), List.of("certificates", step), options);
+  }
+
+  private static JsonNode ask(List<String> properties, List<String> words, List<String> options) {
+    List<String> arguments = Stream.concat(words.stream(), options.stream()).toList();
     List<String> command = new ArrayList<>(NodeJvm.toolCommand(arguments));
     command.addAll(1, properties);
     try {
@@ -31,7 +41,7 @@ public final class ClusterInit {
         throw FurrowException.badInput(output.replaceFirst("(?m)^error: ", ""));
       }
       // The JVM's own notices come first.
-      return Json.MAPPER.readTree(output.lines().toList().getLast()).required("token").asString();
+      return Json.MAPPER.readTree(output.lines().toList().getLast());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

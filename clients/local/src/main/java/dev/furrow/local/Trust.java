@@ -16,13 +16,14 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Trust {
   private Trust() {}
 
-  /** Sockets that trust only the authority in this PEM file. */
+  /** Sockets that trust only the authorities in this PEM file. */
   public static SSLSocketFactory of(Path caFile) {
     try (InputStream pem = Files.newInputStream(caFile)) {
       KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
       authorities.load(null, null);
-      authorities.setCertificateEntry(
-          "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      for (var authority : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+      }
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(authorities);
       SSLContext context = SSLContext.getInstance("TLS");

@@ -5,10 +5,10 @@ import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
-/** The program behind {@code furrow init} and {@code furrow node}. */
+/** The program behind {@code furrow init}, {@code furrow certificates} and {@code furrow node}. */
 @Command(
     name = "furrow",
-    subcommands = {InitCommand.class, NodeCommand.class})
+    subcommands = {InitCommand.class, CertificatesCommand.class, NodeCommand.class})
 public final class Main {
   private Main() {}
 

@@ -4,6 +4,7 @@ import ch.qos.logback.classic.LoggerContext;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.net.Certificates;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.ClusterIdentity.Founder;
 import dev.furrow.net.LocalNode;
@@ -13,6 +14,7 @@ import dev.furrow.timeline.TimelineSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -102,27 +104,29 @@ final class NodeCommand implements Callable<Integer> {
     ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }
 
-  private LocalNode localNode() throws IOException {
+  static NodeAddress addressOf(ClusterIdentity cluster, String name, @Nullable String advertise) {
     if (!name.matches(InitCommand.NAME)) {
       throw FurrowException.badInput("--name takes letters, digits, '.', '_' and '-'");
     }
+    return Optional.ofNullable(advertise)
+        .map(NodeAddress::parse)
+        .or(() -> cluster.founder(name).map(Founder::address))
+        .orElseThrow(
+            () ->
+                FurrowException.badInput(
+                    name + " is a new node, so it needs --advertise HOST:PORT"));
+  }
+
+  private LocalNode localNode() throws IOException {
     ClusterIdentity cluster = ClusterIdentity.read(identityFolder);
-    Optional<Founder> founder =
-        cluster.founders().stream().filter(f -> f.name().equals(name)).findAny();
-    NodeAddress address =
-        Optional.ofNullable(advertise)
-            .map(NodeAddress::parse)
-            .or(() -> founder.map(Founder::address))
-            .orElseThrow(
-                () ->
-                    FurrowException.badInput(
-                        name + " is a new node, so it needs --advertise HOST:PORT"));
+    NodeAddress address = addressOf(cluster, name, advertise);
     return LocalNode.of(
         cluster,
         name,
         address,
         listenHost == null ? address.host() : listenHost,
-        zone != null ? zone : founder.map(Founder::zone).orElse(""));
+        zone != null ? zone : cluster.founder(name).map(Founder::zone).orElse(""),
+        new Certificates(identityFolder, Instant.now()).suppliedFor(cluster, name, address.host()));
   }
 
   /** The system properties are for experiments and fault tests; see docs/operations.md. */

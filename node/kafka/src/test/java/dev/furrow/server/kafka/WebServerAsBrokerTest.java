@@ -8,8 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.sun.management.ThreadMXBean;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.Json;
-import dev.furrow.net.Authority;
 import dev.furrow.net.ClusterIdentity;
+import dev.furrow.net.Credentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** As a length, the first four bytes of a web server's answer are over a gigabyte. */
 class WebServerAsBrokerTest {
-  private static final Authority.Credentials KEYS =
+  private static final Credentials KEYS =
       ClusterIdentity.generate(List.of(), 1, 1, "", true).authority().certify("127.0.0.1");
 
   private final AtomicInteger hangUps = new AtomicInteger();
@@ -101,7 +101,8 @@ class WebServerAsBrokerTest {
     properties.put(
         "ssl.truststore.certificates",
         "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----"
-            .formatted(Base64.getMimeEncoder().encodeToString(KEYS.trusted().getEncoded())));
+            .formatted(
+                Base64.getMimeEncoder().encodeToString(KEYS.trusted().getFirst().getEncoded())));
     properties.putAll(
         Map.of("sasl.mechanism", "PLAIN", "sasl.username", "u", "sasl.password", "p"));
     Map<String, Object> kafka =

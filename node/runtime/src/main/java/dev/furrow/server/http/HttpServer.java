@@ -1,7 +1,7 @@
 package dev.furrow.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.furrow.net.Authority;
+import dev.furrow.net.Credentials;
 import dev.furrow.net.Crew;
 import dev.furrow.net.EventLoops;
 import dev.furrow.net.LocalNode;
@@ -11,7 +11,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -55,9 +54,8 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       LocalNode self, Routes routes, Accounts accounts, Tokens tokens, Observer observer)
       throws IOException {
-    Authority.Credentials keys = self.credentials();
-    SslContext tls =
-        keys == null ? null : SslContextBuilder.forServer(keys.key(), keys.certificate()).build();
+    Credentials keys = self.credentials();
+    SslContext tls = keys == null ? null : keys.forClients();
     loops = new EventLoops("http", crew);
     listener =
         loops.listen(

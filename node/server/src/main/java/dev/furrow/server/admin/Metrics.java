@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.Times;
+import dev.furrow.net.Credentials;
 import dev.furrow.net.LocalNode;
 import dev.furrow.registry.CatalogBudget;
 import dev.furrow.replication.CopyStatus;
@@ -83,6 +84,11 @@ public final class Metrics implements RouteGroup, HttpServer.Observer {
             timeline.catalog().created()
                 ? timeline.catalog().cluster().clock().ahead(Times.NEVER) / 1e6
                 : 0);
+    if (self.credentials() instanceof Credentials credentials) {
+      long expiry = credentials.expiry().getEpochSecond();
+      gauge(
+          "furrow.certificate.remaining.seconds", () -> expiry - Times.wallClock() / Times.SECOND);
+    }
     gauge("furrow.registry.leader", () -> timeline.isLeader() ? 1 : 0);
     gauge(
         "furrow.catalog.fullness",
