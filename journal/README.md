@@ -44,6 +44,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [splits](splits.md) | Splitting shards |
 | | [groups](groups.md) | Copies in groups of three |
 | | [aligned-partitions](aligned-partitions.md) | Partitions that follow shards |
+| | [certificates](certificates.md) | Rotating and supplying certificates |
 | | [upgrades](upgrades.md) | Levels, and a registry that logs rulings in place of commands |
 | Interfaces | [serving-path](serving-path.md) | Reaching a shard, ONNX Runtime's version, and other protocols |
 | | [score-encoding](score-encoding.md) | CBOR, and what really made answers cheaper |
