@@ -30,7 +30,7 @@ Leases have no roots. A lender's root stays until every copy, the borrower too, 
 |---|---|
 | A view's latest row, and presence | Carried rows, below |
 | Settling a late event | It stays a correction, which is always safe |
-| Counting rows hidden by a patch | Archived patches are left out. It is only a figure in a report. |
+| Counting rows hidden by a patch | Patches stay, below |
 | The audit | The manifest has each file's digest, in 16 parts so that four doublings need no read. My first plan, to digest again after each split, would have read every small run six times. |
 | Summaries, after a view with a longer window is added | Its aggregates are left out until its runs are back |
 | A change feed's look-up by id; a topic's deletions; the doubles of release 0.3.0 | The table stays whole. Each is a declared or stored fact. |
@@ -47,6 +47,23 @@ a wrong choice of that time costs calls and never an answer.
 
 The model test found two such needless calls. A search that passed four retractions listed all older blocks. And a search that passed a hidden row compared its *narrowed*
 time with the file's, and gave the file up. The cluster test found that a view's only load left, and was fetched back when the second came.
+
+### Patches stay
+
+At first archived patches were left out of the count of hidden rows, as "only a figure in a report", and the model test was relaxed to match. That was wrong: the figure is a writer's only warning
+that a correction had no effect. A check of the promises under faults failed once in 730,090 checks: a retraction got no `hidden_rows`, 73 s after a patch of its row, which was eight days at that run's pace.
+The record does not show that the patch's run had left the node, but the store's tests give the same miscount when it has.
+
+| Option | Verdict |
+|---|---|
+| Read the patch from the archive | Applying the log would wait for the archive |
+| Keep a filter of its identities | Not exact, and copies that still have the run would count differently |
+| Keep the identities without the values | Exact and smaller, but another kind of file to repair, split and back up |
+| Keep only standing patches of tables with a stream | Saves little, and the count would rest on how far back a log is replayed |
+| Keep every run that has a patch | Chosen: it rests on one fact that never changes |
+
+So patches take as much disk as without an archive, on every copy, for good. Small loads used to merge with patches, and one patched row would have kept ever more of them local.
+Now patches merge only with each other, so a table with both has a second set of size tiers for reads to probe. Neither cost was measured.
 
 ## Which runs go
 

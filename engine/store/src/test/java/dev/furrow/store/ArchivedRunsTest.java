@@ -51,8 +51,13 @@ class ArchivedRunsTest {
   }
 
   private void writeRun(long lastTime) {
+    write(LoadState.STREAMED, lastTime, 40_000);
+    age();
+  }
+
+  private void write(long loadId, long lastTime, int count) {
     List<Written> rows =
-        LongStream.range(0, 40_000)
+        LongStream.range(0, count)
             .mapToObj(
                 i ->
                     new Written(
@@ -63,7 +68,20 @@ class ArchivedRunsTest {
                         Times.NEVER,
                         List.of(random.nextLong())))
             .toList();
-    harness.write(TABLE, LoadState.STREAMED, List.of(FieldType.LONG), rows);
+    harness.write(TABLE, loadId, List.of(FieldType.LONG), rows);
+  }
+
+  private void publish(LoadState.Kind kind, TimeRange range, long lastTime) {
+    long id = harness.loads.begin(TABLE, kind, range, null);
+    write(id, lastTime, 5_000);
+    harness.tick(1);
+    harness.loads.seal(id, harness.now + 1);
+    harness.tick(1);
+    harness.loads.publish(id, harness.now + 1);
+    harness.tick(1);
+  }
+
+  private void age() {
     harness.tick(20 * Times.DAY);
     harness.flush();
     harness.store.compact().join();
@@ -85,6 +103,25 @@ class ArchivedRunsTest {
     harness.restart();
     assertThat(harness.store.archived().files()).isEmpty();
     assertThat(scan()).isEqualTo(values);
+  }
+
+  @Test
+  void anOldPatchStaysToCountTheRowsThatItHidesAndKeepsNoLoadWithIt() {
+    long earlier = Harness.START - Times.DAY;
+    publish(LoadState.Kind.LOAD, new TimeRange(earlier - Times.DAY, earlier + 1), earlier);
+    publish(LoadState.Kind.PATCH, TimeRange.ALL, Harness.START);
+    age();
+    await().until(harness.storage::isIdle);
+    harness.store.archived().shed(_ -> nothingBefore(harness.now), archive);
+
+    archive.whileAway(
+        () -> {
+          write(LoadState.STREAMED, Harness.START, 3);
+          harness.tick(1);
+        });
+
+    assertThat(harness.store.hiddenRows(TABLE)).isEqualTo(3);
+    assertThat(harness.store.archived().files()).as("the stream's and the load's").hasSize(2);
   }
 
   @Test

@@ -54,7 +54,6 @@ class StoreModelTest {
   private EntityCache cache;
   private TestArchive archive;
   private long hiddenRows;
-  private long ownedRows;
   private ModelChecks withoutStaying;
 
   private final Map<Long, List<Written>> patches = new HashMap<>();
@@ -282,7 +281,6 @@ class StoreModelTest {
         }
         hiddenRows +=
             load == null ? batch.stream().filter(row -> isOwned(row) || isPatched(row)).count() : 0;
-        ownedRows += load == null ? batch.stream().filter(this::isOwned).count() : 0;
       }
     }
     harness.tick(1);
@@ -395,7 +393,7 @@ class StoreModelTest {
       assertThat(children.values().stream().mapToLong(child -> child.digest(at)).sum())
           .isEqualTo(harness.store.digest(at));
       assertThat(children.values().stream().mapToLong(child -> child.hiddenRows(TABLE)).sum())
-          .isEqualTo(archive == null ? hiddenRows : harness.store.hiddenRows(TABLE));
+          .isEqualTo(hiddenRows);
       for (int i = 0; i < 10; i++) {
         EntityKey entity = rows.entity();
         checks.events(children.get(map.shardOf(entity)), entity, TimeRange.ALL, anySight());
@@ -417,9 +415,7 @@ class StoreModelTest {
   }
 
   private void finalChecks() {
-    // A row that only an archived patch hides is not counted.
-    assertThat(harness.store.hiddenRows(TABLE))
-        .isBetween(archive == null ? hiddenRows : ownedRows, hiddenRows);
+    assertThat(harness.store.hiddenRows(TABLE)).isEqualTo(hiddenRows);
     ShardStore twin = harness.storage.open(folder.resolve("b"), harness.loads, harness.damage::add);
     harness.replayInto(twin);
     harness.save();

@@ -15,7 +15,6 @@ import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Says, for one table at one instant, which runs belong on the node's disk. */
@@ -40,8 +39,10 @@ final class Residence {
     earlier = new Visibility().reset(loads, need.seenAt(), need.seenAt());
   }
 
+  /** Patches stay, since applying a streamed row of any age counts whether one hides it. */
   boolean needs(Run run) {
-    return run.maxTime() >= need.from() && (need.seenAt() == Times.BEGINNING || isSeen(run));
+    return hasPatch(run)
+        || (run.maxTime() >= need.from() && (need.seenAt() == Times.BEGINNING || isSeen(run)));
   }
 
   /** No load hides a streamed deletion or a patch of one, so reads look under loads too. */
@@ -54,8 +55,7 @@ final class Residence {
   }
 
   private boolean hasPatch(Run run) {
-    return LongStream.of(run.loadIds())
-        .anyMatch(id -> loads.find(id) instanceof LoadState load && !load.ownsRange());
+    return loads.hasPatchAmong(run.info().loadIds());
   }
 
   /** The archived runs that are needed. */

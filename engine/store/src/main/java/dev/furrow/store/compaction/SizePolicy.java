@@ -79,12 +79,22 @@ public final class SizePolicy {
             published.addAll(runs);
           }
         });
+    // Patches keep to themselves, or the loads in their runs could never go to the archive.
+    Predicate<RunInfo> hasPatch = run -> loads.hasPatchAmong(run.loadIds());
+    for (Predicate<RunInfo> kind : List.of(hasPatch.negate(), hasPatch)) {
+      groups.addAll(dueAmongPublished(published.stream().filter(kind).toList(), seen, thorough));
+    }
+    return merges(groups);
+  }
+
+  private static List<List<RunInfo>> dueAmongPublished(
+      List<RunInfo> published, Predicate<RunInfo> seen, boolean thorough) {
     // Replaced loads keep to themselves, or reads of now would have to step over their blocks.
     List<RunInfo> current = published.stream().filter(seen).toList();
-    groups.add(dueAmongSmall(current, thorough));
-    groups.add(dueAmongSmall(published.stream().filter(seen.negate()).toList(), thorough));
-    groups.add(dueAmongLarge(current));
-    return merges(groups);
+    return List.of(
+        dueAmongSmall(current, thorough),
+        dueAmongSmall(published.stream().filter(seen.negate()).toList(), thorough),
+        dueAmongLarge(current));
   }
 
   private static List<RunInfo> dueAmongSmall(List<RunInfo> runs, boolean thorough) {

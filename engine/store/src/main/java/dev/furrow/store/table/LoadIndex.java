@@ -129,6 +129,10 @@ public final class LoadIndex {
     return hasPatches;
   }
 
+  public boolean hasPatchAmong(List<Long> loadIds) {
+    return loadIds.stream().anyMatch(id -> find(id) instanceof LoadState load && !load.ownsRange());
+  }
+
   /** Only the patches; null if no load or import was ever published. */
   public @Nullable LoadIndex withoutOwners() {
     return withoutOwners;

@@ -67,7 +67,7 @@ final class HiddenCounts {
     return whileSealed;
   }
 
-  /** The rows whose identity a patch has. Only local patches are read, once for each place. */
+  /** The rows whose identity a patch has. Patches stay local, and are read once a place. */
   private BitSet patched(Table table, RowBatch rows, long at) {
     LongPredicate isPatch =
         id ->
