@@ -96,7 +96,7 @@ One run on nodes of eight cores, traced with `experiments/slowest-requests/stall
 | 14 | 1,926 | 65 | None | 255 | 62 | `blk_mq_get_tag` |
 
 We had expected the collector or the run queue. **It is bursts of writes.** Reads slow to 6 to 18 ms, and fill the device's 256 places. A loop then blocks while it submits, or on a page, with all its connections.
-The trace does not say whose writes they are. Nothing is fixed yet. The leads are a limit on reads in flight for the node, since each loop may have 64, and spacing the flushes' writes by the reads' latency.
+This trace does not say whose writes they are. [A later one](disk-stalls.md) points to the broker's.
 
 ## Busy keys
 

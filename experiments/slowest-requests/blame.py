@@ -63,7 +63,8 @@ def main() -> None:
         print(kind, len(times), "p50, p90, p99, p99.9, most:", *(f"{ms:.1f}" for ms in ranks))
     print("MiB:", *(f"{kind} by {who} {n >> 11};" for (kind, who), n in moved.most_common(14)))
     for tenth in sorted(sorted(slots, key=lambda tenth: -slots[tenth]["slow"])[:16]):
-        print(f"{tenth // 600 % 60}:{tenth % 600 / 10:04.1f}", dict(sorted((+slots[tenth]).items())))
+        figures = dict(sorted((+slots[tenth]).items()))
+        print(f"{tenth // 600 % 60}:{tenth % 600 / 10:04.1f}", figures)
     for stack, count in Counter(" ".join(stack[2:14]) for stack in stacks).most_common(6):
         print(count, stack)
 
