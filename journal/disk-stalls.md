@@ -21,12 +21,12 @@ with ext4 mounted with `discard`. A fault run used that disk too, and tests shar
 | **The kernel writes back dirty pages, the broker's among them** | 200 to 850 ms | All four stalls of over 5,000 requests in the first four traces began with a kernel worker writing 270 to 670 MiB, at about 1 GiB/s. |
 | A log file of 64 MiB is deleted, and discarded at once | 4 to 9 ms | 12 of the first run's 16 worst tenths of a second for reads had one. |
 | A young collection | Median 4 to 7 ms, at most 24 | Each node has one every 3 to 4 s. |
-| A loop faults on a page of a mapped file | One read | 25 to 510 times in 30 s. We did not find out which files. |
+| A loop faults on a page of a mapped file | One read | 25 to 1,570 times in 30 s. In one run loops also slept 45 times in `pread`. We did not find out which files. |
 
 In the fifth run the machine's dirty pages grew by 17 MiB a second, exactly as the broker's written bytes did. They fell to nearly nothing four times under load, and each time was one of the run's five largest stalls.
 In the earlier runs, other programs' pages will have been among them.
 
-During such a burst the device still answers a read within 5 ms, so reads must wait before it, in the kernel's queue. Loops slept in `io_submit` for a place there 0 to 37 times in a run.
+In the earlier runs' bursts the device still answered a read within 5 ms, so reads must wait before it, in the kernel's queue. Loops slept in `io_submit` for a place there up to 62 times in a run.
 
 Dirty pages expire after 600 s on that machine, so something else starts the writing. We suspect the benchmark's `CacheLimit`, since reclaim that meets dirty pages wakes the kernel's flushers. That is not shown.
 
@@ -41,7 +41,7 @@ It also frees a deleted log file 2 MiB at a time.
 | With | 136 | 5.1, 4.3, 7.3, 20, 180, 17 | 3.1; 5.2 | 3,213 |
 | Without | 85 | 129, 8.3, 6.2, 80, 8.7, 6.2 | 4.6; 9.5 | 3,090 |
 | With | 26 | 5.3, 66, 9.6, 3.9, 2.2, 2.4 | 2.6; 5.0 | 3,333 |
-| Without | 17 | 4.4, 25, 20, 35, 4.3, 5.3 | | 3,150 |
+| Without | 17 | 4.4, 25, 20, 35, 4.3, 5.3 | 6.8; 28 | 3,150 |
 
 **It was not kept.** The device's slowest reads improved, but the requests' p99 follows the kernel's bursts, and five runs show no gain in it.
 Its two halves were not timed apart, nor were loads, catching up or the daily upkeep.
