@@ -102,6 +102,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [fewer-frames](fewer-frames.md) | Fewer frames, turns and questions |
 | | [slowest-requests](slowest-requests.md) | The slowest requests |
 | | [second-round](second-round.md) | What a second round on cost gained |
+| | [disk-stalls](disk-stalls.md) | Whose writes stall the scores |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
