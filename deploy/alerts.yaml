@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md says what to do about each.
+# Prometheus alert rules. docs/guides/operations.md says what to do about each.
 groups:
   - name: furrow
     rules:
@@ -106,8 +106,8 @@ groups:
       - alert: FurrowCertificateExpiring
         expr: furrow_certificate_remaining_seconds < 14 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days; see docs/certificates.md"}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days; see docs/guides/certificates.md"}
       - alert: FurrowCertificateAboutToExpire
         expr: furrow_certificate_remaining_seconds < 2 * 86400
         labels: {severity: page}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 2 days; see docs/certificates.md"}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 2 days; see docs/guides/certificates.md"}

@@ -1,4 +1,4 @@
-# Three nodes in the namespace "furrow". docs/install.md says how to make the secret that they need.
+# Three nodes in the namespace "furrow". docs/guides/install.md says how to make the secret that they need.
 apiVersion: v1
 kind: Service
 metadata:
@@ -67,7 +67,7 @@ spec:
             - sh
             - -c
             - |
-              : "${ZONE:?the pod has no label topology.kubernetes.io/zone; see docs/install.md}"
+              : "${ZONE:?the pod has no label topology.kubernetes.io/zone; see docs/guides/install.md}"
               umask 077 && mkdir -p /var/lib/furrow/identity && cp -L /secret/* /var/lib/furrow/identity
           env:
             # Kubernetes 1.35 and later copy this label from the machine to the pod.

@@ -72,7 +72,7 @@ bootstrap, decoder and flush handler.
 | Connecting does not block. | Netty looks names up on the event loop. | They are looked up on another thread. |
 | A failed connection closes. | Not if no socket could be made, so a link stayed silent for good. | It counts as closed. |
 
-No mismatch was found between the shard protocol and its [rules](../docs/replication.md#the-rules).
+No mismatch was found between the shard protocol and its [rules](../docs/internals/replication.md#the-rules).
 
 ## The rest
 

@@ -5,7 +5,7 @@ mostly on disk, the same code gave 289. `standard` imports its history in one pi
 borrower 24 events. `cold` and `deep` each removed one of those gifts and kept the others.
 
 Harrow does not fit on a test machine, so the shape is a slice, and the work was to find each way in which a slice is easier.
-[The manual](../docs/benchmarks.md#the-harrow-shape) says what it does; this says why.
+[The manual](../docs/internals/benchmarks.md#the-harrow-shape) says what it does; this says why.
 
 ## Choices
 

@@ -254,7 +254,7 @@ writes resumed after 15 s with no operator. The split of two nodes from three al
 
 | Seed | Failure |
 |---|---|
-| 41011 | Three rollbacks were refused for a batch view's lag that the cluster's time did not show. Most clocks had been ahead, so that time [ran slow](../docs/timeline.md#wrong-clocks), and the lag was real by the checker's own clock. The checker allows this only around a `WRONG_MAJORITY` fault, so the mistake appears to be its own. |
+| 41011 | Three rollbacks were refused for a batch view's lag that the cluster's time did not show. Most clocks had been ahead, so that time [ran slow](../docs/internals/timeline.md#wrong-clocks), and the lag was real by the checker's own clock. The checker allows this only around a `WRONG_MAJORITY` fault, so the mistake appears to be its own. |
 
 ## Wrong guesses
 

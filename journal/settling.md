@@ -8,7 +8,7 @@ row, so it was not whole and its checkpoint was useless. One late row stretched 
 ## The choice
 
 A flush looks each doubtful row up once, and writes every version into a block of its role: main, echo, superseded or correction
-([Runs](../docs/runs.md#settling-identities)). `RunsBenchmark`, on a shared machine:
+([Runs](../docs/internals/runs.md#settling-identities)). `RunsBenchmark`, on a shared machine:
 
 | To find 30 days of | Before | After |
 |---|---|---|

@@ -8,7 +8,7 @@ a request and wrote 320 bytes for each event and copy. Applying the log cost 17 
 
 ## The choice
 
-Durability and density were one step, the flush. Now a *save* only appends new rows to a spill file, and a *flush* comes once a round. [The docs](../docs/tails.md) describe it.
+Durability and density were one step, the flush. Now a *save* only appends new rows to a spill file, and a *flush* comes once a round. [The docs](../docs/internals/tails.md) describe it.
 
 | Where recent rows live | Verdict |
 |---|---|

@@ -1,7 +1,7 @@
 # The timeline: one Raft group, and a feed
 
 Figures are from one 32-core AMD EPYC machine that other work kept at a load average of 20 to 60. They rank options; the
-current ones are in `docs/timeline.md`.
+current ones are in `docs/internals/timeline.md`.
 
 ## Problem
 

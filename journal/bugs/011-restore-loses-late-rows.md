@@ -68,4 +68,4 @@ Marking only after a long lost time would pass those checks, since they restore 
 
 A recovery from one disk is new in 0.3.0, so nothing was promised for its A, and it marks both.
 
-This is a trade-off, and [the guarantees](../../docs/guarantees.md#their-limits) state it: a restore goes back to the backup's instant, and whoever published a later batch repeats it.
+This is a trade-off, and [the guarantees](../../docs/reference/guarantees.md#their-limits) state it: a restore goes back to the backup's instant, and whoever published a later batch repeats it.

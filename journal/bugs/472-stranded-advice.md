@@ -4,7 +4,7 @@
 
 **How it showed.** Every shard was `stranded`, with the advice "start the nodes that are down". Only the nodes' logs named the missing backup.
 
-**Fix.** The advice also points to the logs, and [operations](../../docs/operations.md) names this cause.
+**Fix.** The advice also points to the logs, and [operations](../../docs/guides/operations.md) names this cause.
 
 **Test.** `ShardProblemTest.aStrandedShardPointsToTheLogsWhenNoNodeIsLeftToStart`. The words were also read off such a cluster.
 

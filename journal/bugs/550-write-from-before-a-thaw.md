@@ -18,4 +18,4 @@ Now a connection that was paused at the thaw is distrusted until its next such w
 **Test.** `WriteOrderTest.aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp` holds the write back behind 150 changes of the registry. It failed before each attempt.
 
 **Cost.** One thread. After such a freeze, a node is ready up to a second later, and refuses new writes without the header meanwhile. A connection that was pipelining loses one more.
-A delay in a proxy, or a shorter freeze, still takes [the header](../../docs/api.md#order-and-deadlines).
+A delay in a proxy, or a shorter freeze, still takes [the header](../../docs/reference/api.md#order-and-deadlines).

@@ -1,4 +1,4 @@
-// A real OpenID Connect issuer on loopback, set up as docs/sign-on.md says.
+// A real OpenID Connect issuer on loopback, set up as docs/guides/sign-on.md says.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";

@@ -1,7 +1,7 @@
 /**
  * One shard copy's rows. This package is the interface: start at {@link
- * dev.furrow.store.ShardStore} and {@link dev.furrow.store.StoreReader}. docs/storage.md describes
- * the formats.
+ * dev.furrow.store.ShardStore} and {@link dev.furrow.store.StoreReader}. docs/internals/storage.md
+ * describes the formats.
  *
  * <p>Each package below it depends only on those before it here: {@code bytes}, {@code block},
  * {@code segment}, {@code memory}, {@code table}, {@code read}, {@code manifest}, {@code

@@ -24,9 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random histories of a view, against the rule in docs/streaming.md. A deleted entity has no values
- * until it is inserted again, or is in a load that runs past the deletion. From then on the usual
- * rules apply, as if it had no past.
+ * Random histories of a view, against the rule in docs/guides/streaming.md. A deleted entity has no
+ * values until it is inserted again, or is in a load that runs past the deletion. From then on the
+ * usual rules apply, as if it had no past.
  */
 class DeletionModelTest {
   private static final int TABLE = 16;
@@ -153,7 +153,7 @@ class DeletionModelTest {
     return batch.range != null && batch.range.to() > delete.writtenAt;
   }
 
-  /** The usual rules of docs/reads.md: the stream first, and then each batch on top. */
+  /** The usual rules of docs/reference/reads.md: the stream first, and then each batch on top. */
   private static Map.Entry<Long, Long> latest(List<Event> events) {
     TreeMap<Long, Long> rows = new TreeMap<>();
     for (Event event : events) {

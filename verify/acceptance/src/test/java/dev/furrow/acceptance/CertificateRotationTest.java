@@ -37,7 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The steps of docs/certificates.md, under a client that retries nothing by hand. */
+/** The steps of docs/guides/certificates.md, under a client that retries nothing by hand. */
 class CertificateRotationTest {
   @RegisterExtension
   static final TestCluster CLUSTER =

@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Holds /openapi.json against a running cluster. A new route needs an entry in the server's {@code
- * openapi} folder, a row in docs/api.md and a call here.
+ * openapi} folder, a row in docs/reference/api.md and a call here.
  */
 class OpenApiTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(3);
@@ -78,7 +78,7 @@ class OpenApiTest {
 
   @Test
   void everyRouteAndErrorIsDescribedInTheDocumentAndTheManual() throws IOException {
-    String manual = Files.readString(Path.of("../..", "docs", "api.md"));
+    String manual = Files.readString(Path.of("../..", "docs", "reference", "api.md"));
     assertThat(
             api.operations().keySet().stream()
                 .filter(name -> !api.operations().get(name).has("summary")))
@@ -86,7 +86,7 @@ class OpenApiTest {
         .isEmpty();
     assertThat(
             api.operations().keySet().stream().filter(name -> !manual.contains("`" + name + "`")))
-        .as("routes missing from docs/api.md")
+        .as("routes missing from docs/reference/api.md")
         .isEmpty();
     for (ErrorCode code : ErrorCode.values()) {
       assertThat(manual).contains("| %d | `%s` |".formatted(code.httpStatus(), code.code()));

@@ -13,7 +13,9 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A short run seldom has the moves of docs/promotion.md's example, so they are made up here. */
+/**
+ * A short run seldom has the moves of docs/guides/promotion.md's example, so they are made up here.
+ */
 class RollbackTargetTest {
   @ParameterizedTest
   @CsvSource({"1, false", "3, true"})

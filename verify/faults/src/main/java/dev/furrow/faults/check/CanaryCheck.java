@@ -16,8 +16,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the alias that has canaries, by the rules of docs/promotion.md. It does not know which
- * keys a share has, only that each key has one threshold for each candidate.
+ * Checks the alias that has canaries, by the rules of docs/guides/promotion.md. It does not know
+ * which keys a share has, only that each key has one threshold for each candidate.
  */
 final class CanaryCheck {
   /** A candidate of 0 is none. */

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The alias after some moves, by the rules of docs/promotion.md.
+ * The alias after some moves, by the rules of docs/guides/promotion.md.
  *
  * @param spells one for each move, oldest first, but for those of a version that has since been
  *     promoted again or rolled back from

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out any value from the rules in docs/reads.md, sharing no code with the server.
+ * Works out any value from the rules in docs/reference/reads.md, sharing no code with the server.
  *
  * <p>Batches come from what clients sent and were told. An acknowledgement only bounds a streamed
  * row's acceptance time, so those times come from the cluster's final listing, which {@link

@@ -1,6 +1,6 @@
 package dev.furrow.faults.check;
 
-/** What a violation breaks. The first nine are those of docs/guarantees.md. */
+/** What a violation breaks. The first nine are those of docs/reference/guarantees.md. */
 public enum Promise {
   P1_DURABLE_WRITES,
   P2_STABLE_READS,

@@ -7,7 +7,7 @@ import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Op;
 import java.util.List;
 
-/** Judges what shards did after two nodes were lost, by docs/replication.md. */
+/** Judges what shards did after two nodes were lost, by docs/internals/replication.md. */
 final class ReformCheck {
   /** A late copy may strand a shard, so only several losses can show that it is the rule. */
   private static final int LOSSES_TO_GENERALISE = 4;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Holds what a restored cluster has in the end against the original, by docs/backup.md. */
+/** Holds what a restored cluster has in the end against the original, by docs/guides/backup.md. */
 record RestoreCheck(History history, Findings findings, Fact.Restore restore) {
   void run() {
     if (restore.answersLostTime()) {

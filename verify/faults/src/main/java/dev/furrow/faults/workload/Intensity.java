@@ -5,7 +5,7 @@ package dev.furrow.faults.workload;
  *
  * @param ease how many times longer than usual the busiest clients pause, for a small machine
  * @param ballast unchecked rows a second
- * @param wide whether to add the clients and features of docs/testing.md's wide workload
+ * @param wide whether to add the clients and features of docs/internals/testing.md's wide workload
  * @param ranged whether topics have {@code partitioner: furrow}
  */
 public record Intensity(int ease, int ballast, boolean wide, boolean ranged) {

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Feeds {@link Table#LOSSY}, loses records of it, and makes up for them as docs/gaps.md says. For
- * one thread only.
+ * Feeds {@link Table#LOSSY}, loses records of it, and makes up for them as docs/guides/gaps.md
+ * says. For one thread only.
  */
 final class Losses implements AutoCloseable {
   static final int ENTITIES = 8;
