@@ -119,7 +119,7 @@ components:
           required: [code, message]
           properties:
             code:
-              enum: [bad_input, unauthenticated, forbidden, not_found, expired, refused, too_large, overloaded, internal, stale, unavailable, outcome_unknown]
+              enum: [bad_input, unauthenticated, forbidden, not_found, expired, refused, gone, too_large, overloaded, internal, stale, unavailable, outcome_unknown]
             message: {type: string}
             reasons: {type: array, items: {type: string}, description: Every rule that stands in the way.}
     Time: {type: string, format: date-time, description: 'RFC 3339 with a zone. Answers are in UTC, with microseconds.'}

@@ -28,6 +28,9 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.ErasedKeys;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
@@ -87,6 +90,8 @@ public final class Catalog {
   final Index<Map.Entry<String, Integer>, Baseline> baselines;
   final Index<String, Token> tokens;
   final AuditLog audit;
+  final ChunkedList<Erasure> erasures;
+  private final ErasedKeys erasedKeys;
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
   private final @Nullable ArchiveSettings archive;
@@ -115,6 +120,8 @@ public final class Catalog {
     baselines = new Index<>();
     tokens = new Index<>();
     audit = AuditLog.EMPTY;
+    erasures = ChunkedList.empty();
+    erasedKeys = ErasedKeys.NONE;
     nightlyRun = null;
     restores = Restores.NONE;
     archive = null;
@@ -144,6 +151,8 @@ public final class Catalog {
     baselines = draft.baselines.finish();
     tokens = draft.tokens.finish();
     audit = draft.audit;
+    erasures = draft.erasures;
+    erasedKeys = draft.erasedKeys();
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
     archive = draft.archive;
@@ -202,6 +211,7 @@ public final class Catalog {
     if (!restores.all().isEmpty()) {
       all.add(new Change.PutRestores(restores));
     }
+    erasures.forEach(erasure -> all.add(new Change.AddErasure(erasure)));
     audit.pages().forEach(page -> all.add(new Change.AnnexAudit(page)));
     audit().forEach(entry -> all.add(new Change.AddAudit(entry)));
     return all;
@@ -650,6 +660,21 @@ public final class Catalog {
 
   public Restores restores() {
     return restores;
+  }
+
+  public ErasedKeys erasures() {
+    return erasedKeys;
+  }
+
+  public List<Erasure> allErasures() {
+    return erasures;
+  }
+
+  /** Nothing for Furrow's own tables, whose keys are of no one type. */
+  public ErasedRows erased(int tableId) {
+    return !erasedKeys.isEmpty() && findTable(tableId) instanceof Table table
+        ? erasedKeys.of(table.schema().keyColumns())
+        : ErasedRows.NONE;
   }
 
   /** Null if everything stays on the nodes. */

@@ -25,6 +25,8 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.ErasedKeys;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.backup.ArchiveSettings;
@@ -57,6 +59,7 @@ final class CatalogDraft {
   @Nullable ArchiveSettings archive;
   Splits splits;
   AuditLog audit;
+  ChunkedList<Erasure> erasures;
   Readers readers;
   @Nullable SignOn signOn;
   final Index.Draft<String, NodeRecord> nodes;
@@ -97,6 +100,7 @@ final class CatalogDraft {
     tables = base.tables.edit();
     unnamed = base.unnamed.edit();
     audit = base.audit;
+    erasures = base.erasures;
     gaps = base.gaps.edit();
     views = base.views.edit();
     features = base.features.edit();
@@ -147,6 +151,7 @@ final class CatalogDraft {
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.PutRestores(var all) -> restores = all;
       case Change.PutArchive(var settings) -> archive = settings;
+      case Change.AddErasure(var erasure) -> erasures = erasures.plus(erasure);
       case Change.AddAudit(var entry) -> audit = audit.plus(entry);
       case Change.AnnexAudit(var page) -> annex(page);
       case Change.AnnexLoads(var page, var ids) ->
@@ -190,6 +195,7 @@ final class CatalogDraft {
       case Change.AddAliasMove(var move) -> size.add(teamOf(move.model()), move);
       case Change.AddGateResult(var result) -> size.add(result.team(), result);
       case Change.AddOverride(var override) -> size.add(teamOf(override.model()), override);
+      case Change.AddErasure(var erasure) -> size.add(Actor.CLUSTER.team(), erasure);
       case Change.AddAudit(var entry) -> size.add(entry.team(), entry);
       default -> {}
     }
@@ -245,6 +251,15 @@ final class CatalogDraft {
                 name,
                 new Model(model.versions(), model.moves(), model.results(), model.overrides())));
     return new Catalog(this, base.loads.with(loads));
+  }
+
+  /** A restore brings the cluster's record, which has the salt, after the erasures. */
+  ErasedKeys erasedKeys() {
+    List<Erasure> added =
+        erasures.subList(base.created() ? base.erasures.size() : 0, erasures.size());
+    return cluster == null || added.isEmpty()
+        ? base.erasures()
+        : base.erasures().plus(cluster.createdAt(), added);
   }
 
   private void put(View view) {

@@ -7,6 +7,7 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.catalog.tables.FileList;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.Json;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
   private static final int ANNEXED_LOAD_BYTES = 250;
 
   private static final int ANNEXED_RESULT_BYTES = 100;
+  private static final int ERASURE_BYTES = 52;
 
   private static final JsonMapper WITHOUT_LISTS =
       Json.MAPPER
@@ -112,6 +114,7 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
     private static long bytes(@Nullable Object record) {
       return switch (record) {
         case null -> 0;
+        case Erasure _ -> ERASURE_BYTES;
         case Load load when load.annex() != null -> ANNEXED_LOAD_BYTES;
         case GateResult result when result.annex() != null ->
             ANNEXED_RESULT_BYTES + result.evidence().length() + bytes(result.callers());

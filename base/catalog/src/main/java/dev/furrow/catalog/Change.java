@@ -24,6 +24,7 @@ import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.backup.ArchiveSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,8 @@ public sealed interface Change {
   record PutRestores(Restores restores) implements Change {}
 
   record PutArchive(ArchiveSettings settings) implements Change {}
+
+  record AddErasure(Erasure erasure) implements Change {}
 
   record AddAudit(AuditEntry entry) implements Change {}
 

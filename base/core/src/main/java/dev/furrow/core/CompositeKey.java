@@ -55,7 +55,7 @@ public final class CompositeKey {
         parts.add(EntityKey.ofCanonical(part.toArray()));
         part.clear();
       } else {
-        i += whole[i] == '\\' ? 1 : 0;
+        i += whole[i] == '\\' && i + 1 < whole.length ? 1 : 0;
         part.int8(whole[i]);
       }
     }

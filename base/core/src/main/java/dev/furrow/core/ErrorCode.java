@@ -12,6 +12,8 @@ public enum ErrorCode {
   EXPIRED(408),
   /** A rule forbids the change. The same call fails again until something else changes. */
   REFUSED(409),
+  /** An erasure or a retention limit has taken what the answer needs, for good. */
+  GONE(410),
   TOO_LARGE(413),
   /** Nothing was stored; retry after a pause. */
   OVERLOADED(429),

@@ -77,6 +77,10 @@ public class FurrowException extends RuntimeException {
     return new FurrowException(ErrorCode.REFUSED, message);
   }
 
+  public static FurrowException gone(String message) {
+    return new FurrowException(ErrorCode.GONE, message);
+  }
+
   public static FurrowException unavailable(String message) {
     return new FurrowException(ErrorCode.UNAVAILABLE, message);
   }

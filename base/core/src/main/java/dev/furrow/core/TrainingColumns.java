@@ -11,5 +11,8 @@ public final class TrainingColumns {
   /** Whether a value does without rows that a gap has lost. */
   public static final String DEGRADED = "_degraded";
 
+  /** Whether the row is null because an erasure or a retention limit has taken what it needs. */
+  public static final String GONE = "_gone";
+
   private TrainingColumns() {}
 }

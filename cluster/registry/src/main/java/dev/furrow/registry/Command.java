@@ -23,6 +23,8 @@ import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
@@ -265,6 +267,17 @@ public sealed interface Command {
   }
 
   record ReportDisk(String node, DiskRoom room) implements Internal {}
+
+  /** Erases an entity for good. Its key never gets here; see {@link Erasure}. */
+  record Erase(String entityType, int place, long digest, String reason) implements Command {
+    public static Erase of(ClusterRecord cluster, String entityType, EntityKey key, String reason) {
+      return new Erase(
+          entityType,
+          Erasure.placeOf(key.hash()),
+          Erasure.digestOf(cluster.createdAt(), key),
+          reason);
+    }
+  }
 
   /** Audits an act outside the registry, which the caller has authorized. */
   record Note(String action, String subject, String detail, @Nullable String reason)

@@ -8,6 +8,7 @@ import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.core.Erasure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,12 +30,15 @@ public final class LastingChanges {
     addRevocations(restored, later, changes);
     addRestrictions(restored, later, changes);
     addSignOn(restored, later, changes);
+    addErasures(restored, later, changes);
     return restored.with(changes);
   }
 
   /** Whether {@link #applied} reads what a change sets. Each of these stands without the others. */
   public static boolean restsOn(Change change) {
-    return change instanceof Change.PutToken || change instanceof Change.PutReaders;
+    return change instanceof Change.PutToken
+        || change instanceof Change.PutReaders
+        || change instanceof Change.AddErasure;
   }
 
   private static void addRevocations(Catalog restored, Catalog later, List<Change> changes) {
@@ -45,6 +49,16 @@ public final class LastingChanges {
           && !since.active()) {
         changes.add(new Change.PutToken(token.revoked(since.revokedAt())));
         changes.add(audit(since.revokedAt(), "revoke_token", token.name()));
+      }
+    }
+  }
+
+  private static void addErasures(Catalog restored, Catalog later, List<Change> changes) {
+    Set<Erasure> known = new HashSet<>(restored.allErasures());
+    for (Erasure erasure : later.allErasures()) {
+      if (known.add(erasure)) {
+        changes.add(new Change.AddErasure(erasure));
+        changes.add(audit(erasure.at(), ErasureRules.ACTION, erasure.entityType()));
       }
     }
   }

@@ -132,6 +132,7 @@ final class Rules {
           throw recall.refusal() == null
               ? FurrowException.notFound("no change was made under this key")
               : recall.refusal().exception();
+      case Command.Erase erase -> ErasureRules.erase(decision, erase);
       case Command.Note note -> AccessRules.note(decision, note);
     };
   }

@@ -1,7 +1,9 @@
 package dev.furrow.store;
 
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Where a store learns of loads. It must be at least as new as any time applied or read. */
 @FunctionalInterface
@@ -13,4 +15,24 @@ public interface Loads {
    * so return the same immutable list for as long as nothing in it changes.
    */
   List<LoadState> of(int tableId);
+
+  /** By the newest erasures that the node knows of. They only ever grow. */
+  default ErasedRows erased(int tableId) {
+    return ErasedRows.NONE;
+  }
+
+  /** For a store that has erasures too. */
+  static Loads withErased(Loads loads, IntFunction<ErasedRows> erased) {
+    return new Loads() {
+      @Override
+      public List<LoadState> of(int tableId) {
+        return loads.of(tableId);
+      }
+
+      @Override
+      public ErasedRows erased(int tableId) {
+        return erased.apply(tableId);
+      }
+    };
+  }
 }

@@ -40,7 +40,7 @@ import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.http.Tokens;
-import dev.furrow.server.ingest.Erasures;
+import dev.furrow.server.ingest.Blankings;
 import dev.furrow.server.ingest.FeastPush;
 import dev.furrow.server.ingest.IngestRoutes;
 import dev.furrow.server.ingest.LagGauges;
@@ -340,7 +340,7 @@ final class Node implements AutoCloseable {
                 largeBodies,
                 metrics,
                 visibility,
-                new Erasures(timeline, calls),
+                new Blankings(timeline, calls),
                 kafka::relay));
     serve(new FeastPush(timeline, largeBodies, ingest));
     own(new PostSurvey(timeline, calls));

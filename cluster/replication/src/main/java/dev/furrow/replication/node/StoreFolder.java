@@ -16,6 +16,7 @@ import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.Heritage.Birth;
+import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
@@ -75,7 +76,9 @@ final class StoreFolder implements CopyStore {
           node.storage()
               .open(
                   path,
-                  table -> node.peers().catalog().loadStates(table),
+                  Loads.withErased(
+                      table -> node.peers().catalog().loadStates(table),
+                      table -> node.peers().catalog().erased(table)),
                   Rounds.of(shard),
                   heritage,
                   cause -> condemn(cause.getMessage()));

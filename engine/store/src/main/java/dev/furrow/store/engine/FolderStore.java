@@ -89,7 +89,10 @@ public final class FolderStore implements ShardStore {
     this.loads = loads;
     this.heritage = heritage;
     tables =
-        new Tables(storage::loadCache, heritage.hasSibling() ? heritage.hashes() : HashRange.ALL);
+        new Tables(
+            storage::loadCache,
+            loads::erased,
+            heritage.hasSibling() ? heritage.hashes() : HashRange.ALL);
     segments =
         new Segments(
             new Folder(path, health),

@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
@@ -23,13 +24,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One table in one store. Readers take its parts as an immutable array, and need no lock. */
 public final class Table {
   /** Stands in, for readers, for a table that has no rows here. */
-  static final Table EMPTY = new Table(Integer.MIN_VALUE, new LoadCache(), HashRange.ALL);
+  static final Table EMPTY =
+      new Table(Integer.MIN_VALUE, new LoadCache(), _ -> ErasedRows.NONE, HashRange.ALL);
 
   private static final Comparator<Part> MEMORY_THEN_NEWEST =
       Comparator.comparingLong(
@@ -44,6 +47,7 @@ public final class Table {
   private final long undoubledUid = EntityCache.newOwner();
   private final Dictionaries dictionaries = new Dictionaries();
   private final LoadCache loadCache;
+  private final IntFunction<ErasedRows> erased;
   private volatile Part[] parts = {};
   private volatile @Nullable Current current;
   private volatile Map<Companion, Table> companions = Map.of();
@@ -57,7 +61,8 @@ public final class Table {
   /** Which of some parts may be seen by any sight that is past the last change of some loads. */
   private record Current(Part[] all, LoadIndex loads, Part[] visible) {}
 
-  public Table(int id, LoadCache loadCache, HashRange ofStore) {
+  public Table(int id, LoadCache loadCache, IntFunction<ErasedRows> erased, HashRange ofStore) {
+    this.erased = erased;
     this.id = id;
     hashes = isByEntity(id) ? ofStore : HashRange.ALL;
     this.loadCache = loadCache;
@@ -77,6 +82,11 @@ public final class Table {
   /** Negative for the store's own tables, which have no loads. */
   public int id() {
     return id;
+  }
+
+  /** A companion's notes go with its owner's rows. */
+  public ErasedRows erased() {
+    return erased.apply(Companion.of(id) == null ? id : Companion.ownerOf(id));
   }
 
   /** A copy that has dropped an abandoned load notes none of its rows as moved. */

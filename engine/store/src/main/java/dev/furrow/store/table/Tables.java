@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.HashRange;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
@@ -16,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** A store's tables by id. Ids are small, so this is an array. Each table has its companions. */
 public final class Tables {
   private final IntFunction<LoadCache> loadCaches;
+  private final IntFunction<ErasedRows> erased;
   private final HashRange hashes;
   private volatile @Nullable Table[] slots = {};
   private volatile List<Table> all = List.of();
 
-  public Tables(IntFunction<LoadCache> loadCaches, HashRange hashes) {
+  public Tables(
+      IntFunction<LoadCache> loadCaches, IntFunction<ErasedRows> erased, HashRange hashes) {
+    this.erased = erased;
     this.hashes = hashes;
     this.loadCaches = loadCaches;
   }
@@ -40,13 +44,13 @@ public final class Tables {
   public Table getOrCreate(int id) {
     Table table = get(id);
     if (table == Table.EMPTY && Companion.of(id) instanceof Companion kind) {
-      table = new Table(id, loadCaches.apply(id), hashes);
+      table = new Table(id, loadCaches.apply(id), erased, hashes);
       getOrCreate(Companion.ownerOf(id)).add(kind, table);
       all = list();
     } else if (table == Table.EMPTY) {
       int slot = Math.toIntExact(Buffer.zigzag(id));
       @Nullable Table[] grown = Arrays.copyOf(slots, Math.max(slots.length, slot + 1));
-      table = new Table(id, loadCaches.apply(id), hashes);
+      table = new Table(id, loadCaches.apply(id), erased, hashes);
       grown[slot] = table;
       slots = grown;
       all = list();

@@ -65,7 +65,7 @@ public final class IngestRoutes implements RouteGroup {
   private final LargeBodies largeBodies;
   private final MeterRegistry metrics;
   private final Visibility visibility;
-  private final Erasures erasures;
+  private final Blankings blankings;
 
   private final RowMemory memory = new RowMemory();
   private final BiConsumer<Table, Heartbeat> topicHeartbeats;
@@ -80,14 +80,14 @@ public final class IngestRoutes implements RouteGroup {
       LargeBodies largeBodies,
       MeterRegistry metrics,
       Visibility visibility,
-      Erasures erasures,
+      Blankings blankings,
       BiConsumer<Table, Heartbeat> topicHeartbeats) {
     this.timeline = timeline;
     this.shards = shards;
     this.largeBodies = largeBodies;
     this.metrics = metrics;
     this.visibility = visibility;
-    this.erasures = erasures;
+    this.blankings = blankings;
     this.topicHeartbeats = topicHeartbeats;
   }
 
@@ -172,7 +172,7 @@ public final class IngestRoutes implements RouteGroup {
     if (rows.hasAvailableAt()) {
       throw RowChecks.inField(RowReader.AVAILABLE_AT, "belongs to imports only");
     }
-    erasures.refuse(table.schema(), body);
+    blankings.refuse(table.schema(), body);
     if (rows.size() > 0) {
       NamedFields.report(timeline, table.id(), LoadState.STREAMED, body.named());
     }

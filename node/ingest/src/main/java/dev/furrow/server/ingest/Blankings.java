@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Refuses a posted row that leaves out a field which only an upgrade made optional, if the row that
  * it replaces has a value there. Nobody has said that leaving it out means null.
  */
-public final class Erasures {
+public final class Blankings {
   /** Keeps each call short, since scoring may be waiting for its thread. */
   private static final int ROWS_PER_ROUND = 2048;
 
@@ -44,10 +44,10 @@ public final class Erasures {
   private final ShardCall<Query, Loss> amongFew;
   private final ShardCall<Query, Loss> amongMany;
 
-  public Erasures(Timeline timeline, ShardCalls calls) {
+  public Blankings(Timeline timeline, ShardCalls calls) {
     this.timeline = timeline;
-    amongFew = register(calls, "erasures", Pace.INTERACTIVE);
-    amongMany = register(calls, "many-erasures", Pace.BACKGROUND);
+    amongFew = register(calls, "blankings", Pace.INTERACTIVE);
+    amongMany = register(calls, "many-blankings", Pace.BACKGROUND);
   }
 
   private ShardCall<Query, Loss> register(ShardCalls calls, String name, Pace pace) {

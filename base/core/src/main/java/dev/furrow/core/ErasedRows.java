@@ -1,0 +1,73 @@
+package dev.furrow.core;
+
+import java.util.List;
+
+/**
+ * What erasures take from a table whose key has these parts. A composite key goes with any part.
+ *
+ * <p>For an erasure at the instant E:
+ *
+ * <ul>
+ *   <li>A read of the key at an acceptance time before E is {@link #requireKept gone}.
+ *   <li>No later read sees a row that E {@link #covers}, whether or not a file still has it.
+ * </ul>
+ *
+ * So a store that is readable at E may drop those rows at any time, and no answer changes.
+ */
+public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
+  public static final ErasedRows NONE = new ErasedRows(ErasedKeys.NONE, List.of());
+
+  /**
+   * Whether an entity's erasure takes one version of its row.
+   *
+   * @param acceptedAt for a load's row, when the load was published
+   */
+  public static boolean covers(long erasedAt, long eventTime, long acceptedAt) {
+    return erasedAt != Times.BEGINNING && Math.min(eventTime, acceptedAt) <= erasedAt;
+  }
+
+  public boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  /** The entity's last erasure by an acceptance time, or {@link Times#BEGINNING}. */
+  public long erasedAt(EntityKey entity, long asOf) {
+    if (isEmpty()) {
+      return Times.BEGINNING;
+    }
+    if (keyTypes.size() == 1) {
+      return keys.erasedAt(keyTypes.get(0), entity, asOf);
+    }
+    List<EntityKey> parts = CompositeKey.partsOf(entity, keyTypes.size());
+    long last = Times.BEGINNING;
+    for (int i = 0; parts.size() == keyTypes.size() && i < parts.size(); i++) {
+      last = Math.max(last, keys.erasedAt(keyTypes.get(i), parts.get(i), asOf));
+    }
+    return last;
+  }
+
+  /** Whether the entity was erased after an acceptance time. */
+  public boolean isGone(EntityKey entity, long asOf) {
+    return asOf < keys.newestAt() && erasedAt(entity, Times.NEVER) > asOf;
+  }
+
+  /** Throws GONE if it was. The message leaves out the key, which may have come from a link. */
+  public void requireKept(EntityKey entity, long asOf) {
+    if (isGone(entity, asOf)) {
+      throw FurrowException.gone(
+          "this %s was erased at %s, so nothing of it can be read as of %s"
+              .formatted(
+                  String.join(" or ", keyTypes),
+                  Times.format(erasedAt(entity, Times.NEVER)),
+                  Times.format(asOf)));
+    }
+  }
+
+  /** Whether an erasure after one time, and by another, may concern an entity among some hashes. */
+  public boolean mayTouch(HashRange hashes, long after, long asOf) {
+    return after < keys.newestAt()
+        && keys.within(keyTypes.size() == 1 ? hashes : HashRange.ALL)
+            .anyMatch(
+                one -> one.at() > after && one.at() <= asOf && keyTypes.contains(one.entityType()));
+  }
+}

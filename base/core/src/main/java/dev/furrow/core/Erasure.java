@@ -1,0 +1,47 @@
+package dev.furrow.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+
+/**
+ * That one entity was erased. It recognises the key without holding it.
+ *
+ * @param place the first {@link #PLACE_BITS} of the key's hash, which many keys share
+ * @param digest see {@link #digestOf}
+ */
+public record Erasure(String entityType, int place, long digest, @Micros long at) {
+  public static final int PLACE_BITS = 24;
+
+  private static final int OTHER_BITS = Long.SIZE - PLACE_BITS;
+
+  public Erasure {
+    entityType = entityType.intern();
+  }
+
+  public static Erasure of(long salt, String entityType, EntityKey key, long at) {
+    return new Erasure(entityType, placeOf(key.hash()), digestOf(salt, key), at);
+  }
+
+  public static int placeOf(long hash) {
+    return (int) (hash >>> OTHER_BITS);
+  }
+
+  /**
+   * Part of the storage format.
+   *
+   * @param salt when the cluster was created, which a restore keeps
+   */
+  public static long digestOf(long salt, EntityKey key) {
+    MessageDigest sha = FileDigests.newSha256();
+    sha.update((salt + " ").getBytes(UTF_8));
+    return ByteBuffer.wrap(sha.digest(key.bytes())).getLong();
+  }
+
+  /** The key's hash is among these. */
+  public HashRange hashes() {
+    long first = (long) place << OTHER_BITS;
+    return new HashRange(first, first | ((1L << OTHER_BITS) - 1));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.access.Role;
+import dev.furrow.core.Erasure;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Who may erase an entity. {@link dev.furrow.core.ErasedRows} says what that means. */
+public final class ErasureRules {
+  /** In the audit log, which alone has an erasure's author and reason. */
+  public static final String ACTION = "erase";
+
+  private ErasureRules() {}
+
+  static Result erase(Decision decision, Command.Erase command) {
+    decision.actor.require(Role.ADMINISTRATOR);
+    if (!decision.since(Level.V0_4)) {
+      throw FurrowException.refused(
+          "nothing can be erased during an upgrade; run `furrow upgrade finish` first");
+    }
+    if (command.reason().isBlank()) {
+      throw FurrowException.badInput("an erasure needs a reason");
+    }
+    Set<String> types = entityTypes(decision.catalog);
+    if (!types.contains(command.entityType())) {
+      // It is not repeated, in case the caller has swapped the type and the key.
+      throw FurrowException.notFound("there is no such entity type; there are " + types);
+    }
+    decision.change(
+        new Change.AddErasure(
+            new Erasure(command.entityType(), command.place(), command.digest(), decision.time)));
+    decision.audit(ACTION, command.entityType(), "", command.reason());
+    return decision.done();
+  }
+
+  /** A model's subject has decisions, even if it has no table. */
+  private static Set<String> entityTypes(Catalog catalog) {
+    Set<String> types = new TreeSet<>();
+    catalog.tables().forEach(table -> types.addAll(table.schema().keyColumns()));
+    catalog
+        .models()
+        .forEach(model -> types.add(catalog.subjectOf(model.versions().getLast().spec())));
+    return types;
+  }
+}
