@@ -55,7 +55,7 @@ export function watch(signal) {
       busy = true;
       const { began, ask } = round;
       try {
-        // A node that is cut off still answers, with what it last knew.
+        // A node that is cut off still gives its status, as it last knew it.
         const [data, clock] = await Promise.all([load(), ask("/v1/time").catch((error) => error)]);
         const text = JSON.stringify([data]);
         if (text !== drawn) {

@@ -96,9 +96,15 @@ final class StatusCommand extends Subcommand implements Runnable {
   }
 
   private ArrayNode streams() {
+    JsonNode catalog;
+    try {
+      catalog =
+          client().send(Request.get("/v1/catalog").withTimeout(STREAM_PATIENCE)).orThrow().json();
+    } catch (FurrowException failure) {
+      return Json.MAPPER.createArrayNode().add(unknown("*", failure));
+    }
     List<CompletableFuture<ObjectNode>> asked =
-        client()
-            .get("/v1/catalog")
+        catalog
             .path("tables")
             .valueStream()
             .filter(table -> table.has("stream"))
@@ -122,12 +128,10 @@ final class StatusCommand extends Subcommand implements Runnable {
                     table.get("lag_ms"),
                     "problems",
                     table.path("kafka").get("problems")))
-        .exceptionally(
-            failure ->
-                object(
-                    "target",
-                    target,
-                    "problems",
-                    List.of(FurrowException.of(failure).getMessage())));
+        .exceptionally(failure -> unknown(target, failure));
+  }
+
+  private static ObjectNode unknown(String target, Throwable failure) {
+    return object("target", target, "problems", List.of(FurrowException.of(failure).getMessage()));
   }
 }

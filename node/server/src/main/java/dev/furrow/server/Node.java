@@ -63,7 +63,6 @@ import dev.furrow.server.monitors.MonitorRoutes;
 import dev.furrow.server.monitors.Monitors;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ChangeRate;
-import dev.furrow.server.node.NotFoundCheck;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.promotion.AliasRoutes;
@@ -183,7 +182,7 @@ final class Node implements AutoCloseable {
     annex = new Annex(timeline, shards, calls, workers);
     own(new AnnexMover(transport, timeline, shards, annex));
     largeBodies = new LargeBodies(workers);
-    routes = new Routes(new NotFoundCheck(timeline));
+    routes = new Routes(timeline);
     PeerFiles peerFiles =
         own(new PeerFiles(self, transport, timeline, shards, metrics, storage.upkeep()));
     archiveKeeper =

@@ -94,7 +94,7 @@ public final class IngestRoutes implements RouteGroup {
   @Override
   public void addTo(Routes routes) {
 
-    routes.get("/v1/time", Access.ANY_TOKEN, _ -> now()).vital();
+    routes.get("/v1/time", Access.ANY_TOKEN, _ -> now()).skipsBarrier().vital();
     Access writer = Access.role(Role.WRITER);
     routes.post("/v1/sources/{name}/events", writer, this::write).bodyLimit(Bodies.ROWS_LIMIT);
     routes.post("/v1/views/{name}/rows", writer, this::write).bodyLimit(Bodies.ROWS_LIMIT);

@@ -62,7 +62,7 @@ public final class GapRoutes implements RouteGroup {
 
   /** Newest first. */
   private Map<String, List<GapStanding>> list(Request request) {
-    Catalog catalog = timeline.currentCatalog();
+    Catalog catalog = timeline.catalog();
     String target = request.query("target");
     List<Table> tables = target == null ? catalog.tables() : List.of(catalog.table(target));
     return Map.of(

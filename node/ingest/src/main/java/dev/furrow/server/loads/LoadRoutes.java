@@ -195,7 +195,7 @@ public final class LoadRoutes implements RouteGroup {
 
   /** Newest first. */
   private Map<String, List<Described>> list(Request request) {
-    Catalog catalog = timeline.currentCatalog();
+    Catalog catalog = timeline.catalog();
     String target = request.query("target");
     List<Load> loads =
         target == null ? catalog.loads() : catalog.history(catalog.table(target).id()).loads();
@@ -209,7 +209,7 @@ public final class LoadRoutes implements RouteGroup {
 
   /** A report's examples are entities' values, which not every token may see. */
   private Described show(Request request) {
-    Load load = timeline.currentCatalog().load(request.intParameter("id"));
+    Load load = timeline.catalog().load(request.intParameter("id"));
     Actor actor = request.actor();
     boolean maySee =
         (actor.has(Role.READER) && restrictionsOn(load).admit(actor))

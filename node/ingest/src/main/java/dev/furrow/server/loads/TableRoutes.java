@@ -75,8 +75,12 @@ public final class TableRoutes implements RouteGroup {
 
   @Override
   public void addTo(Routes routes) {
-    routes.get(
-        "/v1/tables/{target}", Access.ANY_TOKEN, request -> describe(request.parameter("target")));
+    routes
+        .get(
+            "/v1/tables/{target}",
+            Access.ANY_TOKEN,
+            request -> describe(request.parameter("target")))
+        .skipsBarrier();
   }
 
   private Described describe(String target) {

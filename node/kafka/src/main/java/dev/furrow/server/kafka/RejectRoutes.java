@@ -102,7 +102,7 @@ final class RejectRoutes implements RouteGroup {
                         request.actor().administrator()
                             || table.team().equals(request.actor().team()))
                 .toList();
-    long time = Futures.await(timeline.barrier());
+    long time = timeline.time();
     List<Listed> listed = new ArrayList<>();
     boolean more = false;
     for (Table table : tables) {

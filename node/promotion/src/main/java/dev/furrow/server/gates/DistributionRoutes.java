@@ -6,7 +6,6 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
@@ -78,7 +77,7 @@ public final class DistributionRoutes implements RouteGroup {
     if (days < 1 || days > MAX_DAYS) {
       throw FurrowException.badInput("days must be from 1 to " + MAX_DAYS);
     }
-    long snapshot = Futures.await(timeline.barrier());
+    long snapshot = timeline.time();
     Recipe recipe = Recipe.ofFeatures(List.of(request.parameter("ref")), snapshot);
     Restrictions restrictions = Restrictions.on(timeline.catalog(), recipe.refs());
     var grant =

@@ -15,7 +15,6 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.registry.ArtifactCheck;
@@ -208,7 +207,7 @@ public final class AliasRoutes implements RouteGroup {
 
   /** The request's {@code as_of}, or else a time that has everything committed before the call. */
   private long committedTime(Request request) {
-    long newest = Futures.await(timeline.barrier());
+    long newest = timeline.time();
     String asked = request.query("as_of");
     long asOf = asked == null ? newest : Times.parse(asked);
     if (asOf > newest) {

@@ -2,6 +2,7 @@ package dev.furrow.server.http;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.node.NotFoundCheck;
+import dev.furrow.timeline.Timeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
@@ -13,7 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The HTTP API's table of routes, filled before the server starts. */
+/**
+ * The HTTP API's table of routes, filled before the server starts.
+ *
+ * <p>A GET that needs a token starts only once this node has everything that was committed before
+ * the call, and is refused otherwise. {@link Route#skipsBarrier} is the exception.
+ */
 public final class Routes {
   public static final int DEFAULT_BODY_LIMIT = 1 << 20;
 
@@ -47,6 +53,7 @@ public final class Routes {
     boolean changes;
     boolean endsWithItsCaller;
     boolean isVital;
+    private boolean awaitsBarrier;
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
     private List<String> queryNames = List.of();
@@ -77,6 +84,12 @@ public final class Routes {
     /** Lets a POST run beside its connection's other requests, as a GET does. */
     public Route onlyReads() {
       changes = false;
+      return this;
+    }
+
+    /** For a GET that gives this node's own view, or that judges the age of its answer itself. */
+    public Route skipsBarrier() {
+      awaitsBarrier = false;
       return this;
     }
 
@@ -159,18 +172,22 @@ public final class Routes {
 
   record Match(Route route, Map<String, String> parameters) {}
 
+  private final Timeline timeline;
   private final NotFoundCheck notFoundCheck;
   private final List<Route> routes = new ArrayList<>();
   private final Waiters waiters = new Waiters();
 
-  public Routes(NotFoundCheck notFoundCheck) {
-    this.notFoundCheck = notFoundCheck;
+  public Routes(Timeline timeline) {
+    this.timeline = timeline;
+    notFoundCheck = new NotFoundCheck(timeline);
   }
 
   public Route get(String pattern, Access access, Handler handler) {
-    Route route = add(HttpMethod.GET, pattern, access, self -> offLoop(self, handler));
+    Route route =
+        add(HttpMethod.GET, pattern, access, self -> afterBarrier(self, offLoop(self, handler)));
     // Some need no token, and a body that is announced but never sent would hold its room.
     route.bodyLimit(0);
+    route.awaitsBarrier = !access.equals(Access.PUBLIC);
     return route;
   }
 
@@ -223,6 +240,14 @@ public final class Routes {
 
   private AsyncHandler confirmingAbsence(AsyncHandler handler) {
     return request -> notFoundCheck.confirmed(() -> handler.handle(request));
+  }
+
+  /** The wait comes before the call's turn, which would otherwise run out ahead of the work. */
+  private AsyncHandler afterBarrier(Route route, AsyncHandler handler) {
+    return request ->
+        route.awaitsBarrier
+            ? timeline.barrier().thenComposeAsync(_ -> handler.handle(request))
+            : handler.handle(request);
   }
 
   private AsyncHandler offLoop(Route route, Handler handler) {

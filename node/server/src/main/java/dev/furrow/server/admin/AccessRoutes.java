@@ -61,7 +61,7 @@ public final class AccessRoutes implements RouteGroup {
   @Override
   public void addTo(Routes routes) {
     Access administrators = Access.role(Role.ADMINISTRATOR);
-    routes.get("/v1/whoami", Access.ANY_TOKEN, Request::actor);
+    routes.get("/v1/whoami", Access.ANY_TOKEN, Request::actor).skipsBarrier();
     routes.post("/v1/tokens", administrators, this::create);
     routes.get("/v1/tokens", administrators, _ -> list());
     routes.post(

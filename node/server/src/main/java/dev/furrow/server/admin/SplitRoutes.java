@@ -3,7 +3,6 @@ package dev.furrow.server.admin;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.shards.Splits;
-import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.server.http.Access;
@@ -40,9 +39,7 @@ public final class SplitRoutes implements RouteGroup {
     return changes.submit(request, new Command.SplitShards(count), Result.Done.class);
   }
 
-  /** A node that has yet to hear of a split must not call it finished. */
   private Standing standing() {
-    Futures.await(timeline.barrier());
     Catalog catalog = timeline.catalog();
     Splits splits = catalog.splits();
     return new Standing(

@@ -133,7 +133,6 @@ public final class Backfills implements RouteGroup, AutoCloseable {
   }
 
   private List<Pending> pending() {
-    timeline.currentCatalog();
     List<View> waiting = backfilling(timeline.catalog());
     long done =
         waiting.isEmpty() ? 0 : builtByShard().stream().filter(Boolean::booleanValue).count();

@@ -65,7 +65,7 @@ public final class SimulationRoutes implements RouteGroup {
   @Override
   public void addTo(Routes routes) {
     Access administrator = Access.role(Role.ADMINISTRATOR);
-    routes.get("/v1/simulation", administrator, _ -> status());
+    routes.get("/v1/simulation", administrator, _ -> status()).skipsBarrier();
     routes.post("/v1/simulation/clock", administrator, this::setClock);
     routes.post("/v1/simulation/upkeep", administrator, _ -> finishUpkeep(true));
     routes.post("/v1/simulation/wait", administrator, _ -> finishUpkeep(false));

@@ -131,14 +131,16 @@ public final class InferenceRoutes implements RouteGroup {
 
   @Override
   public void addTo(Routes routes) {
-    routes.get(
-        "/v2",
-        Access.ANY_TOKEN,
-        _ -> Map.of("name", "furrow", "version", "1", "extensions", List.of()));
+    routes
+        .get(
+            "/v2",
+            Access.ANY_TOKEN,
+            _ -> Map.of("name", "furrow", "version", "1", "extensions", List.of()))
+        .skipsBarrier();
     for (String model : List.of("/v2/models/{name}", "/v2/models/{name}/versions/{version}")) {
       Stream.of(
               routes.get(model, Access.ANY_TOKEN, this::describe),
-              routes.get(model + "/ready", Access.ANY_TOKEN, this::ready),
+              routes.get(model + "/ready", Access.ANY_TOKEN, this::ready).skipsBarrier(),
               routes.post(model + "/infer", Access.role(Role.SCORER), this::infer).onlyReads())
           .forEach(route -> route.errorsAs(InferenceRoutes::plainError));
     }

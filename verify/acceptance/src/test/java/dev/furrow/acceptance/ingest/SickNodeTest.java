@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -213,6 +215,8 @@ class SickNodeTest {
                   .withTimeout(Duration.ofSeconds(9));
       assertThat(scoreMany(client, 40, toOneOfTwo))
           .allMatch(refusal -> "elsewhere".equals(refusal.header("furrow-retry")));
+      assertThat(getsAnsweredBy(two.getFirst()))
+          .containsExactlyInAnyOrder("/v1/status", "/v1/topology", "/v1/whoami");
 
       assertThat(scoreMany(client, 2_000, id -> score(FRESH, id))).allMatch(Response::succeeded);
     } finally {
@@ -220,6 +224,22 @@ class SickNodeTest {
         cable.mend();
       }
     }
+  }
+
+  /** Those of Furrow's own GETs, and of a model's, that the node does not refuse as unavailable. */
+  private static List<String> getsAnsweredBy(String node) {
+    Map<String, CompletableFuture<Response>> answers = new TreeMap<>();
+    for (var call : cluster.client.get("/openapi.json").required("paths").properties()) {
+      if (call.getValue().has("get") && call.getKey().matches("/v1/.*|/v2/models/.*")) {
+        String path = call.getKey().replace("{name}", FRESH).replaceAll("\\{\\w+}", "1");
+        Request get =
+            Request.get(path).onlyTo(cluster.url(node)).withTimeout(Duration.ofSeconds(30));
+        answers.put(call.getKey(), cluster.client.sendAsync(get));
+      }
+    }
+    assertThat(answers).containsKey("/v1/audit");
+    answers.values().removeIf(answer -> answer.join().status() == 503);
+    return List.copyOf(answers.keySet());
   }
 
   private static FurrowClient connect(Duration hedgeAfter) {
