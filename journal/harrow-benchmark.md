@@ -102,7 +102,7 @@ Freshness was worse in all six pairs. Loads and training were not measured at `2
 
 ## On separate machines
 
-[The figures](../docs/figures.md#the-main-job) have the machines, the command and the last runs. These are all the runs at 40,000 requests/s with plain callers and no fault,
+[The last section](#the-last-runs-before-030) has the machines, the command and the last runs. These are all the runs at 40,000 requests/s with plain callers and no fault,
 in order, on the same three machines. A latency is the worse driver's, which was nearly always the one that also ran the backfill.
 
 | Commit | What had changed | Seconds | Per CPU-second | p50 ms | p99 ms | Misses | Reads | Upkeep us, daily and all |
@@ -177,3 +177,87 @@ and the load had `--node-cores 3 --node-memory 4`. The host withheld 1 to 43 CPU
 - Fixed costs, such as a sync for each file, weigh more in a small slice's upkeep.
 - Scored borrowers get few live events in a minute, as real ones do, so `--hot` is what tests disorder in flight.
 - The hot borrower's remembered windows have [a table of their own](cold-caches.md#the-hot-borrower), which does not shrink with the slice.
+
+## The last runs before 0.3.0
+
+These runs had only linear models and a smaller charge for upkeep, so they do not compare with [the stricter benchmark](stricter-benchmark.md). Three nodes had a virtual machine each, with 8 AMD EPYC
+cores (Zen 5, AVX-512), 32 GiB and JDK 25. Two drivers and the broker had three more. Traffic went through tunnels: with the disk's emulation they took about two of
+each node's 8 cores, which the CPU figures leave out and the latencies do not. A latency is the worse driver's. **Each row is one run,** unless it says otherwise.
+
+```sh
+furrow bench --url URLS --brokers BROKER --shape harrow --borrowers 3000 --drivers 2 --driver I --start-at T \
+  --rate 40000 --warmup 50s --ramp 40s --check-every 1000 --duration 600s --nightly-at 540s
+```
+
+| What | Target | Measured | |
+|---|---|---|---|
+| 40,000 requests/s and 300,000 events/s on 24 cores for 10 minutes, `bb6a030` | Misses under 0.01% | None in 24 M | met |
+| | 70% of the requests per CPU-second of `11d870b` on `standard` | 2,455, which is 61% | **missed** |
+| | p99 10 ms | 21.7 ms | **missed** |
+| | p99.9 50 ms | 36 ms | met |
+| Disk, with everything derived | 45 bytes per event and copy | 42.2 | met |
+| [A node's death](#through-failures) | p99 15 ms | 79 ms, with no miss. At half the rates, 14.9 ms. | **missed** |
+| A backfill of 80,000 rows/s | p99 15 ms | It is part of the 10 minutes | **missed** |
+| A lag of 20 minutes, and its correction | p99 15 ms; only strict models refuse | With a tenth of the events, 1.1% missed, all while the correction was being published. No other model refused as stale. | **missed** |
+| 15 rollbacks, six onto stopped views | All answer in 5 s | 0.83 s | met |
+| | p99 15 ms | 32.5 ms | **missed** |
+| A borrower with a million events | p99 15 ms, for that borrower too | 59% missed. At half the rates none did, with a p99 of 15.9 ms, and 16.9 for that borrower. | **missed** |
+| A borrower of whom only the indexes are cached; counted by `ColdReadTest` | 4 reads and 64 KB, and one read for each stored view | 4 reads and 28 KB, and one for each view. The same with ten times the history, and 29 KB with windows of 365 days. A fifth read while a shard has four open runs, about 15% of a day. | **missed** for that part of the day |
+| [Adding one 30-day aggregate](summaries.md#new-and-stopped-views), on a shared machine | A tenth of the CPU of `11d870b` | Three nodes, three views in turn: 10.6, 6.1 and 3.7 CPU-seconds, against 18-23 | **missed** |
+| [2,000 tables on 48 shards, and 10,000 loads of one](#a-crowd-of-tables-and-loads) | Bounded files and mappings | At most 196 descriptors and 1,060 mappings | met |
+| | A score costs what it does with 10 loads | 94 µs against 98, side by side. But 54 before the tables and loads existed. | met side by side only |
+| [Data in memory](#data-in-memory) | At most 5% worse than `11d870b` | By the medians, `standard`, `stored` and loads are within 2%, and training is 9% worse. Cold data was not compared. | **missed** |
+
+| At 40,000 requests/s | Commit | Measured | Per CPU-second | p50 ms | p99 ms | p99.9 ms | Reads, KB a request |
+|---|---|---|---|---|---|---|---|
+| The reference: `standard` from memory, with the same machines and callers; three runs | `11d870b` | 60 s | 3,831-4,157 | 2.5-3.0 | 11.4-16.0 | 20-27 | |
+| **`harrow`, with the nightly job in the last minute** | `bb6a030` | 600 s | 2,455 | 4.2 | 21.7 | 36 | 2.1, 28 |
+| The same | `7f6cfa3` | 600 s | 2,470 | 4.1 | 90 | 482 | 2.1, 27 |
+| Without the nightly job | `27a2bdf` | 120 s | 2,482 | 4.4 | 40 | 74 | 2.0, 22 |
+| Through the Java client, on three other such machines | `12507ee` | 90 s | 2,993 | 5.6 | 17.7 | 33 | 1.6, 21 |
+
+None of these missed a request. The reference does not reach a p99 of 10 ms on these machines either. In the 10 minutes of `bb6a030`:
+
+- The p99 of a span of 5 s was from 8 to 35 ms, and highest during merges. The machines were 75-90% busy.
+- 74% of the requests read the device, and the caches held 7,100 bytes for each borrower.
+- Upkeep was 146 of a request's 407 µs. That is on the high side, since the nightly job is counted on top of the charge for a day's upkeep.
+- Events were readable after 211 ms at p99.
+- The backfill stood still during the nightly job, and so averaged 72,000 rows/s.
+
+[Above](#on-separate-machines) are every run, and a profile.
+
+### Through failures
+
+The same command on three other machines of that kind, with the [options](../docs/internals/benchmarks.md#faults-and-background-work) below. Commit `12507ee`, except in the last row.
+
+| Scenario | Requests/s | Measured | p99 ms | In the worst 5 s | Misses | |
+|---|---|---|---|---|---|---|
+| A node is killed after 15 s; `--java-client`, so its successors are cold | 20,000 | 60 s | 14.9 | 23 | 0 | |
+| The same with plain callers | 40,000 | 60 s | 79 | 122 | 0 | Events were 2.8 s late at p99. The caches were a quarter too large at the end. |
+| `--hot`, on the first three machines | 40,000 | 60 s | 1,055 | 1,076 | 59% | The machines were saturated |
+| The same | 20,000 | 60 s | 15.9 | 21 | 0 | 16.9 ms for that borrower |
+| `--rollbacks-at 5s` | 40,000 | 75 s | 32.5 | 45 | 0 | The slowest answered on every node in 829 ms |
+| `--lag-at 5s --lag-for 1m`, with all the events | 40,000 | 300 s | 951 | 1,726 | 0.35% | The driver that also backfilled and corrected had every miss; the other's p99 was 40 ms. Strict models refused for up to 195 s after the lag. The 17.5 M rows were published after the measured time. |
+| `--lag-at 5s --event-rate 30000 --backfill-rate 0`; `3f10189` | 40,000 | 2,100 s | 1,001 | 1,054 | 939,900 of 84 M | The median span's p99 was 6.5 ms in the lag, and 12 while catching up. Publishing 35 M rows then saturated the machines for 30 s. |
+
+The lag of 20 minutes had a tenth of the events because a machine's disk of 32 GiB holds ten minutes of them all. Its range lies after the daily
+summaries were written; [corrections of older times](summaries.md#from-disk) cost more reads. A rollback's stopped views are
+[kept in the summaries](../docs/internals/summaries.md), so it does not read their events.
+
+### A crowd of tables and loads
+
+`--shape crowd --shards 48 --node-memory 8 --duration 20s`, with commit `7f6cfa3` and all three nodes on one such machine. All 440,000 reads were right.
+Each load costs more as a table gains loads: the 10,000 took 10 minutes, and flushing them 6 more, since each leaves a file in each shard until it is merged.
+
+### Data in memory
+
+Requests, rows or labels per CPU-second, with `11d870b` and the later commit by turns on an otherwise idle machine: the median and range of three runs.
+
+| 32 cores without AVX-512; 100,000 borrowers | `11d870b` | `81fa8dd` | |
+|---|---|---|---|
+| `standard`, 25,000 requests/s | 4,798 (4,425-4,915) | 4,720 (4,530-4,804) | -2% |
+| `stored`, 40,000 requests/s | 20,473 (19,853-21,580) | 20,681 (18,799-20,953) | +1%; but its p99 went from 38 (23-63) to 56 (53-164) ms |
+| `--shape load --rows 30000000` | 475,964 (388,702-498,422) | 482,005 (474,158-524,476) | +1% |
+| `--train 2000000` | 24,984 (24,175-28,137) | 22,671 (21,292-25,368) | -9% |
+
+[Above](#in-memory-again) are the commands, and the same on 8 cores, where `stored` lost 9% and training 12%.

@@ -264,3 +264,24 @@ writes resumed after 15 s with no operator. The split of two nodes from three al
 - The planted missing sync was expected to show as lost rows. The registry remembers what was accepted, so the shards refuse for good.
   To be sure that the plant was the cause, three-node clusters without it then took 13 power cuts of all machines, and lost nothing.
 - We expected the new checks to find wrong answers, in code that had never met a fault. Both new findings were waits without an end.
+
+## The runs of 0.3.0
+
+On builds of 0.3.0, with every node a process on one shared 32-core machine. In these runs no value was wrong, and no acknowledged write was lost.
+
+| Seed | Commit | Nodes | Faults | Values checked | Verdict |
+|---|---|---|---|---|---|
+| 41011 | `a62173a` | 5 | 30, of every usual kind | 5.6 million | Passed |
+| 6107 | `c6fe001` | 5 | 8 | 950,000 | **Failed:** a change of the registry's members was audited late |
+| 6107 | `9b1545c` | 5 | The same, with that fixed | 1.1 million | Passed |
+| 6001 | `cd2c517`, narrow | 3 | Two each of `CUT_LINK`, `DEPOSED_BROKER` and `SLOW_DISK` | 130,000 | Passed. The nodes of `7a663c9` fail the first two kinds. |
+| 7103 | `70d9035` | 3 | The same kinds, under the wide workload | 650,000 | Passed |
+| 7112 | `9ffb6dd` | 5 | Those three, `LOST_NODES`, `JOIN_AND_LEAVE` and `WRONG_CLOCKS_AND_PAUSE` | 1.1 million | Passed |
+| 7218 | `dfd2d06` | 3 | 8: kills, pauses, old and damaged disks, a join, and the broker | 640,000 | Passed |
+| 8111 | `78d2065` | 4 | 5: wrong clocks, empty and full disks, and a kill during a move | 720,000 | Passed |
+| 10212 | `deba8ec` | 4 | 8: kills, an empty disk, a join, wrong clocks, and the broker | 1.7 million | Passed |
+
+In the first run, one dead or frozen node paused writes for 2.1 s at most, in 10 faults, and none of 35,362 scores was refused meanwhile.
+
+Separate machines were last tried with `326f5ff`: `watch` for 10 minutes on five of 2 cores, with TLS. They met five full, partial and one-way partitions,
+a power cut of one, and two of all. Then two were destroyed, and writes resumed after 15 s with no operator. None of 2.8 million values was wrong.

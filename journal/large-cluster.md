@@ -86,3 +86,17 @@ During run 7 it used about 15%, and about 2% afterwards, with the run's tables a
 The checked rows belong to 48 entities, so they lie on at most 48 of the 1,200 shards; unchecked rows, marks and load comparisons reach the rest.
 The checker was given 15 URLs (30 in runs 1 and 2), and its last reads went to those. The load was light, 250 to 400 calls a second, and each
 backfill covered only the run's own few thousand events. Up to run 6 the first Kafka readers were mostly members, which are larger.
+
+## In short
+
+Fifteen 8-core virtual machines ran one cluster of 300 processes and 1,200 shards, in three zones, with TLS. All but the five members had
+`FURROW_NODE_MEMORY_MIB=256`. Under a light load it passed the [history checker](../docs/internals/testing.md) through backfills, a cut from the broker, a
+rollback storm and the crash of a zone.
+
+| | Measured |
+|---|---|
+| An idle small node, with no tables | 149 MiB resident; 1.2% of a core on average, and 1.8% at most |
+| A small node's peak | 239 MiB resident, or 255 if it reads Kafka |
+| The idle leader, sized for 4 GiB | 1.3 GiB, and 13% of a core |
+| The leader or a reader of Kafka is killed or frozen (6 times) | Writes pause for 0.2 to 1.1 s. None of 4,078 scores was refused. |
+| A zone of 100 loses power (twice) | Writes pause for 2.6 to 3.0 s. No score was refused. |

@@ -3,7 +3,7 @@
 ## The problem
 
 The benchmark covers scoring, loads and training. Nothing said whether another call was slow, or grew badly with its input. So we
-timed each at two sizes with `experiments/other-calls`, at `442b06b`. [The figures](../docs/figures.md) now come from
+timed each at two sizes with `experiments/other-calls`, at `442b06b`. [The last figures](#recovery-disk-and-growth) now come from
 [a second round](#again-on-quiet-cores), which is the last section here.
 
 The machine's 32 cores were shared with other builds and benchmarks, at load averages from 17 to 135. That was the largest effect
@@ -144,3 +144,50 @@ The second tenfold step cost the command a tenth to a quarter more, and the impo
 ever more slowly, and we changed nothing. Training's last step took 11 times as long, for 9.6-9.9 times the node's CPU.
 
 The first measure of disk, `deep` with 500 borrowers, found no segments at all: the import still fitted the memory tables. We used 2,000.
+
+## Recovery, disk and growth
+
+Commit `9251d3c`, on [the fast machine](baseline.md#against-the-targets-with-the-data-in-memory). The drivers are in
+[`experiments/other-calls`](../experiments/other-calls/README.md).
+Catching up and rebuilding ran under `standard`'s full traffic: 40,000 requests/s, 300,000 events/s and a backfill. Their p99 is of the worst 5 s.
+
+| What | Conditions | Result |
+|---|---|---|
+| Catching up | 18 M events in Kafka, which is a minute's worth, for a source that no model reads; 100,000 borrowers; four runs | 7.3-8.9 s, so 2.0-2.5 M events/s besides the live ones. No miss; p99 14-25 ms. |
+| Rebuilding a wiped node | 300,000 borrowers; from the command that starts it until it is ready; three runs | 1.8 GB in 7.4-7.9 s, so 234-246 MB/s. No miss; p99 9.3-10.1 ms. |
+| Starting three nodes | Until all are ready; three runs | Empty and sized for 2 GiB, 3.4-3.5 s. With 3.3-3.4 GB each, 7.5-8.2 s. |
+| Disk, busy borrowers | `deep` with 2,000 borrowers, once imported; nine fields and a numeric id | 15.2 bytes an event and copy, and 6.9 of checkpoints |
+| Disk, all borrowers | `standard` with 300,000, likewise | 16.6 bytes, and 5.1 of checkpoints. In both, a node also held 1.1 GB of log. |
+| Reading 200 aggregates | 648 events a day; the median of 2,000 reads, twelve times by turns | 30 days of history, 0.30-0.38 ms. 300 days, 0.32-0.38 ms. |
+
+| Three nodes sized for 2 GiB, not pinned | Runs | Seconds | Nodes' CPU-s | Peak private MiB, command | The same, a node |
+|---|---|---|---|---|---|
+| `furrow import`, 1.9 M events | 3 | 2.3-2.5 | 12-14 | 681-723 | 393-409 |
+| 19 M | 3 | 5.0-5.7 | 32-36 | 1,030-1,053 | 750-755 |
+| 194 M, on one node and busy cores | 1 | 37 | 71 | 1,130 | 1,057 |
+| `furrow training-set`, 50,000 labels of 200 aggregates | 6 | 1.9-2.5 | 9-19 | 435-482 | 792-861 |
+| 500,000 | 6 | 7.4-8.0 | 84-92 | 920-936 | 799-875 |
+| 5 M, on one node and busy cores | 1 | 254 | 755 | 1,125 | 970 |
+
+## Every other call
+
+The same commit and cores, with four nodes sized for 2 GiB, 2,000 aggregates and 2 M events. Calls are sent one at a time from
+Python, whose own time is included. A range is over the medians of three new clusters; for scores, of 4,000 calls on each node.
+
+| Score of 200 aggregates, ms | On a node with the shard | Forwarded |
+|---|---|---|
+| Linear | 0.11-0.17 | 0.32-0.36 |
+| ONNX, 300 trees of XGBoost | 0.10-0.12 | 0.31-0.34 |
+| Linear, over TLS | 0.12-0.15 | 0.34-0.38 |
+| ONNX, over TLS | 0.11-0.13 | 0.36-0.38 |
+
+| Median | Small | Large |
+|---|---|---|
+| `/v1/read` of 1, 200 and 2,000 features | Over 50 events: 0.3-0.4, 0.4-0.5 and 1.4-1.5 ms | Over a million: 0.3-0.4, 1.1-1.8 and 2.1-2.7 ms |
+| `/v1/history` | 50 rows: 0.4-0.5 ms | 10,000 rows: 18-23 ms. 100,000: 156-157 ms |
+| `furrow apply`, with the backfill | 20 features: 0.42-0.44 s | 2,000 features: 0.52-0.61 s |
+| `furrow gate run`, for AUC | 1,000 labels: 0.84-0.93 s | 100,000 labels: 1.4-1.6 s |
+| `furrow history` | 50 rows: 0.26-0.31 s | 10,000 rows: 0.39-0.43 s |
+| `furrow read`, `score`, `status`, `catalog`, `decisions` | 0.27-0.36 s | |
+
+Most of a command's time is its JVM's start. A script that makes many calls should use a [client](../docs/guides/python.md).

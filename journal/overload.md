@@ -106,3 +106,20 @@ No write of the light team failed in the last runs. What is left:
 `harrow` on one node of four cores, at 6,000 requests/s and 45,000 events/s, with `--lag-for 6m`. The producers caught up at three times the rate, and the node kept pace: its last
 refusal came after 178 s. Of the 36 spans of 5 s, 29 had a p99 under 15 ms. In two, about when a flush began, the node shed 1,356 requests in all, though it had a core to spare; we
 don't know why. The p99 was about 5 ms during the lag, and 10 to 72 ms while the correction was loaded.
+
+## Against the targets, before 0.3.0
+
+One run each, on virtual machines of 8 AMD EPYC cores whose speed varied by a third, with one node of four cores unless said otherwise. The commands and every run are under
+[bursts](#bursts) and [restarts](restart.md).
+
+| What | Target | Measured | |
+|---|---|---|---|
+| 1.5 times capacity | 85% of capacity answered | `harrow` about 70%. `standard` about 70% for plain callers, and 92% for the Java client at 1.25 times. | **missed** |
+| 3 times | 60% | `harrow` about 60%, with the driver saturated. `standard` about 25% for plain callers. | **missed** |
+| The p99 of those answers | 50 ms | 250-810 ms, mostly from a burst's first seconds; then 25-53 ms at up to twice capacity | **missed** |
+| The stream at 10 times, on three nodes of one core | Fresh | At most 0.6 s behind, at about 7 times | met as far as tried |
+| Normal after a burst | 3 s | 0-2 s | met |
+| All nodes restart at 70-80% load | 90% answered in 15 s | 17-28 s; on three nodes of one core, 52 s to over 66 | **missed** |
+| The same on one core, with a quarter withheld | Recovers | The stream does, in about 90 s; 35% are answered | **missed** |
+| A light model beside each of 13 bad neighbours | No miss, p99 15 ms, and its team's writes go on | No miss beside 11; p99 31-96 ms beside 11, and 428 and 886 ms; no write failed | **missed** |
+| `harrow` catches up on 6 minutes of lag | Three times the live rate, and p99 15 ms | It kept that pace; the p99 held in 29 of 36 spans of 5 s, and 1,356 requests were refused | rate met; p99 **missed** |

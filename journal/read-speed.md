@@ -105,3 +105,18 @@ On two cores shared by three cold nodes, `TrainingEqualsServingTest` timed out i
 loops inside the Vector API's Java fallback, which is what runs until the optimizing compiler has got to a kernel. With vectors off
 the unchanged test passes there, so a node with under two cores of its own now uses the scalar loops. Larger nodes still pay this
 for a while after they start; [a later change](reads-in-a-node.md) keeps them on the scalar loops until the kernels are compiled.
+
+## `EvaluatorBenchmark`, before 0.4.0
+
+CPU time to evaluate and score 200 features, with 2,000 defined and the data in the page cache, without HTTP. The ranges
+are over three rounds on one core of a shared AMD EPYC machine.
+
+| Manifest | Borrower | Microseconds |
+|---|---|---|
+| 200 stored | any | 7-9 |
+| 100 stored, 100 aggregated | 30-100 events in 30 days | 12-17 |
+| the same | 648 events a day | 42-52 |
+| the same | a million events in 30 days | 135-155 |
+| 200 aggregated from 40 views, no hops | 648 events a day | 51-59 |
+
+In a node under traffic the processor's caches are colder, and the same work costs two to three times as much.

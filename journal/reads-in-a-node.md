@@ -2,7 +2,7 @@
 
 [Cheaper reads](read-speed.md) left a request at 89 µs in a node, two to three times what the same code cost in a loop. All but the
 filters and folds was chains of cache misses that waited on each other. This entry was written afterwards, from the commits. **The
-separate gain of each change was not recorded;** [the figures](../docs/figures.md) have their sum.
+separate gain of each change was not recorded;** [the figures](baseline.md#against-the-targets-with-the-data-in-memory) have their sum.
 
 | Problem | Change | Commit |
 |---|---|---|

@@ -65,3 +65,15 @@ loads took 244 µs if they had one range, and 9 µs with a day each (one run). I
 - Staggering. Shards that were made on one day reach each tier on the same day, and queue for the node's one thread.
 - Merging once and shipping the files. Each copy merges for itself; [the sums](ingest-cost.md#merging-once-and-shipping-the-files) are against it.
 - An entity with no row still probes each run of a stored view: up to 15 for each tier of large loads.
+
+## `RunsBenchmark`, before the tails
+
+`RunsBenchmark`, run like [the store's others](../docs/internals/benchmarks.md#benchmarks-of-single-parts) with a heap of 2 GiB and the second argument below. Of its events, 1%
+come twice and 3% are up to three days late. The machine, an AMD EPYC, was shared and often busy; ranges cover at least three runs. A
+read is the CPU time to find a borrower's rows of 30 days, from the page cache.
+
+| Argument | Plays | Result |
+|---|---|---|
+| `day` | 4,000 borrowers with 648 events a day, in 432 flushes | 2.9 open runs. Flushes and merges take 3.2-4.2 µs and write 487 bytes for each event. A read takes 11-12 µs. |
+| `hot` | One borrower with a million events, and 3,000 more a second | A read takes 0.18-0.57 ms, and leaves 1,500 rows that are not in a whole, lasting block. |
+| `loads` | 10,000 small loads of one view; two runs | Its latest row takes 0.2-0.6 µs, and an entity without one 0.1-0.4 µs. |

@@ -80,3 +80,32 @@ epochs, 209,000 hurt disks, 170,000 stores copied and 18.6 million accepted writ
 
 Its placement is foolish on purpose. It makes empty copies primary and swaps in learners that hold nothing, so safety does
 not rest on the real placer's judgement.
+
+## Costs and pauses, before 0.4.0
+
+Three nodes in one process on loopback, 12 shards, a 25 ms tick without Raft, on a shared and busy 32-core AMD EPYC virtual
+machine. The load is 300,000 events a second, as 600 writes of 21 kB. Ranges are over two runs.
+
+| What | Result |
+|---|---|
+| CPU a node for network, log and protocol, when writes to all shards come together | 0.14-0.17 cores |
+| The same, with the writes evenly spaced | 0.24 cores |
+| From a write until it is acknowledged and readable on its primary | 20-31 ms at p50, 38-76 ms at p99 |
+| Rebuilding one copy of 434 MB by replaying a peer's log | 139-152 MB/s |
+| Rebuilding one copy of 411 MB from a peer's store, with verification | 352-388 MB/s |
+
+The CPU figures leave out the threads that encode a write and that apply it to the store.
+
+```sh
+./furrow mvn -pl cluster/replication -am test -Dtest=ReplicationCostTest -Dfurrow.measure=true
+```
+
+With real node processes on the same machine:
+
+| What | Result |
+|---|---|
+| Longest pause of writes when one of three nodes is killed or loses its disk, as `ShardFailoverTest` prints it for writes without a deadline | 0.3 s |
+| The same when it freezes, the registry leader included (59 freezes) | 1.8-2.1 s |
+| The same when two of five nodes are killed and lose their disks, for nearly empty shards that had both (two runs, by script) | 10.5-11.1 s |
+| The same while a node is added, and another drained and removed | 0.2 s |
+| One of four nodes restarted on an empty disk under light writes, until its 0.9-1.0 GB are current; includes the JVM's start (two runs, by script) | 7.2 s |

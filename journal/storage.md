@@ -76,3 +76,29 @@ A seeded test runs random streams, loads, patches, imports, reverts, flushes, co
 by another method: it plays each load onto the streamed rows in turn. It passed at its first run, which proved little, so eight bugs
 were planted in ties, hiding, block splits and buffer reuse. The tests caught all eight. Another test flips a bit in every byte of a
 small store in turn: each flip is reported, or falls in the padding before the index.
+
+## `StoreBenchmark`, before 0.4.0
+
+The store alone, on a shared AMD EPYC machine with JDK 25: eight shards, a million entities, data in the page cache. Ranges cover
+three runs. Writes are CPU time for one copy, and include the flush, compaction, collection and, for loads, the comparison.
+
+| Write | CPU per row | Bytes on disk |
+|---|---|---|
+| 40 M events of six fields over 30 days, a quarter of them for 500 borrowers | 0.40-0.41 µs | 27 |
+| Borrowers with 648 events a day | 0.53-0.56 µs | 16 |
+| A load of single values, 20 for each entity | 0.25-0.26 µs | 16 |
+| The same range loaded again, with new values | 0.34-0.36 µs | 16 |
+| A load of single values, one for each of 20 M entities | 0.83-0.85 µs | 59 |
+| A load of 20 values a row | 0.62-1.00 µs | 127 |
+
+| Read, with uniform keys | CPU |
+|---|---|
+| The latest row of five views, 100 values | 3.0-5.2 µs |
+| 30 days of a quiet borrower, all fields unpacked | 1.9-3.6 µs |
+| 24 hours of a busy borrower, all fields unpacked | 3.7-5.1 µs |
+| The same, with 300 days of history in place of 30 | 3.4-4.9 µs |
+| Finding the blocks of a borrower with a million events | 42-47 µs |
+
+`dev.furrow.store.TrafficBenchmark EMPTY_FOLDER 440`, with a heap of 2 GiB, plays 440 s of one node's share of the
+[standard shape](../docs/internals/benchmarks.md), through two levels of compaction. A request's 7.5 events, 2 loaded rows and decision cost
+8.6-10.0 µs for each copy.

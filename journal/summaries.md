@@ -96,3 +96,25 @@ from 37 to 26 µs a request.
 - A rollback past the last holder, onto a stopped view, reads that view's events until its supplement is written.
 - Older days never get a new view's checkpoints unless their runs merge.
 - Each copy writes its own. Writing them once and shipping them would save up to two thirds of the upkeep.
+
+## Costs before the tails
+
+CPU for one copy of 800 of `harrow`'s borrowers, in one process with the data cached, from `experiments/summaries/run EMPTY_FOLDER 800`.
+The machine, an AMD EPYC, was shared and busy.
+
+| | µs |
+|---|---|
+| A borrower's day: summaries; checkpoints | 490; 245 |
+| One more 30-day aggregate, for each borrower | 280-390 |
+| A read of 100 aggregates | 26-41 |
+| The same after 20 summarised minutes were loaded again with other values | 32-42; under 0.3% read the runs |
+
+`ColdReadTest` counts what a score reads from disk when only indexes are cached, half a day after the upkeep, with a flush every half hour.
+
+| History; longest window | Reads for 100 aggregates | Bytes | Reads for a stored view |
+|---|---|---|---|
+| 32 days; 30 days | 4 | 28 KB | 1 |
+| 320 days; 30 days | 4 | 28 KB | 1 |
+| 370 days; 365 days | 4 | 29 KB | 1 |
+
+That is the summary and three [open runs](../docs/internals/runs.md#streamed-runs). With a flush every few minutes there is sometimes a fourth.

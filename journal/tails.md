@@ -91,3 +91,15 @@ A prototype appends in 47 ns and packs in 78, with numbers for keys and no dicti
 | The rest of applying | 12 | Larger writes. At this rate one has a few dozen rows, and meets cold caches. |
 | Spill and flush | 9, by estimate | Flush once for a shard, and ship the run |
 | The day's merge | 5, by estimate | Merge rounds into four days at once |
+
+## What an event costs
+
+Harrow's events in the store alone, for one copy, in writes of 75 rows to each of 12 shards. The machine, an AMD EPYC with JDK 25, was shared and busy.
+Ranges cover three rounds of `dev.furrow.store.RowsBenchmark EMPTY_FOLDER`, started as the [store's benchmark](../docs/internals/benchmarks.md#benchmarks-of-single-parts) is. Times are thread CPU.
+
+| An event | Append, ns | Spill | Flush | Restart | Bytes in memory | Spilled | Flushed |
+|---|---|---|---|---|---|---|---|
+| Of a borrower with 162 in six hours | 480-870 | 140-160 | 230-260 | 300-360 | 43 | 46 | 35 |
+| Among 40 M borrowers, about one each | 410-1,030 | 70-110 | 570-830 | 210-270 | 93 | 50 | 88 |
+
+Finding a tail of 81 events and unpacking nine of its fields takes 7-9 µs, half of it in cache misses.

@@ -1,7 +1,7 @@
 # The timeline: one Raft group, and a feed
 
-Figures are from one 32-core AMD EPYC machine that other work kept at a load average of 20 to 60. They rank options; the
-current ones are in `docs/internals/timeline.md`.
+Figures are from one 32-core AMD EPYC machine that other work kept at a load average of 20 to 60. They rank options; later
+ones are [at the end](#small-nodes-and-the-leaders-limit-before-040).
 
 ## Problem
 
@@ -82,3 +82,36 @@ Starting the new leader's clock from when it applied the last entry did not help
 so applied, only by the new term. Each member now keeps a bound on when the newest entry was stamped, and the gap is measured
 from that. A leader that has just restarted has no such bound. It takes the later of two middle clocks, for at most 6 s. Doing
 that at every election was rejected: with one fast clock, `event_time` streams would look stale after each.
+
+## Small nodes and the leader's limit, before 0.4.0
+
+All are from one 32-core AMD EPYC machine that other work kept at a load average of 15 to 70, so they are rough.
+
+[Replication](shard-replication.md#costs-and-pauses-before-040) has how long writes pause when a node fails. Three nodes that shared two cores with four busy loops took writes for 65 s with
+no election, no node given up on and no failed write.
+
+| A node with `FURROW_NODE_MEMORY_MIB=256` | Resident | CPU when idle |
+|---|---|---|
+| Not a member | 130 MiB | 1.6% of a core |
+| A member | 155 to 158 MiB | 3.3%, or 4.2% if it leads |
+
+Under `furrow bench --nodes 4 --node-memory 0.25 --borrowers 20000 --rate 300`, each node's private memory peaked at 212 to 235 MiB.
+Pages of mapped files, which the system can take back, brought the resident total to between 313 and 374 MiB.
+
+The leader's limit, with five real members and the other nodes simulated in memory, so that their sockets cost it nothing. Every
+node reports every 20 ms, and leads four shards that always have a write waiting.
+
+| Nodes | Runs | Report to cut, p50 | p99 | The leader's thread | A change reaches all | Feeds resume after its death |
+|---|---|---|---|---|---|---|
+| 300 | 2 | 13 to 21 ms | 27 to 51 ms | 24 to 29% of a core | 39 to 95 ms | 0.6 to 0.8 s |
+| 1,000 | 3 | 31 to 57 ms | 164 to 200 ms | 55 to 67% | 96 to 121 ms | 0.7 to 1.1 s |
+| 2,000 | 1 | 86 ms | 282 ms | 78% | 384 ms | 1.3 s |
+| 3,000 | 1 | 108 ms | 323 ms | 87% | 362 ms | 0.7 s |
+
+With Java 25 as `java`:
+
+```sh
+./furrow mvn test-compile
+java -Xmx4g -cp "cluster/timeline/target/test-classes:$(cat target/lib/node.classpath)" \
+  dev.furrow.timeline.ManyNodesTrial "$(mktemp -d)" 1000 4000 20
+```

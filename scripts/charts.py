@@ -1,4 +1,4 @@
-"""Draws the charts of docs/figures.md from docs/figures/charts.toml."""
+"""Draws the charts of journal/baseline.md from journal/figures/charts.toml."""
 
 import tomllib
 from dataclasses import dataclass
@@ -6,7 +6,7 @@ from html import escape
 from pathlib import Path
 from statistics import median
 
-FOLDER = Path(__file__).resolve().parent.parent / "docs" / "figures"
+FOLDER = Path(__file__).resolve().parent.parent / "journal" / "figures"
 WIDTH, LEFT, RIGHT, TOP, ROW = 720, 270, 640, 56, 28
 FURROW, OTHER, TARGET = "#5fa777", "#b9c0c7", "#b3261e"
 

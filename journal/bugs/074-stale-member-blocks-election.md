@@ -26,5 +26,4 @@ One byte in each of Raft's messages.
 
 ## Attempt to break it
 
-A tester (a model) ran the script, which passes. Votes for unknown candidates exposed [a hole in the gate](bug-122-disk-older-than-all-
-members.md).
+A tester (a model) ran the script, which passes. Votes for unknown candidates exposed [a hole in the gate](122-disk-older-than-all-members.md).

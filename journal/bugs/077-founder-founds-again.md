@@ -27,5 +27,4 @@ A first start takes up to a second longer.
 
 ## Attempt to break it
 
-A tester (a model) ran the script, which passes. A founder could still lead alone if it [lost its list of members](bug-120-lost-list-of-
-members.md).
+A tester (a model) ran the script, which passes. A founder could still lead alone if it [lost its list of members](120-lost-list-of-members.md).

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * What the harrow shape's events cost one copy: thinly spread among many borrowers, and 648 a day
- * for a few. Takes an empty folder; docs/internals/storage.md has the command.
+ * for a few. Takes an empty folder; docs/internals/benchmarks.md has the command.
  */
 final class RowsBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the store alone, in CPU time of the whole process less that of making the rows. Takes an
- * empty folder; docs/internals/storage.md has the command.
+ * empty folder; docs/internals/benchmarks.md has the command.
  */
 final class StoreBenchmark {
   private static final int SHARDS = 8;

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Gives one node's stores what they get from the standard shape at 40,000 requests/s, as fast as
- * they take it. Takes an empty folder and the seconds to play; docs/internals/storage.md has the
+ * they take it. Takes an empty folder and the seconds to play; docs/internals/benchmarks.md has the
  * command.
  */
 final class TrafficBenchmark {

@@ -66,8 +66,8 @@ final class InitCommand implements Callable<Integer> {
   @Nullable Integer copies;
 
   // Off by default: loopback traffic stays on the machine, and callers then need no CA file. On, it
-  // is encrypted, and a local score took 0.12-0.15 ms against 0.11-0.17 (docs/figures.md). Turn it
-  // on to rehearse production, or on a shared machine. The journal has no entry for it.
+  // is encrypted, and a local score took 0.12-0.15 ms against 0.11-0.17 without. Turn it on to
+  // rehearse production, or on a shared machine. See journal/other-calls.md.
   @Option(names = "--tls", description = "Use TLS on loopback too. Elsewhere it is always on.")
   boolean tls;
 

@@ -31,8 +31,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Prints the figures in docs/internals/replication.md. Off by default, since timings need an idle
- * machine: run it with {@code -Dfurrow.measure=true} after changing replication. See
+ * Prints what replication and repair cost. Off by default, since timings need an idle machine: run
+ * it with {@code -Dfurrow.measure=true} after changing replication. See
  * journal/shard-replication.md.
  */
 @EnabledIfSystemProperty(named = "furrow.measure", matches = "true")
