@@ -324,14 +324,9 @@ public final class Catalog {
     return keyedPartitions(table, asOf) > 0;
   }
 
-  /** How many partitions were trusted to be ranges of hashes at {@code asOf}: all, or 0. */
-  public int rangedPartitions(Table table, long asOf) {
-    return table.hadRangesAt(asOf) ? keyedPartitions(table, asOf) : 0;
-  }
-
-  /** Whether they are trusted to be that now. */
+  /** Whether the partitions of its topic are now trusted to be ranges of hashes. */
   public boolean isRanged(Table table) {
-    return rangedPartitions(table, Times.NEVER - 1) > 0;
+    return table.hasRanges() && isKeyedByEntity(table, Times.NEVER - 1);
   }
 
   /** See {@link Table#keyedPartitionsAt}. */

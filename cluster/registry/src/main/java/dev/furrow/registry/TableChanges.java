@@ -233,9 +233,7 @@ final class TableChanges {
       decision.change(new Change.PutPartitions(topic));
     }
     boolean mayHoldStrays =
-        topic == null
-            ? isDeclaredAnew && table.hasRanges()
-            : isDeclaredAnew || keysOtherRecords(before.kafka(), table.kafka());
+        topic != null && (isDeclaredAnew || keysOtherRecords(before.kafka(), table.kafka()));
     if (mayHoldStrays && decision.since(Level.V0_4)) {
       return table.withFormer(ended.endedByRekeying());
     }

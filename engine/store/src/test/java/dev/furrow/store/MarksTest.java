@@ -97,6 +97,20 @@ class MarksTest {
   }
 
   @Test
+  void aFloorSpeaksForAllLanesUntilThereAreMore() {
+    write(1, Mark.floor(2, 40));
+    write(2, Mark.watermark(0, 2, 100));
+    assertThat(harness.store.watermark(TABLE, harness.now)).isEqualTo(ShardStore.NO_WATERMARK);
+    write(3, Mark.floor(2, 70));
+    write(4, Mark.floor(2, 60));
+    write(5, Mark.watermark(0, 2, 110));
+    assertThat(harness.store.watermark(TABLE, harness.now)).isEqualTo(70);
+    write(6, Mark.watermark(0, 3, 120));
+    write(7, Mark.floor(2, 80));
+    assertThat(harness.store.watermark(TABLE, harness.now)).isEqualTo(ShardStore.NO_WATERMARK);
+  }
+
+  @Test
   void lagOverASecondIsRememberedExactly() {
     SplittableRandom random = new SplittableRandom(1);
     TreeMap<Long, long[]> truth = new TreeMap<>();

@@ -323,7 +323,7 @@ public record Table(
         return former.until();
       }
     }
-    return hadRangesAt(createdAt) ? createdAt : Times.BEGINNING;
+    return Times.BEGINNING;
   }
 
   public boolean everHadRanges() {

@@ -6,7 +6,7 @@ import dev.furrow.core.Times;
  * The progress of one lane of a table's stream, stored together with the rows that it covers. A
  * lane is a Kafka partition, a named producer, or HTTP.
  *
- * @param lane from 0 to {@code laneCount - 1}
+ * @param lane from 0 to {@code laneCount - 1}, unless it is a {@link #floor}
  * @param laneCount how many lanes the table has now; its watermark is the least of theirs, and a
  *     lane that was never marked stands at {@link Times#BEGINNING}
  * @param fromOffset the write is stored only if this equals the lane's next offset, which is {@link
@@ -28,6 +28,7 @@ public record Mark(
     boolean startsAnywhere) {
   public static final long NO_OFFSET = -1;
   public static final long NO_LINEAGE = 0;
+  private static final int EVERY_LANE = Integer.MAX_VALUE;
 
   public Mark(
       int lane, int laneCount, long fromOffset, long toOffset, long watermark, long lineage) {
@@ -41,6 +42,18 @@ public record Mark(
   /** A mark that only moves a watermark. */
   public static Mark watermark(int lane, int laneCount, long watermark) {
     return new Mark(lane, laneCount, NO_OFFSET, NO_OFFSET, watermark);
+  }
+
+  /**
+   * Says that all lanes are complete up to a watermark, whatever their own marks show. It counts
+   * only while the table has this many.
+   */
+  public static Mark floor(int laneCount, long watermark) {
+    return watermark(EVERY_LANE, laneCount, watermark);
+  }
+
+  public boolean isFloor() {
+    return lane == EVERY_LANE;
   }
 
   /** Whether this carries on from a lane's next offset. */

@@ -112,8 +112,8 @@ public final class FolderStore implements ShardStore {
       segments.close();
       throw e;
     }
-    recentWatermarks = new LaneWatermarks(applier, heritage.hashes(), false);
-    keptWatermarks = new LaneWatermarks(applier, heritage.hashes(), true);
+    recentWatermarks = new LaneWatermarks(applier, false);
+    keptWatermarks = new LaneWatermarks(applier, true);
     compactor = new Compactor(segments, tables, jobs, health, loads, rounds, storage::threadsFor);
     trimmer = new Trimmer(segments, tables, compactor);
     dropSiblingsCounts();
@@ -170,11 +170,6 @@ public final class FolderStore implements ShardStore {
     if (health.isUsable()) {
       applier.advance(time);
     }
-  }
-
-  @Override
-  public HashRange hashes() {
-    return heritage.hashes();
   }
 
   @Override

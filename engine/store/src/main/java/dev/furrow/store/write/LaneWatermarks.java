@@ -1,6 +1,5 @@
 package dev.furrow.store.write;
 
-import dev.furrow.core.HashRange;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.WatermarkHistory;
 
@@ -9,8 +8,7 @@ import dev.furrow.store.WatermarkHistory;
  *
  * @param onlyKept whether to leave out what is known only for a while
  */
-public record LaneWatermarks(LogApplier applier, HashRange hashes, boolean onlyKept)
-    implements WatermarkHistory {
+public record LaneWatermarks(LogApplier applier, boolean onlyKept) implements WatermarkHistory {
   @Override
   public long watermark(int tableId, long at) {
     Lanes lanes = applier.lanes(tableId);

@@ -63,7 +63,13 @@ public final class Lanes {
   }
 
   void apply(List<Mark> marks, long acceptedAt, Appender appender) {
+    long floor = least.value();
     for (Mark mark : marks) {
+      if (mark.isFloor()) {
+        floor = mark.laneCount() == laneCount ? Math.max(floor, mark.watermark()) : floor;
+        continue;
+      }
+      floor = mark.laneCount() == laneCount ? floor : ShardStore.NO_WATERMARK;
       Lane lane = ensure(Math.max(mark.laneCount(), mark.lane() + 1))[mark.lane()];
       laneCount = mark.laneCount();
       LanePosition next = new LanePosition(mark.toOffset(), mark.lineage());
@@ -77,11 +83,11 @@ public final class Lanes {
       }
     }
     Lane[] all = lanes;
-    long min = all[0].watermark.value();
+    long min = all.length == 0 ? ShardStore.NO_WATERMARK : all[0].watermark.value();
     for (int number = 1; number < laneCount; number++) {
       min = Math.min(min, all[number].watermark.value());
     }
-    least.set(min, acceptedAt, appender);
+    least.set(Math.max(min, floor), acceptedAt, appender);
   }
 
   private Lane[] ensure(int count) {

@@ -117,10 +117,11 @@ final class FeedOpener {
     Stored stored =
         new Stored(new long[lanes.count()], new long[lanes.count()], new long[lanes.count()]);
     for (int lane = 0; lane < lanes.count(); lane++) {
+      // First, so that it is never of a later write than the lineage that vouches for it.
+      stored.watermarks()[lane] = store.watermark(lanes.tableId(), lane, store.readableAt());
       LanePosition position = store.position(lanes.tableId(), lane);
       stored.offsets()[lane] = position.nextOffset();
       stored.lineages()[lane] = position.lineage();
-      stored.watermarks()[lane] = store.watermark(lanes.tableId(), lane, store.readableAt());
     }
     return stored;
   }

@@ -53,6 +53,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
   private final Shards shards;
   private final MeterRegistry metrics;
   private final FeedOpener opener;
+  private final Floors floors;
   private final SharedBroker.Pool brokers = new SharedBroker.Pool();
   private final Quarantine quarantine;
   private final RejectMarks marks;
@@ -82,6 +83,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     this.shards = shards;
     this.metrics = metrics;
     opener = new FeedOpener(timeline, shards, calls);
+    floors = new Floors(transport, timeline, shards);
     quarantine = new Quarantine(timeline, shards, calls, metrics);
     marks = new RejectMarks(timeline, shards, calls);
     oldRejects = new OldRejects(dataFolder, timeline, quarantine, marks);
@@ -213,6 +215,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
                     metrics,
                     table,
                     opener,
+                    floors,
                     brokers,
                     quarantine,
                     reach)

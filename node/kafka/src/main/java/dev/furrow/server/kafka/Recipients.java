@@ -14,9 +14,7 @@ import java.util.List;
  *       ends the registry's trust in the ranges, and every reader then writes to {@link #ALL}.
  *   <li>{@link #HOMES} carries on only from cleared lanes, and otherwise gives way to {@link
  *       #CLEARING}.
- *   <li>A lane is cleared only once every shard has stored a watermark for it that is past the
- *       declaration of the ranges, and an earlier clearance is void. Until then a shard counts that
- *       lane's lag for all its entities.
+ *   <li>A cleared lane's watermark holds for the other shards too. {@link Floors} tells them.
  *   <li>The other two begin with a {@link Widening}, since their writes overwrite the clearance.
  * </ul>
  */

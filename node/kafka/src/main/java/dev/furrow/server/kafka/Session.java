@@ -4,7 +4,6 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.StreamBeat;
-import dev.furrow.core.Times;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.DefinitionLease;
 import dev.furrow.server.ingest.Present;
@@ -63,6 +62,7 @@ final class Session implements AutoCloseable {
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
   private final Recipients recipients;
+  private final ReaderProgress progress;
   private volatile ShardMap map;
   private List<Integer> fed;
   private @Nullable Recipients next;
@@ -93,7 +93,13 @@ final class Session implements AutoCloseable {
     this.recipients = recipients;
     map = timeline.shardMap();
     fed = recipients.shards(context.topic(), map);
+    progress = new ReaderProgress(tableId(), context.topic());
+    progress.follow(map, fed);
     fed.forEach(this::open);
+  }
+
+  ReaderProgress progress() {
+    return progress;
   }
 
   /** Those of the session that should take this one's place, if any. */
@@ -254,6 +260,7 @@ final class Session implements AutoCloseable {
     map = timeline.shardMap();
     if (!map.equals(before)) {
       fed = recipients.shards(context.topic(), map);
+      progress.follow(map, fed);
       cursors.forEach(cursor -> cursor.follow(map));
       fed.stream().filter(shard -> !before.has(shard)).forEach(this::open);
     }
@@ -287,7 +294,7 @@ final class Session implements AutoCloseable {
     }
     for (ShardFeed feed = opened.poll(); feed != null; feed = opened.poll()) {
       if (recipients == Recipients.HOMES) {
-        if (!feed.wasCleared() || !isPastDeclaration(feed)) {
+        if (!feed.wasCleared()) {
           next = Recipients.CLEARING;
           return;
         }
@@ -295,6 +302,7 @@ final class Session implements AutoCloseable {
       }
       if (map.has(feed.shard())) {
         cursorFor(feed).add(feed, now);
+        progress.add(feed);
       }
     }
   }
@@ -305,17 +313,10 @@ final class Session implements AutoCloseable {
       Cursor cursor = cursors.getFirst();
       if (cursor.feeds().stream().allMatch(ShardFeed::isCleared)) {
         next = Recipients.HOMES;
-      } else if (cursor.feeds().stream()
-          .allMatch(feed -> cursor.distanceTo(feed) == 0 && isPastDeclaration(feed))) {
+      } else if (cursor.feeds().stream().allMatch(feed -> cursor.distanceTo(feed) == 0)) {
         cursor.feeds().forEach(ShardFeed::clear);
       }
     }
-  }
-
-  private boolean isPastDeclaration(ShardFeed feed) {
-    Assignment assignment = context.assignment();
-    return assignment.onTrial()
-        || feed.storedThrough() > assignment.table().keyedSince(Times.NEVER);
   }
 
   private Cursor cursorFor(ShardFeed feed) {

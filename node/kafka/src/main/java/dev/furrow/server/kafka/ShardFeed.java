@@ -16,7 +16,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The pipeline of writes from one reader to one shard.
@@ -46,7 +48,7 @@ final class ShardFeed {
       ShardWrite write, long bytes, long since, long through, Future<?> rejectsStored) {}
 
   private record Sent(
-      CompletableFuture<Receipt> receipt, boolean hasMarks, long bytes, long since, long through) {}
+      CompletableFuture<Receipt> receipt, boolean hasMarks, long bytes, long since) {}
 
   /**
    * What a feed is for.
@@ -120,7 +122,10 @@ final class ShardFeed {
   private boolean clears;
   private long clearsSince;
   private boolean isCleared;
-  private long storedThrough;
+  private final AtomicLong storedThrough = new AtomicLong();
+
+  /** Whether all the writes that were sent are stored. */
+  private CompletableFuture<Boolean> areStored = CompletableFuture.completedFuture(true);
 
   ShardFeed(
       Function<ShardWrite, CompletableFuture<Receipt>> writer,
@@ -136,7 +141,7 @@ final class ShardFeed {
     markNanos = markInterval(part.among()).toNanos();
     writtenAt = System.nanoTime() - markNanos;
     rows = RowBatch.builder(schema);
-    storedThrough = markedThrough();
+    storedThrough.set(markedThrough());
   }
 
   /**
@@ -178,9 +183,12 @@ final class ShardFeed {
     return isCleared;
   }
 
-  /** The least watermark that the shard is known to have stored for these partitions. */
-  long storedThrough() {
-    return storedThrough;
+  /**
+   * The least watermark that the shard is known to have stored for these partitions. It moves
+   * between rounds too.
+   */
+  LongSupplier storedThrough() {
+    return storedThrough::get;
   }
 
   private long markedThrough() {
@@ -293,13 +301,7 @@ final class ShardFeed {
       Waiting first = waiting.removeFirst();
       broken = first.rejectsStored().state() != Future.State.SUCCESS;
       if (!broken) {
-        sent.add(
-            new Sent(
-                writer.apply(first.write()),
-                first.write().rejectMarks().size() > 0,
-                first.bytes(),
-                first.since(),
-                first.through()));
+        send(first);
       }
     }
     while (!broken && !sent.isEmpty() && sent.getFirst().receipt().isDone()) {
@@ -307,12 +309,27 @@ final class ShardFeed {
       broken = first.receipt().isCompletedExceptionally() || !first.receipt().join().applied();
       unconfirmedBytes -= first.bytes();
       isCleared = clears && !broken && first.since() - clearsSince >= 0;
-      storedThrough = broken ? storedThrough : first.through();
       if (first.hasMarks()) {
         rejectMarks.confirmOldest();
       }
     }
     broken |= isFull() && !sent.isEmpty() && nanos - sent.getFirst().since() > STALL_NANOS;
+  }
+
+  private void send(Waiting next) {
+    CompletableFuture<Receipt> receipt = writer.apply(next.write());
+    sent.add(new Sent(receipt, next.write().rejectMarks().size() > 0, next.bytes(), next.since()));
+    long through = next.through();
+    areStored =
+        areStored.thenCombine(
+            receipt,
+            (earlier, its) -> {
+              boolean all = earlier && its.applied();
+              if (all) {
+                storedThrough.set(through);
+              }
+              return all;
+            });
   }
 
   /** Whether its writes get through in time. A new one has yet to show that. */

@@ -39,6 +39,7 @@ final class TopicReader {
   private final String self;
   private final int tableId;
   private final FeedOpener opener;
+  private final Floors floors;
   private final SharedBroker.Pool brokerPool;
   private final Quarantine quarantine;
   private final ReaderStatus status;
@@ -58,6 +59,7 @@ final class TopicReader {
       MeterRegistry metrics,
       Table table,
       FeedOpener opener,
+      Floors floors,
       SharedBroker.Pool brokerPool,
       Quarantine quarantine,
       Reach reach) {
@@ -69,6 +71,7 @@ final class TopicReader {
     this.self = localNode.name();
     this.tableId = table.id();
     this.opener = opener;
+    this.floors = floors;
     this.brokerPool = brokerPool;
     this.quarantine = quarantine;
     status = new ReaderStatus(table.name());
@@ -182,7 +185,11 @@ final class TopicReader {
       opener.widen(tableId, context.topic());
     }
     LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
-    try (Session session = new Session(timeline, shards, context, clients, recipients)) {
+    Session session = new Session(timeline, shards, context, clients, recipients);
+    try (session) {
+      if (assignment.isRanged() && !assignment.onTrial()) {
+        floors.add(session.progress());
+      }
       while (session.rest()
           && !stopped
           && assignment.equals(Assignment.of(localNode, timeline, tableId))
@@ -200,6 +207,7 @@ final class TopicReader {
       }
       return session.next();
     } finally {
+      floors.remove(session.progress());
       if (destination instanceof Trial trial) {
         trial.stopSending();
       }

@@ -6,7 +6,6 @@ import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.WatermarkHistory;
@@ -17,9 +16,6 @@ public final class Watermarks {
   /** How far a writer's clock may run ahead before its times count as future-dated. */
   public static final long CLOCK_SKEW = 2 * Times.SECOND;
 
-  /** Once a topic's ranges are given up, readers get this long to reach every shard. */
-  private static final long WIDENING = 2 * Times.SECOND;
-
   private Watermarks() {}
 
   /**
@@ -27,28 +23,14 @@ public final class Watermarks {
    * loads to that.
    */
   public static long of(Catalog catalog, int tableId, WatermarkHistory store, long asOf) {
-    Table table = catalog.table(tableId);
-    int ranges = ranges(catalog, table, asOf);
-    if (ranges == 0 || mayLackStrays(table, store, asOf)) {
-      return ofAllLanes(table, store, asOf);
-    }
-    long least = Times.NEVER;
-    for (int partition : ShardMap.of(ranges).overlapping(store.hashes())) {
-      least = Math.min(least, store.watermark(tableId, partition, asOf));
-    }
-    return unlessVoid(table, least, asOf);
+    return ofAllLanes(catalog.table(tableId), store, asOf);
   }
 
   /** The same for one entity, which needs only its own partition if the topic was keyed then. */
   public static long of(
       Catalog catalog, Table table, WatermarkHistory store, EntityKey entity, long asOf) {
-    if (mayLackStrays(table, store, asOf)) {
+    if (table.hadRangesAt(asOf) || mayLackStrays(table, store, asOf)) {
       return ofAllLanes(table, store, asOf);
-    }
-    int ranges = ranges(catalog, table, asOf);
-    if (ranges > 0) {
-      int partition = EntityKey.shardOf(entity.hash(), ranges);
-      return unlessVoid(table, store.watermark(table.id(), partition, asOf), asOf);
     }
     int partitions = catalog.keyedPartitions(table, asOf);
     long own =
@@ -85,11 +67,6 @@ public final class Watermarks {
       least = Math.min(least, store.watermark(table.id(), lanes.get(i), asOf));
     }
     return unlessVoid(table, least, asOf);
-  }
-
-  private static int ranges(Catalog catalog, Table table, long asOf) {
-    int ranges = catalog.rangedPartitions(table, asOf);
-    return ranges > 0 ? ranges : catalog.rangedPartitions(table, asOf - WIDENING);
   }
 
   /** An entity's partitions from before the topic grew count while they may hold its records. */

@@ -11,6 +11,7 @@ import dev.furrow.client.FurrowPartitioner;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -26,11 +27,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -184,45 +185,51 @@ class KafkaStreamingTest {
   }
 
   @Test
-  void aRangedTopicsLagIsThatOfTheEntitysRangeUntilARecordStrays() {
-    int other =
-        IntStream.range(1, 99).filter(one -> rangeOf(one, 2) != rangeOf(0, 2)).min().orElseThrow();
+  void aRangedTopicsLaggingPartitionCountsForEveryoneSinceItMayHoldAStray() {
+    int own = rangeOf(0, 2);
     try (TestTopic topic = new TestTopic(KAFKA.broker(), "ranged_lag", 2, true);
-        Accounts accounts = KAFKA.reading(topic, "event_time", TestTopic.RANGED)) {
+        Accounts accounts = KAFKA.reading(topic, "caught_up", TestTopic.RANGED);
+        KafkaProducer<byte[], byte[]> blocker =
+            KAFKA.broker().producer(Map.of("transactional.id", "blocker"))) {
+      blocker.initTransactions();
       accounts.register("strict");
-      topic.send(List.of(event(1), new Event(other, 1, hourAgo, 1)));
-      promoteStrict(topic, accounts);
-      eventually()
-          .untilAsserted(
-              () -> {
-                topic.heartbeat(rangeOf(0, 2), Times.wallClock(), "any");
-                assertThatThrownBy(() -> accounts.score("strict", other))
-                    .hasMessageContaining("behind");
-                assertThat(accounts.score("strict", 0).degraded()).isFalse();
-              });
+      topic.send(own, event(1).json());
+      eventually().untilAsserted(() -> accounts.promote("strict"));
+      awaitSeconds(accounts, 7); // By now, only floors can have kept the shards current.
+      var fresh = accounts.score("strict", 0);
+      assertThat(fresh.degraded()).isFalse();
 
-      topic.send(rangeOf(other, 2), event(2).json());
-      accounts.awaitProblem(TestTopic.RANGED);
-      topic.heartbeat(rangeOf(0, 2), Times.wallClock(), "any");
-      awaitSeconds(accounts, 3);
+      blocker.beginTransaction();
+      Futures.await(blocker.send(new ProducerRecord<>(topic.name, 1 - own, null, new byte[1])));
+      topic.send(1 - own, event(2).json());
+      awaitSeconds(accounts, 6);
+      assertThat(accounts.totals(0).count()).isOne();
       assertThatThrownBy(() -> accounts.score("strict", 0)).hasMessageContaining("behind");
+      long lagging = accounts.now();
+
+      blocker.abortTransaction();
+      accounts.awaitCaughtUp();
+      assertThat(accounts.totals(0).count()).isEqualTo(2);
+      var again = ScoreRequest.of(fresh.model(), EntityKey.of(0));
+      assertThat(accounts.client.score(again.replaying(fresh.asOf())).degraded()).isFalse();
+      assertThat(accounts.client.score(again.replaying(lagging)).degraded()).isTrue();
     }
   }
 
   /** Until then, the lagging partition may hold anyone's records from before the declaration. */
   @ParameterizedTest
-  @CsvSource({"true,first", "true,late", "true,again", "false,late", "false,again"})
-  void everyPartitionCountsUntilItIsReadPastTheDeclaration(boolean ranged, String when) {
-    String line = ranged ? TestTopic.RANGED : "keyed_by_entity: true";
-    int own = ranged ? rangeOf(IN_PARTITION_0, 2) : 0;
-    try (TestTopic topic = new TestTopic(KAFKA.broker(), "declared_" + when + ranged, 2, ranged);
+  @ValueSource(strings = {"late", "again"})
+  void everyPartitionCountsUntilItIsReadPastTheDeclaration(String when) {
+    String line = "keyed_by_entity: true";
+    int own = 0;
+    try (TestTopic topic = KAFKA.topic("declared_" + when, 2);
         Accounts accounts = KAFKA.reading(topic, "event_time", when.equals("late") ? "" : line)) {
       topic.heartbeatEverywhere(Times.wallClock() - 5 * Times.MINUTE, "any");
       accounts.register("tolerant");
       eventually().untilAsserted(() -> accounts.promote("tolerant"));
       if (when.equals("again")) {
         topic.send(1 - own, new Event(IN_PARTITION_0, 1, hourAgo, 1).json());
-        accounts.awaitProblem(ranged ? line : "keyed_by_entity");
+        accounts.awaitProblem("keyed_by_entity");
         awaitSeconds(accounts, 1);
         accounts.define(topic.stream("event_time", ""));
       }
