@@ -78,6 +78,14 @@ public final class ErasedKeys {
     return last;
   }
 
+  /** The last erasure of a key with this hash, of any type, or {@link Times#BEGINNING}. */
+  public long lastOfHash(long hash) {
+    return within(new HashRange(hash, hash))
+        .filter(one -> one.isOfHash(salt, hash))
+        .mapToLong(Erasure::at)
+        .reduce(Times.BEGINNING, Math::max);
+  }
+
   /** The rows of a table whose key has these parts. */
   public ErasedRows of(List<String> keyTypes) {
     return isEmpty() ? ErasedRows.NONE : new ErasedRows(this, keyTypes);

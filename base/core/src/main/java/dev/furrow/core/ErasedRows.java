@@ -1,6 +1,8 @@
 package dev.furrow.core;
 
+import dev.furrow.core.rows.RowBatch;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * What erasures take from a table whose key has these parts. A composite key goes with any part.
@@ -44,6 +46,36 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
       last = Math.max(last, keys.erasedAt(keyTypes.get(i), parts.get(i), asOf));
     }
     return last;
+  }
+
+  /** Of rows that arrive at an acceptance time, those that count. */
+  public RowBatch without(RowBatch rows, long asOf) {
+    return replace(rows, asOf, (kept, row) -> {});
+  }
+
+  /** The same, with whatever is added in place of each other one. */
+  public RowBatch replace(RowBatch rows, long asOf, ObjIntConsumer<RowBatch.Builder> instead) {
+    int first = 0;
+    while (first < rows.size() && !takes(rows, first, asOf)) {
+      first++;
+    }
+    if (first == rows.size()) {
+      return rows;
+    }
+    RowBatch.Builder kept = new RowBatch.Builder(rows.types());
+    for (int row = 0; row < rows.size(); row++) {
+      if (takes(rows, row, asOf)) {
+        instead.accept(kept, row);
+      } else {
+        kept.add(rows, row);
+      }
+    }
+    return kept.size() == 0 ? RowBatch.EMPTY : kept.build();
+  }
+
+  private boolean takes(RowBatch rows, int row, long asOf) {
+    long time = rows.eventTime(row);
+    return time <= keys.newestAt() && covers(erasedAt(rows.entity(row), asOf), time, Times.NEVER);
   }
 
   /** Whether the entity was erased after an acceptance time. */

@@ -29,14 +29,28 @@ public record Erasure(String entityType, int place, long digest, @Micros long at
   }
 
   /**
-   * Part of the storage format.
+   * Half of it comes from the key's hash, which is all that a decision's id has. Part of the
+   * storage format.
    *
    * @param salt when the cluster was created, which a restore keeps
    */
   public static long digestOf(long salt, EntityKey key) {
+    return (long) half(salt, key.bytes()) << Integer.SIZE
+        | Integer.toUnsignedLong(half(salt, key.hash()));
+  }
+
+  boolean isOfHash(long salt, long hash) {
+    return place == placeOf(hash) && (int) digest == half(salt, hash);
+  }
+
+  private static int half(long salt, long hash) {
+    return half(salt, ByteBuffer.allocate(Long.BYTES).putLong(hash).array());
+  }
+
+  private static int half(long salt, byte[] bytes) {
     MessageDigest sha = FileDigests.newSha256();
     sha.update((salt + " ").getBytes(UTF_8));
-    return ByteBuffer.wrap(sha.digest(key.bytes())).getLong();
+    return ByteBuffer.wrap(sha.digest(bytes)).getInt();
   }
 
   /** The key's hash is among these. */

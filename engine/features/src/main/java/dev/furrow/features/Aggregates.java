@@ -73,7 +73,7 @@ final class Aggregates {
   }
 
   private @Nullable EntityEvents ifBusy(Plan.Scan scan, Read read, Sight sight) {
-    return busyKeys.isBusy(scan.tableId(), read.entity())
+    return busyKeys.isBusy(scan.tableId(), read.entity()) && !read.wasErased()
         ? reader.follow(read.store(), scan.tableId(), read.entity(), sight)
         : null;
   }
@@ -85,13 +85,14 @@ final class Aggregates {
       Plan.Scan scan = scans.get(index);
       long end = Scans.end(read.catalog(), scan.tableId(), read.time(), sight);
       Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
-      Summary summary = mode == Modes.AS_SERVED ? scans.summaries()[index] : null;
+      Summary summary =
+          mode == Modes.AS_SERVED && !read.wasErased() ? scans.summaries()[index] : null;
       if (modes.count(scan.places(), mode) > 0) {
         if (!foldLive(stretch, read, sight)
             && (summary == null || !foldSummary(summary, stretch, read, sight))) {
           foldRows(stretch, read, sight);
         }
-        markMoved(stretch, read, sight);
+        markIncomplete(stretch, read, sight);
       }
     }
     return metARow;
@@ -211,17 +212,18 @@ final class Aggregates {
 
   /**
    * Marks the aggregates in whose windows a batch, or an earlier release, kept a change feed from
-   * moving an event.
+   * moving an event, or that reach back to an erasure.
    */
-  private void markMoved(Stretch of, Read read, Sight sight) {
+  private void markIncomplete(Stretch of, Read read, Sight sight) {
     int tableId = of.scan.tableId();
     long moved =
         Math.max(
             reader.newestMoved(read.store(), tableId, read.entity(), of.start, of.end + 1, sight),
             UpgradeRules.newestDoubled(tableId, of.start, of.end + 1, read, reader, sight));
+    long newest = Math.max(moved, read.erasedAt());
     int[] indexes = of.scan.indexes();
-    for (int i = 0; moved != Times.BEGINNING && i < indexes.length; i++) {
-      if (modes.of(indexes[i]) == of.mode && of.scan.windows().get(i).start(of.end) <= moved) {
+    for (int i = 0; newest != Times.BEGINNING && i < indexes.length; i++) {
+      if (modes.of(indexes[i]) == of.mode && of.scan.windows().get(i).start(of.end) <= newest) {
         values.markDegraded(indexes[i]);
       }
     }

@@ -88,6 +88,7 @@ public final class Evaluator {
 
   private Values readServed(Read read, long asOf, Inputs inputs) {
     Catalog catalog = read.catalog();
+    read.requireKept(asOf);
     Availability availability = begin(read, inputs);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     for (Availability.Group group : availability.inDoubt(catalog, read.time(), asOf)) {
@@ -163,6 +164,7 @@ public final class Evaluator {
 
   private Values readForTraining(Read read, long time, long snapshot, Inputs inputs) {
     Catalog catalog = read.catalog();
+    read.requireKept(time);
     Availability availability = begin(read, inputs);
     Sight served = Sight.at(time, catalog::loadStates);
     Hindsight hindsight = new Hindsight(catalog, time, snapshot, servedTables, simulatedTables);
@@ -187,6 +189,7 @@ public final class Evaluator {
       RejectEffect effect = new RejectEffect(reader, read.store(), read.entity(), read.time());
       markRejects(availability, read.catalog(), effect, asOf, snapshot);
     }
+    read.requireStillKept(asOf);
     return markIfRestored(derive(read.plan(), read.time()), read.catalog(), asOf, snapshot);
   }
 

@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -53,6 +54,15 @@ public record Gathered(List<byte[]> parts) {
       }
     }
     return out.toArray();
+  }
+
+  /** In place of the values of a part that is gone, where that must not fail a whole call. */
+  public static byte[] gone() {
+    return new byte[0];
+  }
+
+  public static boolean isGone(byte[] part) {
+    return part.length == 0;
   }
 
   /** The values of a part whose key the request gives as null. */
@@ -112,6 +122,9 @@ public record Gathered(List<byte[]> parts) {
       throw new IllegalStateException("the plan's parts were not gathered");
     }
     for (int number = 0; number < parts.size(); number++) {
+      if (isGone(parts.get(number))) {
+        throw FurrowException.gone("what this needs of another entity or time is gone");
+      }
       PlanPart part = planned.get(number);
       int marks = 0;
       if (part.link() instanceof PlanPart.Link link) {

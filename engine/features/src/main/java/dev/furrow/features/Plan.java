@@ -112,7 +112,7 @@ public final class Plan {
   private final int characters;
   private final List<FeatureRef> refs;
   private final List<Field> inputs;
-  private final List<String> ownKey;
+  final List<String> ownKey;
   private final List<PlanPart> parts;
   private final List<String> otherTypes;
   private final List<Availability.Subject> subjects;

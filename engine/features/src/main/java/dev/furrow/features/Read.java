@@ -2,7 +2,43 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 
-/** One entity's features at an event time. */
-record Read(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time) {}
+/**
+ * One entity's features at an event time.
+ *
+ * @param erasedAt its last erasure, or {@link Times#BEGINNING}
+ */
+record Read(
+    Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long erasedAt) {
+  Read(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time) {
+    this(
+        plan,
+        catalog,
+        store,
+        entity,
+        time,
+        catalog.erasures().of(plan.ownKey).erasedAt(entity, Times.NEVER));
+  }
+
+  /** Summaries and live folds may then hold rows that no longer count. */
+  boolean wasErased() {
+    return erasedAt != Times.BEGINNING;
+  }
+
+  /** Throws GONE if the entity was erased after the instant. */
+  void requireKept(long asOf) {
+    if (erasedAt > asOf) {
+      catalog.erasures().of(plan.ownKey).requireKept(entity, asOf);
+    }
+  }
+
+  /** The same once the rows are read. Long work has an older catalog than a purge may have. */
+  void requireStillKept(long asOf) {
+    int[] own = plan.sourceIds.length > 0 ? plan.sourceIds : plan.storedTableIds;
+    if (own.length > 0) {
+      store.erased(own[0]).requireKept(entity, asOf);
+    }
+  }
+}

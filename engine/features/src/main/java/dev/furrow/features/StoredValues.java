@@ -26,6 +26,7 @@ record StoredValues(StoreReader reader, Values values, Modes modes) {
     boolean isExpired = false;
     if (found == null) {
       values.setNulls(lookup.indexes(), Status.MISSING);
+      isInDoubt |= read.wasErased() && read.time() - read.erasedAt() <= lookup.ttl();
     } else {
       int row = found.from();
       long eventTime = found.block().time(row);

@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
@@ -47,6 +48,9 @@ class EvaluatorModelTest {
   private RandomLending lending;
   private Shard shard;
   private int chancesToEnd;
+
+  /** Of entity 0. */
+  private long erasedAt = Times.BEGINNING;
 
   /** Whether entity 0 gets so many events, mostly in order, that it gets live folds. */
   private boolean busy;
@@ -222,6 +226,79 @@ class EvaluatorModelTest {
         }
       }
       assertThat(keys.scans()).isGreaterThan(100);
+    }
+  }
+
+  /** Old events keep coming, by every way, to an entity that has summaries and live folds. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyReadAroundErasuresEqualsTheModelOrIsGone(int seed, @TempDir Path folder) {
+    random = new Random(5000 + seed);
+    lending = new RandomLending(random).mostlyNarrow();
+    Evaluator live =
+        new Evaluator(Reader.waiting(), () -> {}, () -> {}, Shard.busyFrom(0, 1 << 26));
+    try (Shard opened = new Shard(folder)) {
+      shard = opened;
+      shard.define(RandomLending.SOURCE);
+      addView();
+      addView();
+      Plan plan = Plan.compileWithTimes(shard.catalog(), List.copyOf(refs));
+      write(fresh(1_500, shard.now() - 4 * Times.DAY));
+      shard.submit(new Command.ReportHttpRows(shard.catalog().table("events").id()));
+      for (int step = 0; step < 24; step++) {
+        long from = shard.now();
+        shard.advanceTo(from + random.nextLong(1, step % 4 == 3 ? 9 * Times.HOUR : Times.HOUR));
+        List<Event> events = fresh(random.nextInt(100), from);
+        events.addAll(fresh(20, from - 3 * Times.DAY));
+        events.addAll(corrections());
+        events.addAll(writes.getLast().events().reversed().stream().limit(1).toList());
+        for (long id = 0; id < 2; id++) {
+          events.add(
+              new Event(0, shard.now() + random.nextLong(Times.HOUR), id, 0, lending.fields()));
+        }
+        write(events);
+        disturb();
+        if (step % 4 == 1) {
+          shard.summarise();
+        }
+        checkLive(live, plan, 0, shard.now());
+        if (step % 8 == 1) {
+          erasedAt = shard.erase("borrower", 0);
+        }
+        checkLive(live, plan, 0, shard.now());
+        check(0, shard.now(), shard.now());
+        check(0, edgeTime(), shard.now());
+        checkErasureMarks(shard.read(plan, 0, shard.now(), shard.now()));
+        checkErasureMarks(shard.train(plan, 0, shard.now(), shard.now()));
+        long asOf = writes.get(random.nextInt(writes.size())).acceptedAt();
+        check(1, edgeTime(), asOf);
+        if (asOf >= erasedAt) {
+          check(0, edgeTime(), asOf);
+        } else {
+          assertThatThrownBy(() -> shard.read(plan, 0, asOf, asOf)).hasMessageContaining("erased");
+          assertThatThrownBy(() -> shard.train(plan, 0, asOf, shard.now()))
+              .hasMessageContaining("erased");
+        }
+      }
+    }
+  }
+
+  /** A value is marked if its window has the instant of the erasure. */
+  private void checkErasureMarks(Values values) {
+    for (int i = 0; i < values.size(); i++) {
+      NaiveAggregate one = aggregates.get(i);
+      NaiveAggregate ofAll =
+          new NaiveAggregate(
+              "count",
+              null,
+              new NaiveAggregate.Filter("", _ -> true),
+              one.window(),
+              one.hop(),
+              0,
+              null);
+      List<Event> marker = List.of(new Event(0, erasedAt, 0L, 0, Map.of()));
+      assertThat(values.isDegraded(i))
+          .isEqualTo(erasedAt != Times.BEGINNING && !ofAll.rows(marker, shard.now()).isEmpty());
     }
   }
 
@@ -504,6 +581,7 @@ class EvaluatorModelTest {
     }
     return winners.values().stream()
         .filter(event -> event.entity() == entity && event.fields() != null)
+        .filter(event -> entity != 0 || (event.time() > erasedAt && event.acceptedAt() > erasedAt))
         .sorted(Event.ORDER)
         .toList();
   }

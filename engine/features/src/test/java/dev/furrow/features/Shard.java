@@ -190,6 +190,11 @@ final class Shard implements AutoCloseable {
     return now();
   }
 
+  long erase(String type, long key) {
+    submit(Command.Erase.of(catalog.cluster(), type, EntityKey.of(key), "asked"));
+    return now();
+  }
+
   void flush() {
     store.flush().join();
   }
@@ -305,7 +310,8 @@ final class Shard implements AutoCloseable {
   }
 
   private void open() {
-    Loads loads = table -> catalog.loadStates(table);
+    Loads loads =
+        Loads.withErased(table -> catalog.loadStates(table), table -> catalog.erased(table));
     store = storage.open(folder, loads, Throwable::printStackTrace);
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
@@ -71,6 +72,9 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    * @return the acceptance time up to which runs are closed
    */
   CompletableFuture<Long> compact();
+
+  /** See {@link Loads#erased}. A purge may have dropped any of these rows. */
+  ErasedRows erased(int tableId);
 
   /** Where a lane stands, or {@link LanePosition#NONE}. */
   LanePosition position(int tableId, int lane);

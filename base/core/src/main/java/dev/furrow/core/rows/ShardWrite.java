@@ -1,6 +1,7 @@
 package dev.furrow.core.rows;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
@@ -122,6 +123,22 @@ public record ShardWrite(
         replay == null ? null : new Replay(replay.readAt(), replay.notes().within(hashes)),
         rejectMarks.within(hashes),
         riders);
+  }
+
+  /** Its marks still advance. A load's rows stay, since they are counted when it is published. */
+  public ShardWrite without(ErasedRows erased, long asOf) {
+    return erased.isEmpty() || loadId != LoadState.STREAMED
+        ? this
+        : new ShardWrite(
+            tableId,
+            loadId,
+            erased.without(rows, asOf),
+            marks,
+            deadline,
+            fieldsKnown,
+            replay,
+            rejectMarks,
+            riders);
   }
 
   /** What takes the place of a write that came too late. */

@@ -7,6 +7,7 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.StreamBeat;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.net.MessageType;
@@ -238,7 +239,8 @@ public final class ShardHost implements Shards, AutoCloseable {
 
   @Override
   public CompletableFuture<Receipt> write(int shard, ShardWrite write) {
-    byte[] payload = write.encode();
+    // The stores would drop those rows too, but by then the logs have them.
+    byte[] payload = write.without(peers.catalog().erased(write.tableId()), Times.NEVER).encode();
     if (payload.length > MAX_WRITE_BYTES) {
       return refuse(ErrorCode.TOO_LARGE, "one write to a shard may not be over 64 MiB");
     }

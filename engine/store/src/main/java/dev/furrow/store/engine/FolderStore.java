@@ -2,6 +2,7 @@ package dev.furrow.store.engine;
 
 import dev.furrow.archive.ArchiveException;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
@@ -237,6 +238,11 @@ public final class FolderStore implements ShardStore {
 
   void relieve() {
     applier.relieve();
+  }
+
+  @Override
+  public ErasedRows erased(int tableId) {
+    return loads.erased(tableId);
   }
 
   @Override

@@ -333,7 +333,8 @@ public final class Reader implements StoreReader {
       latest.stayWith(entity);
     }
     if (!(cached() instanceof Cached own
-        && table.edition(eventTime, sight) instanceof Edition edition)) {
+        && table.edition(eventTime, sight) instanceof Edition edition
+        && table.erased().erasedAt(entity, Times.NEVER) == Times.BEGINNING)) {
       return latest.find(table, entity, eventTime, sight, onLongWork);
     }
     wasCached = own.rows.find(table, edition, entity);

@@ -38,7 +38,7 @@ final class ArrivalFinder {
       long eventTime,
       Sight sight,
       Runnable onLongWork) {
-    visibility.reset(table, sight);
+    visibility.reset(table, sight).heedErasure(table, entity);
     long before = eventTime == Times.NEVER ? eventTime : eventTime + 1;
     blocks.reset(table.dictionaries(), Times.BEGINNING, before);
     for (Part part : table.parts()) {

@@ -48,19 +48,20 @@ public final class BlockSlice implements Slice {
    * @return false if it is already clear that there are none
    */
   @SuppressWarnings("ReferenceEquality")
-  boolean select(BlockView source, long fromTime, long toTime) {
+  boolean select(BlockView source, long earliest, long toTime) {
     // These are mostly the same as last time, and the collector charges for storing a reference.
     if (block != source) {
       block = source;
     }
     precedence = visibility.precedence(source.loadId);
-    if (precedence == Visibility.UNSEEN) {
+    if (precedence == Visibility.UNSEEN || visibility.firstKept(source.maxTime) > source.maxTime) {
       return false;
     }
     if (load != visibility.load(source.loadId)) {
       load = visibility.load(source.loadId);
     }
     masked = false;
+    long fromTime = visibility.firstKept(earliest);
     long first = Math.max(fromTime, source.minTime);
     long last = Math.min(toTime - 1, source.maxTime);
     LongArrayList hidden = visibility.hiddenRanges(load, first, last);

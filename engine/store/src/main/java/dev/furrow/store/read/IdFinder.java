@@ -3,6 +3,7 @@ package dev.furrow.store.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.store.Note;
@@ -22,7 +23,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /** Finds an entity's events by id alone. No index leads there, so it reads all of their ids. */
 public final class IdFinder {
@@ -40,11 +41,13 @@ public final class IdFinder {
 
   private final BlockSet blocks = new BlockSet();
   private final Health health;
-  private final LongPredicate wasPublished;
+  private final LongUnaryOperator publishedAt;
+  private final long now;
   private long[] hashes = {};
 
-  public IdFinder(Health health, LongPredicate wasPublished) {
-    this.wasPublished = wasPublished;
+  public IdFinder(Health health, LongUnaryOperator publishedAt, long now) {
+    this.now = now;
+    this.publishedAt = publishedAt;
     this.health = health;
   }
 
@@ -63,7 +66,7 @@ public final class IdFinder {
           Version rival = newest.get(identity);
           if (version.block().loadId != LoadState.STREAMED) {
             places.batched().add(version.time());
-            if (wasPublished.test(version.block().loadId)) {
+            if (publishedAt.applyAsLong(version.block().loadId) < now) {
               places.published().add(version.time());
             }
           } else if (rival == null || Version.BY_STRENGTH.compare(version, rival) > 0) {
@@ -88,6 +91,8 @@ public final class IdFinder {
 
   private void visit(
       Table table, EntityKey entity, Set<RowId> ids, BiConsumer<RowId, Version> visitor) {
+    // Copies purge at different moments, and must find the same.
+    long erasedAt = table.erased().erasedAt(entity, now);
     LongSet wanted = new LongOpenHashSet();
     ids.forEach(id -> wanted.add(id.hash()));
     try (Table.Pinned pinned = table.pin(health, _ -> true)) {
@@ -99,7 +104,14 @@ public final class IdFinder {
         hashes = hashes.length < block.rows ? new long[block.rows] : hashes;
         rows.copyIdHashes(0, block.rows, hashes);
         for (int row = 0; row < block.rows; row++) {
-          if (wanted.contains(hashes[row]) && ids.contains(RowId.of(rows, row))) {
+          if (wanted.contains(hashes[row])
+              && ids.contains(RowId.of(rows, row))
+              && !ErasedRows.covers(
+                  erasedAt,
+                  block.time(row),
+                  block.loadId == LoadState.STREAMED
+                      ? rows.cell(Columns.ACCEPTED, row)
+                      : publishedAt.applyAsLong(block.loadId))) {
             visitor.accept(RowId.of(rows, row), Version.of(block, row, 0));
           }
         }

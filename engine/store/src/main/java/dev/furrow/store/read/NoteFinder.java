@@ -1,6 +1,7 @@
 package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
@@ -10,6 +11,7 @@ import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
+import dev.furrow.store.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +24,12 @@ final class NoteFinder {
   }
 
   List<Note> find(
-      List<Part> parts, EntityKey entity, TimeRange range, long acceptedBy, Runnable onLongWork) {
+      Table owner,
+      List<Part> parts,
+      EntityKey entity,
+      TimeRange range,
+      long acceptedBy,
+      Runnable onLongWork) {
     blocks.reset(Dictionaries.NONE, range.from(), range.to());
     for (Part part : parts) {
       if (part.overlaps(range.from(), range.to()) && part.minAccepted() <= acceptedBy) {
@@ -42,6 +49,8 @@ final class NoteFinder {
         }
       }
     }
+    long erasedAt = owner.erased().erasedAt(entity, acceptedBy);
+    found.removeIf(note -> ErasedRows.covers(erasedAt, note.time(), note.acceptedAt()));
     return found;
   }
 

@@ -70,9 +70,9 @@ public final class Scans {
         }
       }
       table.carried().find(archived, entity, blocks);
-      Versions versions = versions(blocks, pinned, sight, range);
+      Versions versions = versions(blocks, pinned, sight, range).of(table, entity);
       // Where an identity comes in pieces, this one goes ahead to find which version wins.
-      Versions scout = versions(blocks, pinned, sight, range);
+      Versions scout = versions(blocks, pinned, sight, range).of(table, entity);
       scout.begin();
       long unscouted = 0;
       for (versions.begin(); versions.nextIdentity(); ) {
@@ -139,7 +139,7 @@ public final class Scans {
     for (Companion kind : List.of(Companion.RECORDS, Companion.DELETIONS, Companion.CHANGES)) {
       try (Table.Pinned pinned =
           table.companion(kind).pin(health, part -> part.overlaps(range.from(), range.to()))) {
-        all.addAll(finder.find(pinned.parts(), entity, range, acceptedBy, health::check));
+        all.addAll(finder.find(table, pinned.parts(), entity, range, acceptedBy, health::check));
       }
     }
     return all;
@@ -195,7 +195,10 @@ public final class Scans {
             .filter(part -> part.overlaps(instant.from(), instant.to()))
             .forEach(part -> part.find(place.entity(), blocks));
         if (blocks.size() > 0
-            && hasAny(versions(blocks, pinned, sight, instant), each.getValue(), since)) {
+            && hasAny(
+                versions(blocks, pinned, sight, instant).of(table, place.entity()),
+                each.getValue(),
+                since)) {
           return true;
         }
       }
@@ -221,7 +224,7 @@ public final class Scans {
       Versions versions = versions(walk.blocks(), pinned, sight, range);
       while (walk.next()) {
         EntityKey entity = EntityWalk.toEntity(walk.key());
-        for (versions.begin(); versions.nextIdentity(); ) {
+        for (versions.of(table, entity).begin(); versions.nextIdentity(); ) {
           int winner = visibleVersion(versions);
           if (winner != Versions.NONE && !visitor.test(versions.copy(entity, winner, true))) {
             return;
@@ -241,8 +244,10 @@ public final class Scans {
       Versions versions = versions(walk.blocks(), pinned, sight, range);
       List<EntityKey> keys = new ArrayList<>();
       while (walk.next() && (keys.size() < limit || walk.hash() == keys.getLast().hash())) {
-        if (Long.compareUnsigned(walk.hash(), leastHash) >= 0 && hasVisibleRow(versions)) {
-          keys.add(EntityWalk.toEntity(walk.key()));
+        EntityKey entity = EntityWalk.toEntity(walk.key());
+        if (Long.compareUnsigned(walk.hash(), leastHash) >= 0
+            && hasVisibleRow(versions.of(table, entity))) {
+          keys.add(entity);
         }
       }
       return keys;
@@ -292,6 +297,9 @@ public final class Scans {
               && table.hashes().equals(HashRange.ALL)
               && comparer.countWhole(pinned.parts(), range);
       while (!isCounted && walk.next()) {
+        if (!table.erased().isEmpty()) {
+          visibility.heedErasure(table, EntityWalk.toEntity(walk.key()));
+        }
         comparer.compareEntity();
         health.check();
       }

@@ -141,7 +141,12 @@ public final class ValueFinder {
     private List<Note> list(Companion kind, long from) {
       TimeRange range = new TimeRange(from, before);
       return notes.find(
-          List.of(table.companion(kind).parts()), entity, range, sight.acceptedBy(), onLongWork);
+          table,
+          List.of(table.companion(kind).parts()),
+          entity,
+          range,
+          sight.acceptedBy(),
+          onLongWork);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowMerge;
 import dev.furrow.store.block.Rows;
+import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Visibility;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,6 +42,12 @@ final class Versions {
   private long publishedAt(long loadId) {
     LoadState load = visibility.load(loadId);
     return load == null ? Long.MIN_VALUE : load.publishedAt();
+  }
+
+  /** Has it leave out what is erased of an entity. */
+  Versions of(Table table, EntityKey entity) {
+    visibility.heedErasure(table, entity);
+    return this;
   }
 
   /** Starts on the entity whose blocks the set now holds. */

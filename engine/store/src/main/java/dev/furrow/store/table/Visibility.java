@@ -1,6 +1,7 @@
 package dev.furrow.store.table;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.TimeRange;
@@ -38,6 +39,9 @@ public final class Visibility {
   private boolean beforeUpgrade;
   private Awaited awaited = Awaited.NONE;
 
+  /** Of the entity in focus. */
+  private long erasedAt = Times.BEGINNING;
+
   /** Blocks that are read together mostly come from one load. */
   private long recentId;
 
@@ -50,6 +54,7 @@ public final class Visibility {
     givesWay = Sight.NO_BATCH;
     beforeUpgrade = false;
     awaited = Awaited.NONE;
+    erasedAt = Times.BEGINNING;
     recentId = LoadState.STREAMED;
     return this;
   }
@@ -68,6 +73,7 @@ public final class Visibility {
 
   /** Call it after a reset, before the entity's rows in {@code [from, to)} are judged. */
   public void focus(Table table, EntityKey entity, long from, long to, boolean residentOnly) {
+    heedErasure(table, entity);
     if (reimported(from, to) instanceof TimeRange range) {
       awaited = Awaited.find(table, entity, range, this, residentOnly);
     }
@@ -78,6 +84,16 @@ public final class Visibility {
     if (reimported(blocks.from(), blocks.to()) != null) {
       awaited = Awaited.among(blocks, this);
     }
+  }
+
+  /** From here on, the rows that an entity's erasure covers were never accepted. */
+  public void heedErasure(Table table, EntityKey entity) {
+    erasedAt = table.erased().erasedAt(entity, acceptedBy);
+  }
+
+  /** The first event time from one on that the entity's erasure leaves. */
+  public long firstKept(long from) {
+    return erasedAt == Times.BEGINNING ? from : Math.max(from, erasedAt + 1);
   }
 
   private @Nullable TimeRange reimported(long from, long to) {
@@ -116,7 +132,7 @@ public final class Visibility {
 
   /** Whether one of {@link Table#parts(Visibility)} may have rows to see in a time range. */
   public boolean mayRead(Part part, long from, long to) {
-    return part.overlaps(from, to)
+    return part.overlaps(firstKept(from), to)
         && (part.minAccepted() <= acceptedBy || !part.isStreamed())
         && (isCurrent() || maySee(part));
   }
@@ -173,6 +189,13 @@ public final class Visibility {
 
   /** When a row of a load or of the stream becomes visible, if nothing hides it. */
   public long acceptedAt(@Nullable LoadState load, Columns rows, int row) {
+    if (erasedAt != Times.BEGINNING
+        && ErasedRows.covers(
+            erasedAt,
+            rows.cell(Columns.TIME, row),
+            load == null ? rows.cell(Columns.ACCEPTED, row) : load.publishedAt())) {
+      return Times.NEVER;
+    }
     if (load == null) {
       return rows.cell(Columns.ACCEPTED, row);
     }
@@ -186,6 +209,9 @@ public final class Visibility {
 
   /** Whether the rows of a {@linkplain BlockHeader#isRedundant redundant} block can be ignored. */
   public boolean skips(BlockView block, boolean seesEchoes) {
+    if (erasedAt != Times.BEGINNING) {
+      return false; // What it repeats may be erased.
+    }
     if (block.loadId != LoadState.STREAMED) {
       return !isSimulated(load(block.loadId));
     }
@@ -200,6 +226,9 @@ public final class Visibility {
 
   /** The same for its rows up to an event time. */
   public boolean acceptsAll(@Nullable LoadState load, BlockHeader block, long last) {
+    if (erasedAt != Times.BEGINNING) {
+      return false;
+    }
     if (load == null) {
       return block.maxAccepted <= acceptedBy;
     }

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,7 @@ public final class LogApplier {
     }
     endRoundBy(acceptedAt - 1);
     lastAcceptedAt = acceptedAt;
-    boolean stored = store(acceptedAt, write);
+    boolean stored = store(acceptedAt, write.without(loads.erased(write.tableId()), acceptedAt));
     position = newPosition;
     charge();
     if (appender.hasLateRows()) {
@@ -191,9 +191,9 @@ public final class LogApplier {
 
   private RecordAppender recordAppender(Table table, RowBatch rows, long now) {
     LoadIndex index = table.loads(loads);
-    LongPredicate wasPublished =
-        id -> index.find(id) instanceof LoadState load && load.publishedAt() < now;
-    return new RecordAppender(tables, appender, table, rows, health, wasPublished);
+    LongUnaryOperator publishedAt =
+        id -> index.find(id) instanceof LoadState load ? load.publishedAt() : Times.NEVER;
+    return new RecordAppender(tables, appender, table, rows, health, publishedAt, now);
   }
 
   /** Every copy has the same versions at a position, however it has flushed and merged them. */

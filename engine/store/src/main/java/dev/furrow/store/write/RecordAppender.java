@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +59,14 @@ final class RecordAppender {
       Table table,
       RowBatch rows,
       Health health,
-      LongPredicate wasPublished) {
+      LongUnaryOperator publishedAt,
+      long now) {
     this.tables = tables;
     this.appender = appender;
     this.table = table;
     this.rows = rows;
     this.health = health;
-    finder = new IdFinder(health, wasPublished);
+    finder = new IdFinder(health, publishedAt, now);
   }
 
   /**

@@ -164,7 +164,8 @@ final class Stager {
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
         });
     Present.requireNotFuture(timeline, schema, batch);
-    return new Chunk(rows, batch.splitByShard(timeline.shardMap()));
+    RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog().erased(schema.id()));
+    return new Chunk(rows, kept.splitByShard(timeline.shardMap()));
   }
 
   /** Of the fields that no row has had. */
