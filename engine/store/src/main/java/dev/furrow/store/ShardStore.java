@@ -175,6 +175,17 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    */
   void scrub();
 
+  /**
+   * Takes rows out of all its files, local and archived, with the texts that no row has any more.
+   * It waits for that, at the pace of background work. After a failure, call it again.
+   */
+  void purge(PurgeOrder order);
+
+  PurgeMark purgeMark();
+
+  /** Whether that purge has ended, and no snapshot still keeps files from before it. */
+  boolean isPurged(long instant);
+
   /** Sizes, for status and metrics. */
   StoreStats stats();
 

@@ -6,6 +6,8 @@ import java.util.List;
  * The summaries that one copy wrote of a table, for the others to take.
  *
  * @param streamedRows how many its runs had by {@code asOf}
+ * @param purged the last purge that its copy had ended
  * @param sample the keys of some of its entities, chosen at random
  */
-public record SummaryOffer(FileSet files, long asOf, long streamedRows, List<byte[]> sample) {}
+public record SummaryOffer(
+    FileSet files, long asOf, long streamedRows, long purged, List<byte[]> sample) {}

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The read rules, by another method than the store's: start from the streamed rows, then play each
@@ -58,6 +59,10 @@ final class NaiveTable {
   void add(Written row, long acceptedAt, long loadId) {
     log.computeIfAbsent(row.entity(), _ -> new ArrayList<>())
         .add(new Version(row, acceptedAt, loadId));
+  }
+
+  void remove(Predicate<Written> goes) {
+    log.values().forEach(versions -> versions.removeIf(version -> goes.test(version.row)));
   }
 
   Set<EntityKey> entities() {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,13 +51,18 @@ class StoreModelTest {
   private NaiveTable model;
   private ModelChecks checks;
   private boolean hasIds;
+  private boolean purges;
+  private final List<Loss> losses = new ArrayList<>();
   private CacheFiller filler;
   private EntityCache cache;
   private TestArchive archive;
+  private LocalNeed need = LocalNeed.EVERYTHING;
   private long hiddenRows;
   private ModelChecks withoutStaying;
 
   private final Map<Long, List<Written>> patches = new HashMap<>();
+
+  private record Loss(EntityKey entity, TimeRange times, long at) {}
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 30));
@@ -100,6 +106,14 @@ class StoreModelTest {
     assertThat(archive.cache.reads()).isPositive();
   }
 
+  @ParameterizedTest
+  @MethodSource("aThirdOfTheSeeds")
+  void soDoThoseOfWhatPurgesLeave(long seed) {
+    archive = seed % 4 == 3 ? null : new TestArchive(folder);
+    purges = true;
+    play(seed, false);
+  }
+
   private void play(long seed, boolean isCrowded) {
     random = new SplittableRandom(seed);
     hasIds = seed % 3 != 0;
@@ -132,6 +146,9 @@ class StoreModelTest {
         change();
         if (archive != null && step % 12 == 11) {
           moveRuns();
+        }
+        if (purges && step % 17 == 16) {
+          loseSomeRows();
         }
         read();
       }
@@ -181,7 +198,7 @@ class StoreModelTest {
     await().pollInterval(Duration.ofMillis(2)).until(harness.storage::isIdle);
     long from = random.nextInt(3) > 0 ? RandomRows.TIMES.to() : rows.time(RandomRows.TIMES);
     long readAt = random.nextBoolean() ? from : rows.time(RandomRows.TIMES);
-    LocalNeed need =
+    need =
         new LocalNeed(
             from,
             random.nextBoolean() ? Times.BEGINNING : anyInstant(),
@@ -213,6 +230,31 @@ class StoreModelTest {
           writeInstant(null);
           harness.flush();
         });
+  }
+
+  private void loseSomeRows() {
+    Loss loss =
+        new Loss(rows.entity(), random.nextBoolean() ? TimeRange.ALL : rows.range(), harness.now);
+    Predicate<Written> goes =
+        row -> row.entity().equals(loss.entity) && loss.times.contains(row.time());
+    losses.add(loss);
+    model.remove(goes);
+    patches.values().forEach(patch -> patch.removeIf(goes));
+    purge(harness.store);
+    checks.history(harness.store, loss.entity, harness.sight(), harness.loads);
+  }
+
+  private void purge(ShardStore store) {
+    Removal.Rule rule =
+        entity ->
+            row ->
+                losses.stream()
+                    .anyMatch(
+                        loss ->
+                            loss.entity.equals(entity)
+                                && loss.times.contains(row.eventTime())
+                                && row.acceptedAt() <= loss.at);
+    store.purge(new PurgeOrder(losses.getLast().at, _ -> rule, _ -> need, archive, () -> {}));
   }
 
   private void beginLoad() {
@@ -418,6 +460,9 @@ class StoreModelTest {
     assertThat(harness.store.hiddenRows(TABLE)).isEqualTo(hiddenRows);
     ShardStore twin = harness.storage.open(folder.resolve("b"), harness.loads, harness.damage::add);
     harness.replayInto(twin);
+    if (purges) {
+      purge(twin);
+    }
     harness.save();
     harness.restart();
     harness.store.scrub();

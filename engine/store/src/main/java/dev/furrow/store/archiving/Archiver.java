@@ -2,6 +2,7 @@ package dev.furrow.store.archiving;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FileDigests;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.ArchivedRuns;
@@ -17,9 +18,11 @@ import dev.furrow.store.compaction.Compactor;
 import dev.furrow.store.compaction.Jobs;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.read.Scans;
+import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.segment.SegmentInfo;
+import dev.furrow.store.segment.Sieve;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import dev.furrow.store.table.Visibility;
@@ -37,6 +40,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one {@link ArchivedRuns}. A run is <i>local</i> or <i>archived</i>, and the manifest's commit
@@ -108,7 +112,7 @@ public final class Archiver implements ArchivedRuns {
       }
       Residence residence = residenceOf(table, needs);
       if (residence.hasOutdatedCarry() || table.archivedRuns().isEmpty()) {
-        carry(table, residence, List.of());
+        carry(table, residence, List.of(), null);
       }
     }
     isEmpty = tablesWithArchivedRuns().isEmpty();
@@ -146,8 +150,8 @@ public final class Archiver implements ArchivedRuns {
     return step;
   }
 
-  private boolean shed(
-      Table table, List<Run> runs, IntFunction<LocalNeed> needs, Custodian custodian) {
+  /** Returns what each file and sidecar is, or null unless the custodian has taken them. */
+  private static @Nullable Map<Path, FileSet.File> offer(List<Run> runs, Custodian custodian) {
     Map<Path, FileSet.File> known = new HashMap<>();
     SequencedMap<FileSet.File, Path> offered = new LinkedHashMap<>();
     for (SegmentFile file : runs.stream().flatMap(run -> run.files().stream()).toList()) {
@@ -161,24 +165,64 @@ public final class Archiver implements ArchivedRuns {
         offered.put(known.get(sidecar), sidecar);
       }
     }
-    if (!custodian.takes(offered)) {
+    return custodian.takes(offered) ? known : null;
+  }
+
+  private boolean shed(
+      Table table, List<Run> runs, IntFunction<LocalNeed> needs, Custodian custodian) {
+    Map<Path, FileSet.File> known = offer(runs, custodian);
+    if (known == null) {
       return false;
     }
     Map<Run, List<SegmentInfo>> archived = new HashMap<>();
     for (Run run : runs) {
-      archived.put(run, run.files().stream().map(file -> asArchived(table, file, known)).toList());
+      archived.put(
+          run,
+          run.files().stream().map(file -> asArchived(table, file, known, file.uid())).toList());
     }
     synchronized (this) {
       isEmpty = false;
-      carry(table, residenceOf(table, needs), runs);
+      carry(table, residenceOf(table, needs), runs, null);
       return runs.stream().noneMatch(residenceOf(table, needs)::needs)
           && store.compactor.unlessMerged(
               table, runs, () -> store.segments.archive(table, archived));
     }
   }
 
+  /** Replaces one archived file with what a sieve leaves of it, unless its run has come back. */
+  public void sift(Table table, Run run, SegmentFile file, Sieve sieve, Custodian custodian)
+      throws IOException {
+    SegmentFile local = store.segments.sift(table, file, sieve);
+    SegmentFile archived = null;
+    if (local != null) {
+      try {
+        Map<Path, FileSet.File> known = offer(List.of(new Run(List.of(local))), custodian);
+        if (known == null) {
+          throw FurrowException.unavailable("the archive has not taken a rewritten file");
+        }
+        long firstUid = Objects.requireNonNull(file.info().archived()).firstUid();
+        archived = store.segments.openArchived(table, asArchived(table, local, known, firstUid));
+      } finally {
+        store.segments.discard(List.of(local));
+      }
+    }
+    synchronized (this) {
+      if (table.archivedRuns().contains(run)) {
+        store.segments.replaceFile(table, run, file, archived);
+      }
+    }
+  }
+
+  /** Writes a table's carried rows again, once its runs have lost what a sieve catches. */
+  public synchronized void siftCarried(Table table, Sieve sieve, IntFunction<LocalNeed> needs) {
+    if (!table.carried().equals(CarriedRows.NONE)) {
+      carry(table, residenceOf(table, needs), List.of(), sieve);
+    }
+  }
+
   /** The digest reads every block, so a file from before release 0.4.0 is verified here. */
-  private SegmentInfo asArchived(Table table, SegmentFile file, Map<Path, FileSet.File> known) {
+  private SegmentInfo asArchived(
+      Table table, SegmentFile file, Map<Path, FileSet.File> known, long firstUid) {
     Sight all = Sight.at(Times.NEVER - 1, store.loads);
     long[] digests =
         new Scans(table, store.health)
@@ -187,7 +231,10 @@ public final class Archiver implements ArchivedRuns {
         .withSha256(Objects.requireNonNull(known.get(file.file().path())).sha256())
         .with(
             new SegmentInfo.Archived(
-                store.hashes, digests, known.get(file.sidecar(Segment.ARCHIVED_SIDECAR))));
+                store.hashes,
+                digests,
+                known.get(file.sidecar(Segment.ARCHIVED_SIDECAR)),
+                firstUid));
   }
 
   private static FileSet.File identify(Path file) {
@@ -198,7 +245,7 @@ public final class Archiver implements ArchivedRuns {
     }
   }
 
-  private void carry(Table table, Residence residence, List<Run> leaving) {
+  private void carry(Table table, Residence residence, List<Run> leaving, @Nullable Sieve sieve) {
     List<Run> covered = residence.toCover(leaving);
     store.jobs.run(
         () ->
@@ -206,7 +253,8 @@ public final class Archiver implements ArchivedRuns {
                 table,
                 covered.isEmpty()
                     ? null
-                    : new Carrier(table, covered, residence.need, residence.sight, store.health)
+                    : new Carrier(
+                            table, covered, residence.need, residence.sight, sieve, store.health)
                         ::writeTo));
   }
 

@@ -14,6 +14,7 @@ import dev.furrow.store.read.EventFinder;
 import dev.furrow.store.read.LatestFinder;
 import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.Run;
+import dev.furrow.store.segment.Sieve;
 import dev.furrow.store.table.Table;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ final class Carrier {
   private final LocalNeed need;
   private final Sight sight;
   private final Health health;
+  private final @Nullable Sieve sieve;
   private final CarriedRows former;
   private final List<Run> covered;
   private final List<Run> coveredBefore = new ArrayList<>();
@@ -40,7 +42,17 @@ final class Carrier {
   private final LatestFinder latest = new LatestFinder(false);
   private final EventFinder events = new EventFinder(false);
 
-  Carrier(Table table, List<Run> covered, LocalNeed need, Sight sight, Health health) {
+  /**
+   * @param sieve finds the rows that have left the runs since the last were written
+   */
+  Carrier(
+      Table table,
+      List<Run> covered,
+      LocalNeed need,
+      Sight sight,
+      @Nullable Sieve sieve,
+      Health health) {
+    this.sieve = sieve;
     this.table = table;
     this.covered = covered;
     this.need = need;
@@ -48,8 +60,7 @@ final class Carrier {
     this.health = health;
     former = table.carried();
     List<Run> added = new ArrayList<>();
-    covered.forEach(
-        run -> (former.covers(run.files().getFirst()) ? coveredBefore : added).add(run));
+    covered.forEach(run -> (former.covers(run) ? coveredBefore : added).add(run));
     walk = new EntityWalk(added, table.dictionaries(), TimeRange.ALL).within(table.hashes());
     walk.skipBodies();
   }
@@ -78,6 +89,10 @@ final class Carrier {
     long reached = reachedBy(entity);
     carried.reset(table.dictionaries(), Times.BEGINNING, Times.NEVER);
     long wholeFrom = former.standIn(coveredBefore, entity, carried);
+    if (sieve != null && sieve.catchesAny(entity, carried)) {
+      reached = Times.BEGINNING;
+      wholeFrom = Times.NEVER;
+    }
     if (wholeFrom > reached) {
       wholeFrom = Times.BEGINNING;
       carried.reset(table.dictionaries(), Times.BEGINNING, Times.NEVER);

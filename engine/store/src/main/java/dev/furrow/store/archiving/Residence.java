@@ -97,7 +97,7 @@ final class Residence {
     CarriedRows carried = table.carried();
     List<Run> covered = toCover(List.of());
     return !covered.isEmpty()
-        && (covered.stream().anyMatch(run -> !carried.covers(run.files().getFirst()))
+        && (covered.stream().anyMatch(run -> !carried.covers(run))
             || (need.carry() == LocalNeed.Carry.LATEST_ROW && need.readAt() < carried.readAt())
             || Stream.of(loads.changedAfter(carried.madeAt())).anyMatch(this::mayUncover));
   }

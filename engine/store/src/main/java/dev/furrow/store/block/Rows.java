@@ -4,6 +4,7 @@ import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable buffer of unpacked rows, for sorting and merging. It lies a column at a time, as
@@ -290,6 +291,14 @@ public final class Rows extends Columns {
   public String string(int column, int row) {
     long cell = cell(column, row);
     return cell < 0 ? text(cell) : dictionaries.of(column).text((int) cell);
+  }
+
+  /** Null, a text or a number. */
+  public @Nullable Object value(int column, int row) {
+    if (!isPresent(column, row)) {
+      return null;
+    }
+    return dictionaries.isString(column) ? string(column, row) : (Object) cell(column, row);
   }
 
   /** Which block a row came from: its place in its {@link BlockSet}. */

@@ -8,6 +8,9 @@ import dev.furrow.core.rows.Texts;
 import dev.furrow.store.Dictionary;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -24,6 +27,9 @@ import java.util.BitSet;
  *
  * <p>All its memory counts toward a budget. While that has room, it is also {@linkplain #furnish
  * furnished} for speed.
+ *
+ * <p>A value that no row has may be {@linkplain #forget forgotten}: files then have only its hash.
+ * If it comes again it gets its old code, so it does not matter when each copy forgets it.
  *
  * <p>The values lie end to end in one array, each after four bytes: its length and whether it was
  * seen again in the first, and then its code.
@@ -42,6 +48,12 @@ public final class StringDictionary implements Dictionary {
   private static final int HEADER = Integer.BYTES;
   private static final int LENGTH = 0x7F;
   private static final int SEEN_AGAIN = 0x80;
+
+  /** In the place of the length of a value that has only its hash, in eight bytes. */
+  private static final int ONLY_HASH = LENGTH;
+
+  /** The text of such a value. No filter's literal is this object. */
+  private static final String NO_TEXT = String.valueOf(new char[] {'?'});
 
   /** What an interned string takes besides its characters. */
   private static final int STRING_BYTES = 64;
@@ -72,6 +84,14 @@ public final class StringDictionary implements Dictionary {
   private long stringBytes;
   private int room = FIRST_VALUES;
   private final BitSet repeated = new BitSet(0);
+  private final BitSet forgotten = new BitSet(0);
+
+  /** The codes that have not been given out since {@link #doubtAll}. */
+  private final BitSet doubted = new BitSet(0);
+
+  /** The codes of the values that were restored without their texts, by hash. */
+  private Long2IntMap textless = Long2IntMaps.EMPTY_MAP;
+
   private State lastState = State.EMPTY;
 
   // The last answer of digest, from which the next is seldom far.
@@ -83,8 +103,8 @@ public final class StringDictionary implements Dictionary {
    *
    * @param repeated the codes that were seen again
    */
-  public record State(int size, int room, BitSet repeated) {
-    public static final State EMPTY = new State(0, FIRST_VALUES, new BitSet());
+  public record State(int size, int room, BitSet repeated, BitSet forgotten) {
+    public static final State EMPTY = new State(0, FIRST_VALUES, new BitSet(), new BitSet());
   }
 
   @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
@@ -156,27 +176,71 @@ public final class StringDictionary implements Dictionary {
    */
   public int encode(byte[] bytes, int offset, int length, int maxSize) {
     int start = find(bytes, offset, length);
+    if (start == 0 && !textless.isEmpty()) {
+      start = recall(bytes, offset, length);
+    }
     if (start == 0) {
-      return admits(length, maxSize) ? add(bytes, offset, length) : NO_CODE;
+      return admits(length, maxSize) ? add(length, bytes, offset, length) : NO_CODE;
     }
     byte[] known = values;
     if ((known[start] & SEEN_AGAIN) == 0) {
-      markRepeated(codeAt(known, start));
+      int code = codeAt(known, start);
+      markRepeated(code);
+      doubted.clear(code);
+      forgotten.clear(code);
     }
     return codeAt(known, start);
   }
 
-  /** For the writer only, and once for each code. */
+  /** Gives a value back its text, and returns where it starts; or 0 if none has that hash. */
+  private int recall(byte[] bytes, int offset, int length) {
+    long hash = EntityKey.hash(bytes, offset, length);
+    if (length > MAX_VALUE_BYTES || !textless.containsKey(hash)) {
+      return 0;
+    }
+    int code = textless.remove(hash);
+    SLOTS.setRelease(starts, code, append(code, length, bytes, offset, length));
+    String[] known = strings;
+    if (code < known.length) {
+      known[code] = new String(bytes, offset, length, UTF_8).intern();
+    }
+    enter(code, slots);
+    return starts[code];
+  }
+
+  /** For the writer only: notes from now on which codes are given out. Returns all that may be. */
+  public BitSet doubtAll() {
+    for (int code = 0; code < size; code++) {
+      values[starts[code]] &= (byte) ~SEEN_AGAIN; // so that findUsual leaves it to encode
+    }
+    doubted.set(0, size);
+    doubted.andNot(forgotten);
+    return (BitSet) doubted.clone();
+  }
+
+  /**
+   * For the writer only: forgets those of some codes that were not given out since {@link
+   * #doubtAll}.
+   */
+  public void forget(BitSet unused) {
+    doubted.and(unused);
+    forgotten.or(doubted);
+    doubted.clear();
+  }
+
+  /** For the writer only. */
   public void markRepeated(int code) {
     values[starts[code]] |= (byte) SEEN_AGAIN;
+    room += repeated.get(code) ? 0 : EARNED_BY_REPEAT;
     repeated.set(code);
-    room += EARNED_BY_REPEAT;
   }
 
   /** For the writer only. */
   public State state() {
-    if (lastState.size() != size || lastState.room() != room) {
-      lastState = new State(size, room, (BitSet) repeated.clone());
+    if (lastState.size() != size
+        || lastState.room() != room
+        || !lastState.forgotten().equals(forgotten)) {
+      lastState = new State(size, room, (BitSet) repeated.clone(), (BitSet) forgotten.clone());
     }
     return lastState;
   }
@@ -270,19 +334,24 @@ public final class StringDictionary implements Dictionary {
     return (int) Buffer.longAt(known, start) >>> Byte.SIZE;
   }
 
-  private int add(byte[] bytes, int offset, int length) {
-    int code = size;
+  private int append(int code, int header, byte[] bytes, int offset, int length) {
     int start = end;
     end += HEADER + length;
     if (end + Buffer.SLACK > values.length) {
       values = Arrays.copyOf(values, end + end / 4 + Buffer.SLACK);
     }
+    Buffer.setLong(values, start, (long) code << Byte.SIZE | header);
+    System.arraycopy(bytes, offset, values, start + HEADER, length);
+    return start;
+  }
+
+  /** The {@code header} is the length, or {@link #ONLY_HASH}. */
+  private int add(int header, byte[] bytes, int offset, int length) {
+    int code = size;
     if (code == starts.length) {
       starts = Arrays.copyOf(starts, code + code / 4 + FEW_VALUES);
     }
-    Buffer.setLong(values, start, (long) code << Byte.SIZE | length);
-    System.arraycopy(bytes, offset, values, start + HEADER, length);
-    starts[code] = start;
+    starts[code] = append(code, header, bytes, offset, length);
     size = code + 1;
     if (2 * (code + 1) < slots.length) {
       enter(code, slots);
@@ -300,7 +369,7 @@ public final class StringDictionary implements Dictionary {
     }
     String[] grown = Arrays.copyOf(strings, count);
     for (int code = strings.length; code < count; code++) {
-      grown[code] = text(code).intern();
+      grown[code] = lengthAt(values, starts[code]) == ONLY_HASH ? NO_TEXT : text(code).intern();
       stringBytes += STRING_BYTES + 2L * grown[code].length();
     }
     strings = grown;
@@ -320,6 +389,9 @@ public final class StringDictionary implements Dictionary {
 
   private void enter(int code, int[] index) {
     int start = starts[code];
+    if (lengthAt(values, start) == ONLY_HASH) {
+      return;
+    }
     int hash = hash(values, start + HEADER, lengthAt(values, start));
     int at = home(hash, index);
     while (index[at] != 0) {
@@ -328,12 +400,16 @@ public final class StringDictionary implements Dictionary {
     SLOTS.setRelease(index, at, start << TAG_BITS | (hash & TAG));
   }
 
-  /** Writes the values from a code on, up to a size. */
-  public void save(int firstCode, int count, Bytes.Writer out) {
-    out.varint(count - firstCode);
-    for (int code = firstCode; code < count; code++) {
-      int start = starts[code];
-      out.varint(lengthAt(values, start)).raw(values, start + HEADER, lengthAt(values, start));
+  /** Writes a state's values from a code on. */
+  public void save(int firstCode, State state, Bytes.Writer out) {
+    out.varint(state.size() - firstCode);
+    for (int code = firstCode; code < state.size(); code++) {
+      if (state.forgotten().get(code)) {
+        out.varint(ONLY_HASH).int64(hashOf(code));
+      } else {
+        int start = starts[code];
+        out.varint(lengthAt(values, start)).raw(values, start + HEADER, lengthAt(values, start));
+      }
     }
   }
 
@@ -341,10 +417,25 @@ public final class StringDictionary implements Dictionary {
   public void restore(int firstCode, Bytes.Reader in) {
     int count = firstCode + in.count();
     for (int code = firstCode; code < count; code++) {
-      byte[] value = in.sized();
-      if (code == size) {
-        add(value, 0, value.length);
+      int length = in.count();
+      if (length == ONLY_HASH) {
+        restoreForgotten(code, in.int64());
+        continue;
       }
+      byte[] value = in.raw(length);
+      if (code == size) {
+        add(length, value, 0, length);
+      }
+    }
+  }
+
+  private void restoreForgotten(int code, long hash) {
+    if (code == size) {
+      byte[] bytes = new byte[Long.BYTES];
+      Buffer.setLong(bytes, 0, hash);
+      textless = textless.isEmpty() ? new Long2IntOpenHashMap() : textless;
+      textless.put(hash, add(ONLY_HASH, bytes, 0, Long.BYTES));
+      forgotten.set(code);
     }
   }
 
@@ -390,9 +481,11 @@ public final class StringDictionary implements Dictionary {
 
   @Override
   public long hashOf(int code) {
-    int start = starts[code];
+    int start = (int) SLOTS.getAcquire(starts, code);
     byte[] known = values;
-    return EntityKey.hash(known, start + HEADER, lengthAt(known, start));
+    return lengthAt(known, start) == ONLY_HASH
+        ? Buffer.longAt(known, start + HEADER)
+        : EntityKey.hash(known, start + HEADER, lengthAt(known, start));
   }
 
   @Override
@@ -401,7 +494,9 @@ public final class StringDictionary implements Dictionary {
     if (code < known.length) {
       return known[code];
     }
-    int start = starts[code];
-    return new String(values, start + HEADER, lengthAt(values, start), UTF_8);
+    int start = (int) SLOTS.getAcquire(starts, code);
+    return lengthAt(values, start) == ONLY_HASH
+        ? NO_TEXT
+        : new String(values, start + HEADER, lengthAt(values, start), UTF_8);
   }
 }

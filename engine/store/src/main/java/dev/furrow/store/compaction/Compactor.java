@@ -193,13 +193,16 @@ public final class Compactor {
                     FurrowException.unavailable("the run is being merged")));
   }
 
-  /** Starts a job on a run, unless that has gone, is being merged, or has no room beside it. */
-  synchronized @Nullable CompletableFuture<Void> startOn(
-      Table table, Run run, Function<Purpose, Jobs.Job> job) {
+  /**
+   * Starts to rewrite some bytes of a run, unless that has gone, is being merged, or has no room
+   * beside it.
+   */
+  public synchronized @Nullable CompletableFuture<Void> startOn(
+      Table table, Run run, long bytes, Function<Purpose, Jobs.Job> job) {
     if (busy.contains(run)
         || !List.of(table.parts()).contains(run)
         || System.nanoTime() - pausedUntil < 0
-        || freeBytesBeside(List.of(run)) < 2 * run.info().bytes()) {
+        || freeBytesBeside(List.of(run)) < 2 * bytes) {
       return null;
     }
     Purpose purpose =

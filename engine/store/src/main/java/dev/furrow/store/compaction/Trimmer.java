@@ -45,7 +45,9 @@ public final class Trimmer {
       for (Part part : table.parts()) {
         if (part instanceof Run run && !run.isArchived() && hasOthersRows(table, run)) {
           cleanAt = null;
-          var started = compactor.startOn(table, run, purpose -> () -> trim(table, run, purpose));
+          var started =
+              compactor.startOn(
+                  table, run, run.info().bytes(), purpose -> () -> trim(table, run, purpose));
           if (started != null) {
             last = started;
             return;

@@ -15,6 +15,8 @@ import dev.furrow.store.LoadComparison;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Note;
 import dev.furrow.store.Progress;
+import dev.furrow.store.PurgeMark;
+import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.Segment;
@@ -35,6 +37,7 @@ import dev.furrow.store.compaction.Jobs;
 import dev.furrow.store.compaction.Trimmer;
 import dev.furrow.store.manifest.Folder;
 import dev.furrow.store.manifest.Segments;
+import dev.furrow.store.purge.Purger;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.sharing.FolderFiles;
@@ -76,7 +79,8 @@ public final class FolderStore implements ShardStore {
   private final Trimmer trimmer;
   private final SummaryShelf summaries;
   private final StoreFiles files;
-  private final ArchivedRuns archived;
+  private final Archiver archived;
+  private final Purger purger;
 
   FolderStore(
       Storage storage,
@@ -120,19 +124,20 @@ public final class FolderStore implements ShardStore {
     dropSiblingsCounts();
     summaries = new SummaryShelf(path, flushed().time(), storage.fileBytes(), health);
     files = new FolderFiles(this, tables, segments, compactor, summaries, loads, health);
-    archived =
-        new Archiver(
-            new Archiver.Store(
-                tables,
-                segments,
-                compactor,
-                jobs,
-                health,
-                loads,
-                rounds,
-                heritage.hashes(),
-                this::readableAt,
-                storage.fileBytes()));
+    var parts =
+        new Archiver.Store(
+            tables,
+            segments,
+            compactor,
+            jobs,
+            health,
+            loads,
+            rounds,
+            heritage.hashes(),
+            this::readableAt,
+            storage.fileBytes());
+    archived = new Archiver(parts);
+    purger = new Purger(this, parts, archived, summaries, applier);
     health.reportTo(listener);
     for (SegmentFile segment : tables.segments()) {
       var _ = jobs.submit(storage.compactionThreads(0), () -> visit(segment, segments::runHook));
@@ -406,7 +411,7 @@ public final class FolderStore implements ShardStore {
                         && load.publishedAt() > order.asOf())) {
       throw FurrowException.refused("only a load that is sealed and unpublished can be foreseen");
     }
-    return new Drafts(summaries, tables.get(tableId), order, loads, health);
+    return new Drafts(summaries, tables.get(tableId), order, loads, purgeMark().ended(), health);
   }
 
   @Override
@@ -448,6 +453,25 @@ public final class FolderStore implements ShardStore {
         .filter(table -> !table.mayDiffer())
         .mapToLong(table -> new Scans(table, health).digest(sight))
         .sum();
+  }
+
+  @Override
+  public void purge(PurgeOrder order) {
+    requireReadable(order.instant());
+    if (!heritage.isWholeAt(flushed().position())) {
+      throw FurrowException.unavailable("the shard is splitting");
+    }
+    purger.purge(order);
+  }
+
+  @Override
+  public PurgeMark purgeMark() {
+    return segments.purgeMark();
+  }
+
+  @Override
+  public boolean isPurged(long instant) {
+    return segments.isPurged(instant);
   }
 
   @Override

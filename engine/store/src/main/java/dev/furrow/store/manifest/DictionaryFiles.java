@@ -25,7 +25,7 @@ import java.util.Map;
  * <p>A file is, for each dictionary that is new or has grown: its table, its column, the first new
  * code and the number of new values, as varints, and each value after its length. For each that has
  * seen values again, it has: its table, 0, its column, how many, and the distances between their
- * codes.
+ * codes. A forgotten value is the length 127 and its hash.
  */
 final class DictionaryFiles {
   static final String SUFFIX = ".dict";
@@ -108,7 +108,9 @@ final class DictionaryFiles {
     byte[] news = encodeBeyond(saved);
     if (news.length > 0) {
       List<Entry> files = new ArrayList<>(chain);
-      if (files.size() >= MAX_FILES || files.stream().mapToLong(Entry::bytes).sum() < SMALL_BYTES) {
+      if (files.size() >= MAX_FILES
+          || differsInForgotten()
+          || files.stream().mapToLong(Entry::bytes).sum() < SMALL_BYTES) {
         files.clear();
         news = encodeBeyond(Map.of());
       }
@@ -117,6 +119,18 @@ final class DictionaryFiles {
       saved = due;
     }
     return chain;
+  }
+
+  private boolean differsInForgotten() {
+    return due.entrySet().stream()
+        .anyMatch(
+            each ->
+                !each.getValue()
+                    .forgotten()
+                    .equals(
+                        saved
+                            .getOrDefault(each.getKey(), StringDictionary.State.EMPTY)
+                            .forgotten()));
   }
 
   private byte[] encodeBeyond(Map<StringDictionary, StringDictionary.State> known) {
@@ -129,7 +143,7 @@ final class DictionaryFiles {
           StringDictionary.State from =
               known.getOrDefault(dictionary, StringDictionary.State.EMPTY);
           out.varint(Buffer.zigzag(table.id())).varint(column).varint(from.size());
-          dictionary.save(from.size(), to.size(), out);
+          dictionary.save(from.size(), to, out);
           encodeRepeats(
               from, to, out.varint(Buffer.zigzag(table.id())).varint(REPEATS).varint(column));
         }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public final class Folder {
   private final Path path;
   private final Health health;
   private final ManifestFile manifestFile;
+
+  /** The folders of snapshots, and files that could not be deleted, each with its last purge. */
+  private final Map<Path, Long> lingering = new ConcurrentHashMap<>();
 
   public Folder(Path path, Health health) {
     this.path = path.toAbsolutePath();
@@ -156,7 +160,7 @@ public final class Folder {
     try {
       for (Path file : list(path)) {
         if (name(file).endsWith(DictionaryFiles.SUFFIX) && !live.contains(name(file))) {
-          Files.deleteIfExists(file);
+          deleteOrNote(file);
         }
       }
     } catch (IOException e) {
@@ -170,7 +174,7 @@ public final class Folder {
     try {
       for (Path file : names.isEmpty() ? List.<Path>of() : list(path)) {
         if (names.contains(owningSegment(file))) {
-          Files.deleteIfExists(file);
+          deleteOrNote(file);
         }
       }
     } catch (IOException e) {
@@ -178,9 +182,27 @@ public final class Folder {
     }
   }
 
+  /** What is left on failure goes at the next start. */
+  void deleteOrNote(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      LOG.warn("Could not delete {}", file, e);
+      lingering.put(file, 0L);
+    }
+  }
+
+  /** Whether it has files that are in no manifest any more, and may have escaped a purge. */
+  boolean keepsFilesFromBefore(long purge) {
+    return lingering.entrySet().stream()
+        .anyMatch(kept -> kept.getValue() < purge && !Files.notExists(kept.getKey()));
+  }
+
   /** Makes hard links, which keep the files whatever compaction does next. */
   Snapshot snapshot(Manifest manifest, ArchiveCache archive) throws IOException {
     Path folder = Files.createTempDirectory(path, SNAPSHOT);
+    lingering.keySet().removeIf(Files::notExists);
+    lingering.put(folder, manifest.purge().ended());
     try {
       List<Path> files = new ArrayList<>();
       Map<String, String> digests = new HashMap<>();

@@ -5,6 +5,7 @@ import dev.furrow.core.HashRange;
 import dev.furrow.core.Json;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Progress;
+import dev.furrow.store.PurgeMark;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.segment.CarriedRows;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * checksum, a version byte, the state as JSON, the closing time, a count of {@link SegmentInfo}s,
  * and a count of {@link DictionaryFiles}. Version 3 adds the time of the last flush, a count of
  * {@link SpillFile}s, and the SHA-256 of each segment. Then come the archived segments, by their
- * places, and the files of {@link CarriedRows}.
+ * places, the files of {@link CarriedRows}, and the {@link PurgeMark}.
  *
  * @param closedAt the streamed runs accepted by this time are closed
  * @param segments those of a run together, in hash order
@@ -38,7 +39,8 @@ public record Manifest(
     List<DictionaryFiles.Entry> dictionaries,
     long flushedAt,
     List<SpillFile> spills,
-    List<CarriedRows.Entry> carried) {
+    List<CarriedRows.Entry> carried,
+    PurgeMark purge) {
   static final Manifest EMPTY =
       new Manifest(
           new State(Progress.START, List.of(), Map.of(), Map.of()), 0, List.of(), List.of());
@@ -52,7 +54,15 @@ public record Manifest(
       long closedAt,
       List<SegmentInfo> segments,
       List<DictionaryFiles.Entry> dictionaries) {
-    this(state, closedAt, segments, dictionaries, state.progress().time(), List.of(), List.of());
+    this(
+        state,
+        closedAt,
+        segments,
+        dictionaries,
+        state.progress().time(),
+        List.of(),
+        List.of(),
+        PurgeMark.NONE);
   }
 
   /**
@@ -83,17 +93,22 @@ public record Manifest(
       kept.add(spill);
     }
     long inRunsBy = kept.isEmpty() ? save.state().progress().time() : flushedAt;
-    return new Manifest(save.state(), closedAt, segments, dictionaries, inRunsBy, kept, carried);
+    return new Manifest(
+        save.state(), closedAt, segments, dictionaries, inRunsBy, kept, carried, purge);
   }
 
   Manifest with(long newClosedAt, List<SegmentInfo> files, List<DictionaryFiles.Entry> texts) {
-    return new Manifest(state, newClosedAt, files, texts, flushedAt, spills, carried);
+    return new Manifest(state, newClosedAt, files, texts, flushedAt, spills, carried, purge);
+  }
+
+  Manifest with(PurgeMark mark) {
+    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, carried, mark);
   }
 
   Manifest withCarried(int tableId, CarriedRows.@Nullable Entry entry) {
     Stream<CarriedRows.Entry> others = carried.stream().filter(old -> old.tableId() != tableId);
     List<CarriedRows.Entry> all = Stream.concat(others, Stream.ofNullable(entry)).toList();
-    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, all);
+    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, all, purge);
   }
 
   byte[] encode() {
@@ -107,6 +122,7 @@ public record Manifest(
     spills.forEach(spill -> out.int64(spill.uid()).varint(spill.bytes()));
     segments.forEach(segment -> out.sized(HexFormat.of().parseHex(segment.sha256())));
     writeArchived(out);
+    out.varint(purge.begun()).varint(purge.ended());
     byte[] body = out.toArray();
     int checksum = Buffer.checksum(body, 0, body.length);
     return new Bytes.Writer().int32(checksum).raw(body, 0, body.length).toArray();
@@ -120,6 +136,7 @@ public record Manifest(
         out.varint(i).int64(archived.shard().first()).int64(archived.shard().last());
         LongStream.of(archived.rowDigests()).forEach(out::varint);
         out.sized(HexFormat.of().parseHex(sidecar.sha256())).varint(sidecar.bytes());
+        out.int64(archived.firstUid());
       }
     }
     out.varint(carried.size());
@@ -134,7 +151,8 @@ public record Manifest(
       long[] digests = LongStream.generate(in::varint).limit(SegmentInfo.Archived.PARTS).toArray();
       var sidecar = new FileSet.File(HexFormat.of().formatHex(in.sized()), in.varint());
       var archived =
-          new SegmentInfo.Archived(shard, digests, sidecar.equals(NO_SIDECAR) ? null : sidecar);
+          new SegmentInfo.Archived(
+              shard, digests, sidecar.equals(NO_SIDECAR) ? null : sidecar, in.int64());
       segments.set(place, segments.get(place).with(archived));
     }
     List<CarriedRows.Entry> carried = new ArrayList<>();
@@ -181,6 +199,7 @@ public record Manifest(
       segments.set(i, segments.get(i).withSha256(HexFormat.of().formatHex(in.sized())));
     }
     List<CarriedRows.Entry> carried = in.remaining() > 0 ? readArchived(in, segments) : List.of();
-    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, carried);
+    PurgeMark purge = in.remaining() > 0 ? new PurgeMark(in.varint(), in.varint()) : PurgeMark.NONE;
+    return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, carried, purge);
   }
 }

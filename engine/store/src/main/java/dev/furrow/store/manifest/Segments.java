@@ -5,6 +5,7 @@ import dev.furrow.core.Miniature;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.PurgeMark;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.Upkeep;
@@ -24,6 +25,7 @@ import dev.furrow.store.segment.Run;
 import dev.furrow.store.segment.RunWriter;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.segment.SegmentInfo;
+import dev.furrow.store.segment.Sieve;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.io.IOException;
@@ -149,7 +151,7 @@ public final class Segments {
       for (SegmentInfo info : infos) {
         files.add(
             info.isArchived()
-                ? new SegmentFile(info, table.dictionaries(), archive)
+                ? openArchived(table, info)
                 : new SegmentFile(folder.require(info), info, table.dictionaries(), saved, blamed));
       }
       return new Run(files);
@@ -157,6 +159,10 @@ public final class Segments {
       files.forEach(SegmentFile::release);
       throw e;
     }
+  }
+
+  public SegmentFile openArchived(Table table, SegmentInfo info) {
+    return new SegmentFile(info, table.dictionaries(), archive);
   }
 
   private CarriedRows open(CarriedRows.Entry entry) throws IOException {
@@ -220,14 +226,7 @@ public final class Segments {
         isClosed && isStreamed
             ? Math.min(fileBytes, Math.max(LEAST_FILE_BYTES, Miniature.scale(fileBytes)))
             : fileBytes;
-    RunWriter writer =
-        new RunWriter(
-            table.id(),
-            table.dictionaries(),
-            parts,
-            limit,
-            uid -> folder.segment(table.id(), uid),
-            health);
+    RunWriter writer = writerOf(table, parts, limit);
     // No request reads the decision log, so it is not worth any look-ups.
     boolean settles = isStreamed && !TableSchema.isLog(table.id());
     long start = parts.stream().mapToLong(Part::minAccepted).min().orElseThrow();
@@ -248,6 +247,65 @@ public final class Segments {
       folder.deleteSegments(writer.paths());
       throw e;
     }
+  }
+
+  private RunWriter writerOf(Table table, List<? extends Part> parts, long limit) {
+    return new RunWriter(
+        table.id(),
+        table.dictionaries(),
+        parts,
+        limit,
+        uid -> folder.segment(table.id(), uid),
+        health);
+  }
+
+  /** Writes what a sieve leaves of a file, if anything, to one that nothing refers to yet. */
+  public @Nullable SegmentFile sift(Table table, SegmentFile file, Sieve sieve) throws IOException {
+    RunWriter writer = writerOf(table, List.of(file), Long.MAX_VALUE);
+    try (writer) {
+      return sieve.copy(file, writer)
+          ? openNew(table, List.of(writer.finish().getFirst().inRun(file.info().run())))
+              .files()
+              .getFirst()
+          : null;
+    } catch (IOException | RuntimeException e) {
+      folder.deleteSegments(writer.paths());
+      throw e;
+    }
+  }
+
+  /** Commits a file, or none, in the place of one of a run's. */
+  public void replaceFile(Table table, Run run, SegmentFile file, @Nullable SegmentFile successor)
+      throws IOException {
+    List<SegmentFile> files =
+        run.files().stream()
+            .flatMap(each -> Stream.ofNullable(each.equals(file) ? successor : each))
+            .toList();
+    try {
+      commit(
+          List.of(
+              new Swap(table, List.of(run), files.isEmpty() ? List.of() : List.of(new Run(files)))),
+          null);
+    } catch (IOException | RuntimeException e) {
+      discardLater(Stream.ofNullable(successor).toList());
+      throw e;
+    }
+  }
+
+  public PurgeMark purgeMark() {
+    return manifest.purge();
+  }
+
+  public synchronized void mark(PurgeMark mark) throws IOException {
+    health.check();
+    Manifest next = manifest.with(mark);
+    folder.writeManifest(next);
+    manifest = next;
+  }
+
+  /** See {@link dev.furrow.store.ShardStore#isPurged}. */
+  public boolean isPurged(long instant) {
+    return manifest.purge().ended() >= instant && !folder.keepsFilesFromBefore(instant);
   }
 
   /**
@@ -375,7 +433,7 @@ public final class Segments {
     try {
       commit(List.of(new Swap(table, inputs, List.of(run))), null);
     } catch (IOException | RuntimeException e) {
-      discardLater(run);
+      discardLater(run.files());
       throw e;
     }
   }
@@ -410,9 +468,12 @@ public final class Segments {
             retired.addAll(run.files());
           }
         }
-        swap.added().forEach(run -> run.files().forEach(file -> entries.add(file.info())));
       }
       entries.removeIf(entry -> removed.contains(entry.run()));
+      for (Run run : swaps.stream().flatMap(swap -> swap.added().stream()).toList()) {
+        run.files().forEach(file -> entries.add(file.info()));
+        retired.removeAll(run.files());
+      }
       Manifest saved = manifest;
       if (save != null) {
         saved = manifest.with(save);
@@ -454,12 +515,12 @@ public final class Segments {
     }
   }
 
-  /** Takes over a run whose commit failed. It can go once a later manifest is surely on disk. */
-  private synchronized void discardLater(Run run) {
-    undecided.addAll(run.files());
+  /** Takes over files whose commit failed. They can go once a later manifest is surely on disk. */
+  private synchronized void discardLater(List<SegmentFile> files) {
+    undecided.addAll(files);
   }
 
-  private void discard(List<SegmentFile> unlisted) {
+  public void discard(List<SegmentFile> unlisted) {
     unlisted.forEach(SegmentFile::retire);
     folder.deleteSegments(unlisted.stream().map(segment -> segment.file().path()).toList());
     unlisted.forEach(SegmentFile::release);

@@ -15,12 +15,10 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes, opens and deletes the {@link SpillFile}s of a store. */
 public final class Spills {
-  private static final Logger LOG = LoggerFactory.getLogger(Spills.class);
+
   private static final SecureRandom UIDS = new SecureRandom();
 
   private final Folder folder;
@@ -71,12 +69,7 @@ public final class Spills {
     return file;
   }
 
-  /** What is left on failure goes at the next start. */
   void delete(SpillFile spill) {
-    try {
-      Files.deleteIfExists(folder.path().resolve(spill.fileName()));
-    } catch (IOException e) {
-      LOG.warn("Could not delete an old spill in {}", folder.path(), e);
-    }
+    folder.deleteOrNote(folder.path().resolve(spill.fileName()));
   }
 }

@@ -179,13 +179,7 @@ final class Versions {
   }
 
   @Nullable Object value(int column, int row) {
-    Rows rows = rows();
-    if (!rows.isPresent(column, row)) {
-      return null;
-    }
-    return rows.dictionaries().isString(column)
-        ? rows.string(column, row)
-        : (Object) rows.cell(column, row);
+    return rows().value(column, row);
   }
 
   RowVersion copy(EntityKey entity, int row, boolean wins) {

@@ -69,8 +69,12 @@ public final class CarriedRows {
     return madeAt;
   }
 
+  public boolean covers(Run run) {
+    return run.files().stream().allMatch(this::covers);
+  }
+
   public boolean covers(SegmentFile file) {
-    return Arrays.binarySearch(coveredUids, file.uid()) >= 0;
+    return Arrays.binarySearch(coveredUids, file.info().carriedUid()) >= 0;
   }
 
   /**
@@ -127,7 +131,7 @@ public final class CarriedRows {
 
   private static @Nullable SegmentFile fileAmong(List<Run> runs, EntityKey entity, long uid) {
     for (Run run : runs) {
-      if (run.fileOf(entity.hash()).uid() == uid) {
+      if (run.fileOf(entity.hash()).info().carriedUid() == uid) {
         return run.fileOf(entity.hash());
       }
     }
@@ -200,7 +204,9 @@ public final class CarriedRows {
       for (BlockView block : blocks) {
         scratch.truncate(0);
         block.copyBody(scratch);
-        record.fixed(Objects.requireNonNull(block.segment()).uid(), Long.BYTES);
+        record.fixed(
+            ((SegmentFile) Objects.requireNonNull(block.segment())).info().carriedUid(),
+            Long.BYTES);
         record.varint(block.rows);
         record.varint(block.flags);
         record.varint(block.loadId);
@@ -218,7 +224,7 @@ public final class CarriedRows {
       long[] uids =
           covered.stream()
               .flatMap(run -> run.files().stream())
-              .mapToLong(SegmentFile::uid)
+              .mapToLong(file -> file.info().carriedUid())
               .sorted()
               .toArray();
 

@@ -225,7 +225,7 @@ public final class SegmentFile implements StoredPart {
   @Override
   public @Nullable ByteSource archivedSidecar() {
     return file instanceof ArchivedFile archived
-            && info.archived() instanceof SegmentInfo.Archived(_, _, FileSet.File sidecar)
+            && info.archived() instanceof SegmentInfo.Archived(_, _, FileSet.File sidecar, _)
             && sidecar != null
         ? new ArchivedFile(sidecar, archived.cache())
         : null;

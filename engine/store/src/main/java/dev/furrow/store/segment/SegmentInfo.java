@@ -49,8 +49,10 @@ public record SegmentInfo(
    * @param shard the hashes of the shard that archived it
    * @param rowDigests one for each shard that this may split into, so that no audit reads the file
    * @param sidecar the one that went with it
+   * @param firstUid its uid when it left the node. A purge changes the file, but not this.
    */
-  public record Archived(HashRange shard, long[] rowDigests, FileSet.@Nullable File sidecar) {
+  public record Archived(
+      HashRange shard, long[] rowDigests, FileSet.@Nullable File sidecar, long firstUid) {
     public static final int PARTS = 16;
 
     /** Null for a shard that has split further than that. */
@@ -96,6 +98,11 @@ public record SegmentInfo(
     return new SegmentInfo(
         tableId, uid, id, location, format, bytes, checksum, hashes, times, accepted, loadIds,
         width, rows, entities, sha256, archived);
+  }
+
+  /** The name by which {@link CarriedRows} know it. */
+  long carriedUid() {
+    return archived == null ? uid : archived.firstUid();
   }
 
   public boolean isArchived() {

@@ -175,6 +175,9 @@ public final class FolderFiles implements StoreFiles {
       throw FurrowException.refused(
           "the copies' runs of table " + table.id() + " end at other rows");
     }
+    if (offer.purged() < segments.purgeMark().begun()) {
+      throw FurrowException.refused("the builder has yet to purge its copy");
+    }
     prepareFor(offer.files());
     Inspection inspection = new Inspection(summaries, table, order, loads, health, offer.sample());
     try {

@@ -28,6 +28,7 @@ public final class Drafts extends RecordMaker {
   private static final int MAX_SAMPLE = 256;
 
   private final EntityWalk walk;
+  private final long purged;
   private final List<SummaryRunWriter> writers = new ArrayList<>();
 
   /** In random order, so any start of it is a random sample too. */
@@ -35,8 +36,10 @@ public final class Drafts extends RecordMaker {
 
   private long records;
 
-  public Drafts(SummaryShelf shelf, Table table, Order order, Loads loads, Health health) {
+  public Drafts(
+      SummaryShelf shelf, Table table, Order order, Loads loads, long purged, Health health) {
     super(shelf, table, order, loads, health);
+    this.purged = purged;
     walk =
         new EntityWalk(
                 pinned.parts(), table.dictionaries(), new TimeRange(order.from(), Times.NEVER))
@@ -103,7 +106,8 @@ public final class Drafts extends RecordMaker {
         List<byte[]> checked =
             sample.stream().limit(Math.ceilDiv(records, ENTITIES_PER_SAMPLE)).toList();
         shelf.offer(
-            new SummaryOffer(files, order.asOf(), table.streamedRowsInRuns(order.asOf()), checked),
+            new SummaryOffer(
+                files, order.asOf(), table.streamedRowsInRuns(order.asOf()), purged, checked),
             List.copyOf(drafts.keySet()));
       }
     } catch (IOException e) {

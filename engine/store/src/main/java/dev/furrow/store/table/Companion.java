@@ -33,7 +33,7 @@ public enum Companion {
     return number == 0 || number > ALL.length ? null : ALL[number - 1];
   }
 
-  static int ownerOf(int id) {
+  public static int ownerOf(int id) {
     return ~id & ((1 << SHIFT) - 1);
   }
 

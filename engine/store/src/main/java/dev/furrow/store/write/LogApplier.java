@@ -9,6 +9,7 @@ import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.Sight;
+import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.manifest.Manifest;
 import dev.furrow.store.manifest.StreamState;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class LogApplier {
   private final Allowance.Share others;
   private @Nullable CompletableFuture<Progress> requestedFlush;
   private boolean endsTails;
+  private boolean hasChangedDictionaries;
   private long lateRowsSince = Times.NEVER;
   private CompletableFuture<Progress> lastFlush;
   private Progress lastFrozen;
@@ -254,11 +257,14 @@ public final class LogApplier {
     }
     requestedFlush = null;
     Progress progress = new Progress(position, readableAt);
-    if (!progress.equals(lastFrozen) || (endsTails && appender.tailBytes() > 0)) {
+    if (!progress.equals(lastFrozen)
+        || hasChangedDictionaries
+        || (endsTails && appender.tailBytes() > 0)) {
       lastFrozen = progress;
       lastFlush = freeze(progress);
     }
     endsTails = false;
+    hasChangedDictionaries = false;
     lateRowsSince = Times.NEVER;
     // Not on this thread, which holds the lock, nor on one that the store would wait for to close.
     var _ =
@@ -316,6 +322,12 @@ public final class LogApplier {
 
   public @Nullable Lanes lanes(int tableId) {
     return streams.get(tableId);
+  }
+
+  /** Acts on each as its writer, between two entries. The next save has the change. */
+  public synchronized void changeDictionaries(Consumer<StringDictionary> change) {
+    tables.dictionaries().forEach(change);
+    hasChangedDictionaries = true;
   }
 
   /** Forgets how many rows were hidden, or came while a load was sealed. */

@@ -1,0 +1,48 @@
+package dev.furrow.store;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.HashRange;
+import dev.furrow.core.Times;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that are to leave a store for good. No read may depend on them any more. */
+@FunctionalInterface
+public interface Removal {
+  /** Null if the table loses nothing. The notes on a table's rows go by the same rule. */
+  @Nullable Rule of(int tableId);
+
+  /** What one table loses. */
+  @FunctionalInterface
+  interface Rule {
+    /** Which of an entity's rows go; null if none does. */
+    @Nullable Predicate<Row> of(EntityKey entity);
+
+    /** No entity outside these loses a row, so other files are not read. */
+    default List<HashRange> hashes() {
+      return List.of(HashRange.ALL);
+    }
+
+    /** No row from this event time on goes. */
+    default long before() {
+      return Times.NEVER;
+    }
+  }
+
+  /** One version of a row. It is valid only during a test. */
+  interface Row {
+    long eventTime();
+
+    /** For a row of a load, when it was staged. */
+    long acceptedAt();
+
+    long loadId();
+
+    /** Null for an id that is a number. */
+    @Nullable String textId();
+
+    /** As in a {@link RowVersion}. */
+    @Nullable Object value(int field);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.furrow.store.purge;
+
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.store.ArchivedRuns;
+import dev.furrow.store.FileSet;
+import dev.furrow.store.LocalNeed;
+import dev.furrow.store.PurgeMark;
+import dev.furrow.store.PurgeOrder;
+import dev.furrow.store.Removal;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.archiving.Archiver;
+import dev.furrow.store.block.StringDictionary;
+import dev.furrow.store.bytes.Downloads;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.compaction.Compactor;
+import dev.furrow.store.compaction.Jobs;
+import dev.furrow.store.manifest.Segments;
+import dev.furrow.store.segment.Run;
+import dev.furrow.store.segment.SegmentFile;
+import dev.furrow.store.segment.Sieve;
+import dev.furrow.store.summary.SummaryShelf;
+import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Tables;
+import dev.furrow.store.write.LogApplier;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes rows out of every file of one store. A purge is <i>begun</i>, and then <i>ended</i>, and
+ * the manifest's {@link PurgeMark} says which.
+ *
+ * <ul>
+ *   <li>No row goes before the purge is marked as begun.
+ *   <li>Each step replaces one file in one commit, and changes no answer. So a purge that is cut
+ *       short is simply run again.
+ *   <li>It is marked as ended only once no run, spill, summary or carried row has such a row, and
+ *       no dictionary's file has a text that no row has.
+ * </ul>
+ */
+public final class Purger {
+  private static final Duration MERGE_WAIT = Duration.ofMillis(100);
+  private static final long FLUSH_MINUTES = 5;
+
+  private final ShardStore store;
+  private final Tables tables;
+  private final Segments segments;
+  private final Compactor compactor;
+  private final Health health;
+  private final Jobs jobs;
+  private final Archiver archiver;
+  private final SummaryShelf summaries;
+  private final LogApplier applier;
+
+  public Purger(
+      ShardStore store,
+      Archiver.Store parts,
+      Archiver archiver,
+      SummaryShelf summaries,
+      LogApplier applier) {
+    this.store = store;
+    tables = parts.tables();
+    segments = parts.segments();
+    compactor = parts.compactor();
+    health = parts.health();
+    jobs = parts.jobs();
+    this.archiver = archiver;
+    this.summaries = summaries;
+    this.applier = applier;
+  }
+
+  /** See {@link ShardStore#purge}. */
+  public synchronized void purge(PurgeOrder order) {
+    PurgeMark mark = segments.purgeMark();
+    if (order.instant() <= mark.ended() || order.instant() < mark.begun()) {
+      return;
+    }
+    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
+    flush();
+    for (Table table : tables.all()) {
+      int owner = Companion.of(table.id()) == null ? table.id() : Companion.ownerOf(table.id());
+      if (owner >= 0 && order.removal().of(owner) instanceof Removal.Rule rule) {
+        remove(
+            table,
+            new Sieve(rule, order.instant(), table.dictionaries(), health),
+            order.needs(),
+            order.custodian());
+      }
+    }
+    Jobs.Job dropEarlier = summaries.droppingPresent(store.readableAt());
+    order.renewSummaries().run();
+    jobs.run(dropEarlier);
+    forgetUnusedTexts();
+    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), order.instant())));
+  }
+
+  /** Rewrites those of a table's files and carried rows that lose a row, local or archived. */
+  public void remove(
+      Table table, Sieve sieve, IntFunction<LocalNeed> needs, ArchivedRuns.Custodian custodian) {
+    Set<SegmentFile> clean = new HashSet<>();
+    // A merge may move rows into a new run meanwhile, but never puts any into a clean file.
+    for (List<Run> runs; !(runs = runsBeyond(clean, table)).isEmpty(); ) {
+      for (Run run : runs) {
+        if (!isClean(table, run, sieve, clean, custodian)) {
+          break;
+        }
+      }
+    }
+    archiver.siftCarried(table, sieve, needs);
+  }
+
+  /** The oldest first, so that a retraction never goes before what it retracts. */
+  private static List<Run> runsBeyond(Set<SegmentFile> clean, Table table) {
+    return Stream.of(table.parts())
+        .filter(Run.class::isInstance)
+        .map(Run.class::cast)
+        .filter(run -> !clean.containsAll(run.files()))
+        .sorted(Comparator.comparingLong(Run::minAccepted))
+        .toList();
+  }
+
+  /** Otherwise it tries to replace the first file that is not. */
+  private boolean isClean(
+      Table table, Run run, Sieve sieve, Set<SegmentFile> clean, ArchivedRuns.Custodian custodian) {
+    try (Table.Pinned pinned = table.pin(health, run::equals)) {
+      if (pinned.parts().isEmpty()) {
+        return false;
+      }
+      for (SegmentFile file : run.files()) {
+        if (!clean.contains(file) && sieve.catchesAny(file)) {
+          replace(table, run, file, sieve, custodian);
+          return false;
+        }
+        clean.add(file);
+      }
+      return true;
+    }
+  }
+
+  private void replace(
+      Table table, Run run, SegmentFile file, Sieve sieve, ArchivedRuns.Custodian custodian) {
+    Downloads.requireRoom(
+        new FileSet(table.id(), List.of(file.info().file()), List.of()), summaries.folder());
+    if (run.isArchived()) {
+      jobs.run(() -> archiver.sift(table, run, file, sieve, custodian));
+    } else {
+      await(
+          compactor.startOn(
+              table,
+              run,
+              file.bytes(),
+              _ ->
+                  () -> segments.replaceFile(table, run, file, segments.sift(table, file, sieve))));
+    }
+  }
+
+  /** Null is a job that a merge has kept from starting. */
+  private static void await(@Nullable CompletableFuture<Void> job) {
+    if (job == null) {
+      LockSupport.parkNanos(MERGE_WAIT.toNanos());
+    } else {
+      Futures.await(job);
+    }
+  }
+
+  /** Whoever had them: a split and an abandoned load leave texts without their rows too. */
+  private void forgetUnusedTexts() {
+    if (tables.segments().stream().anyMatch(file -> file.info().format() < SegmentFile.FORMAT)) {
+      // Each has a dictionary of its own.
+      throw FurrowException.unavailable("files of format 1 are still being rewritten");
+    }
+    Map<StringDictionary, BitSet> doubted = new HashMap<>();
+    applier.changeDictionaries(dictionary -> doubted.put(dictionary, dictionary.doubtAll()));
+    flush();
+    tables.all().forEach(table -> UnusedTexts.narrow(table, doubted, health));
+    applier.changeDictionaries(
+        dictionary -> dictionary.forget(doubted.getOrDefault(dictionary, new BitSet())));
+    flush();
+  }
+
+  private void flush() {
+    Futures.await(store.flush().orTimeout(FLUSH_MINUTES, TimeUnit.MINUTES));
+  }
+}

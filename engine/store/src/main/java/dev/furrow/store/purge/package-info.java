@@ -1,0 +1,2 @@
+/** How the copies of a shard come to have the same files. */
+package dev.furrow.store.purge;
