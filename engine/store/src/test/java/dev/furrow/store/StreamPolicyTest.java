@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,8 @@ class StreamPolicyTest {
   private long closedAt;
   private long flushedRows;
   private long mergedRows;
+  private long largestMerge;
+  private boolean hasArchive;
 
   /** The last makes 25 PB. */
   @ParameterizedTest
@@ -63,6 +66,25 @@ class StreamPolicyTest {
     assertThat(inMonth.getAverage()).isLessThan(8.5);
     assertThat(inMonth.getMax()).isLessThanOrEqualTo(13);
     assertThat(rewrites()).isLessThanOrEqualTo(3);
+  }
+
+  /** One of a node's 24 copies, whose runs go to the archive once they are 33 days old. */
+  @Test
+  void aNodeOfTenTerabytesNeedsLittleRoomToMergeAndStopsGrowing() {
+    rounds = Rounds.of(5);
+    hasArchive = true;
+    long copyBytes = 10_000_000_000_000L / 24;
+    LongSummaryStatistics local = new LongSummaryStatistics();
+    while (now < Harness.START + 760 * Times.DAY) {
+      flush(rounds.flushOf(now + 1) - now, copyBytes / ROW_BYTES / (4 * 41));
+      close();
+      runs.removeIf(run -> run.times().max() <= now - 33 * Times.DAY);
+      local.accept(RunInfo.bytes(runs));
+      assertThat(runs).hasSizeLessThanOrEqualTo(15);
+    }
+    assertThat(local.getMax()).isBetween(copyBytes * 9 / 10, copyBytes);
+    assertThat(largestMerge).isLessThan(copyBytes / 5);
+    assertThat(rewrites()).isLessThanOrEqualTo(2);
   }
 
   @Test
@@ -119,7 +141,7 @@ class StreamPolicyTest {
   private void mergeUntilRest(long closingAt) {
     List<Merge> due;
     do {
-      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, rounds, false);
+      due = StreamPolicy.plan(runs, _ -> false, closedAt, closingAt, rounds, hasArchive);
       for (Merge merge : due) {
         List<RunInfo> inputs = merge.inputs();
         int at = Collections.indexOfSubList(runs, inputs);
@@ -128,6 +150,7 @@ class StreamPolicyTest {
         runs.removeAll(inputs);
         runs.add(at, run(rows, inputs.getFirst().accepted().union(inputs.getLast().accepted())));
         mergedRows += rows;
+        largestMerge = Math.max(largestMerge, merge.bytes());
       }
     } while (!due.isEmpty());
   }

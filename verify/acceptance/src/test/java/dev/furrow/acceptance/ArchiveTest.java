@@ -284,9 +284,10 @@ class ArchiveTest {
   void aScrubFindsWhatWasLost() {
     assertThat(CLUSTER.cli().json("archive", "scrub").get("files").asInt()).isPositive();
     S3.keys("history/files/").forEach(S3::delete);
+    pass(7 * Times.DAY);
+    assertThat(tended("furrow_archive_lost_files")).as("unasked").anyMatch(files -> files > 0);
     assertThat(CLUSTER.cli().refusal("archive", "scrub")).contains("lost or damaged");
     assertThat(client.get("/v1/status").at("/archive/problems/0").asString()).contains("has lost");
-    assertThat(tended("furrow_archive_lost_files")).anyMatch(files -> files > 0);
   }
 
   @Test

@@ -56,6 +56,9 @@ final class PlacedCluster {
   /** Whether every link is cut but the leader's. */
   boolean onlyTheLeaderIsReached;
 
+  /** Whether a node's new copy of a shard has yet to get all of a peer's store. */
+  BiPredicate<String, Integer> isCopying = (node, _) -> restoring.contains(node);
+
   Runnable afterEachChange = () -> {};
 
   private final Registry registry = new Registry();
@@ -139,8 +142,12 @@ final class PlacedCluster {
   }
 
   void run(Duration length) {
-    for (long step = length.dividedBy(STEP); step > 0; step--) {
-      roster.advance(STEP);
+    run(length, STEP);
+  }
+
+  void run(Duration length, Duration each) {
+    for (long step = length.dividedBy(each); step > 0; step--) {
+      roster.advance(each);
       processes.forEach((node, process) -> roster.heard(node, process, 0, true, reports(node)));
       placer.propose(catalog(), registry::position).forEach(this::apply);
       new Splitter(catalog(), roster).propose(registry.time() + Times.MINUTE).forEach(this::apply);
@@ -167,7 +174,8 @@ final class PlacedCluster {
             p -> {
               boolean noRoom = cramped.contains(node) && p.learners().contains(node);
               boolean failing = noRoom || unhealthy.contains(node);
-              boolean unbuilt = noRoom || (restoring.contains(node) && p.learners().contains(node));
+              boolean unbuilt =
+                  noRoom || (p.learners().contains(node) && isCopying.test(node, p.shard()));
               long held =
                   hasSource(p) && !unbuilt ? held(node, p) : holdsOnly.getOrDefault(node, 0L);
               boolean cutOff = node.equals(p.primary()) && !takesWrites(p);

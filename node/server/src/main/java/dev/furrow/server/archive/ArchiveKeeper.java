@@ -127,7 +127,7 @@ public final class ArchiveKeeper implements AutoCloseable {
     this.shards = shards;
     this.node = node;
     pins = new Pins(timeline::catalog, timeline::time);
-    scrub = new ArchiveScrub(self, node, peers);
+    scrub = new ArchiveScrub(self, node.cache().suspects(), node.scratch(), peers::ofOtherMembers);
     fetching = new Pass("archive-fetch", (_, _, store) -> fetch(store));
     shedding = new Pass("archive-shed", this::shed);
     Gauge.builder("furrow.archive.bytes", () -> archivedBytes).register(metrics);
@@ -168,7 +168,7 @@ public final class ArchiveKeeper implements AutoCloseable {
       custodies.put(shard, custody);
     }
     custody.renew();
-    scrub.checkDue(archive, shard, store);
+    scrub.checkDue(archive, shard, store.archived().files(), store.readableAt());
     store.archived().shed(pins.of(store), custody);
   }
 

@@ -2,10 +2,8 @@ package dev.furrow.server.archive;
 
 import dev.furrow.archive.Archive;
 import dev.furrow.core.FurrowException;
-import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Rounds;
-import dev.furrow.store.ShardStore;
 import dev.furrow.store.bytes.Downloads;
 import dev.furrow.store.bytes.Health;
 import java.io.IOException;
@@ -16,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,27 +32,37 @@ final class ArchiveScrub {
   private static final int ROUNDS_TO_READ_ALL = 4 * 270;
 
   private final String self;
-  private final NodeArchive node;
-  private final PeerFiles peers;
+  private final Set<String> suspects;
+  private final Path scratch;
+  private final IntFunction<List<FileSet.Source>> otherCopies;
   private final Map<Integer, Long> lastRounds = new ConcurrentHashMap<>();
   private final Set<String> lost = ConcurrentHashMap.newKeySet();
 
-  ArchiveScrub(String self, NodeArchive node, PeerFiles peers) {
+  /**
+   * @param suspects the files that reads have failed on
+   * @param otherCopies by shard
+   */
+  ArchiveScrub(
+      String self,
+      Set<String> suspects,
+      Path scratch,
+      IntFunction<List<FileSet.Source>> otherCopies) {
     this.self = self;
-    this.node = node;
-    this.peers = peers;
+    this.suspects = suspects;
+    this.scratch = scratch;
+    this.otherCopies = otherCopies;
   }
 
   /** Checks the files whose turn has come, and those that a read has failed on. */
-  void checkDue(Archive archive, int shard, ShardStore store) {
-    long round = store.readableAt() / Rounds.LENGTH;
+  void checkDue(Archive archive, int shard, List<FileSet.File> files, long time) {
+    long round = time / Rounds.LENGTH;
     long passed = round - lastRounds.getOrDefault(shard, round - 1);
-    for (FileSet.File file : store.archived().files()) {
+    for (FileSet.File file : files) {
       String sha256 = file.sha256();
       long sinceTurn = round - Objects.hash(sha256, self.hashCode() * 0x9E3779B9);
       if (lost.contains(sha256)
           ? passed > 0
-          : node.cache().suspects().contains(sha256)
+          : suspects.contains(sha256)
               || Math.floorMod(sinceTurn, ROUNDS_TO_READ_ALL) < passed
               || (Math.floorMod(sinceTurn, ROUNDS_TO_LIST_ALL) < passed
                   && !Archive.lists(archive.objects(), sha256, file.bytes()))) {
@@ -65,7 +75,7 @@ final class ArchiveScrub {
   /** Reads all of a file. Returns whether it is sound, or has been mended. */
   boolean check(Archive archive, int shard, FileSet.File file) {
     boolean isSound = archive.scrub(file.sha256()) || mend(archive, shard, file);
-    node.cache().suspects().remove(file.sha256());
+    suspects.remove(file.sha256());
     if (isSound) {
       lost.remove(file.sha256());
     } else if (lost.add(file.sha256())) {
@@ -76,10 +86,10 @@ final class ArchiveScrub {
 
   private boolean mend(Archive archive, int shard, FileSet.File file) {
     try {
-      for (FileSet.Source peer : peers.ofOtherMembers(shard)) {
-        Path copy = node.scratchFile();
+      for (FileSet.Source peer : otherCopies.apply(shard)) {
+        Path copy = scratch.resolve(UUID.randomUUID().toString());
         try {
-          Downloads.requireRoom(new FileSet(0, List.of(file), List.of()), copy.resolveSibling(""));
+          Downloads.requireRoom(new FileSet(0, List.of(file), List.of()), scratch);
           var _ = Downloads.fetch(file, peer, copy, new Health());
           archive.secure(file.sha256(), copy);
           LOG.warn("Shard {}: the archive had lost {}, and has it again", shard, file.sha256());
@@ -99,7 +109,7 @@ final class ArchiveScrub {
   /** Forgets the files that no store here names. */
   void retain(Set<String> named) {
     lost.retainAll(named);
-    node.cache().suspects().retainAll(named);
+    suspects.retainAll(named);
   }
 
   List<String> lost() {

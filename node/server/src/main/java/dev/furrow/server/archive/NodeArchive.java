@@ -42,10 +42,6 @@ public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
     return cache;
   }
 
-  Path scratchFile() {
-    return scratch.resolve(UUID.randomUUID().toString());
-  }
-
   @Override
   public boolean isSet() {
     return catalog.get().archive() != null;
