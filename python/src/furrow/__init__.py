@@ -2,10 +2,11 @@
 
 from furrow.client import Client
 from furrow.errors import FurrowError
-from furrow.results import Gap, GateRun, LoadReport, Move, Score, ScoreSet, TrainingSet, Value
+from furrow.results import Erasure, Gap, GateRun, LoadReport, Move, Score, ScoreSet, TrainingSet, Value
 
 __all__ = [
     "Client",
+    "Erasure",
     "FurrowError",
     "Gap",
     "GateRun",

@@ -21,7 +21,7 @@ from furrow._export import export
 from furrow._http import Connection, path
 from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
 from furrow.errors import FurrowError
-from furrow.results import Gap, GateRun, Json, LoadReport, Move, Score, ScoreSet, TrainingSet, Value, parse
+from furrow.results import Erasure, Gap, GateRun, Json, LoadReport, Move, Score, ScoreSet, TrainingSet, Value, parse
 
 Time = datetime | str
 Duration = timedelta | str
@@ -173,6 +173,16 @@ class Client:
         """Says that what followed a restored backup was repeated or given up, which ends the marks."""
         self.post(path("restore", "confirm"), {"reason": reason})
 
+    def erase(self, entity_type: str, entity: int | str, *, reason: str) -> datetime:
+        """Erases an entity's rows and decisions for good, and returns the instant."""
+        body = {"entity_type": entity_type, "entity": intact_key(entity), "reason": reason}
+        return datetime.fromisoformat(self.post(path("erasures"), body)["accepted_at"])
+
+    def erasures(self, *, skip: int = 0, limit: int = 1000) -> list[Erasure]:
+        """The erasures, newest first."""
+        page = self.get(path("erasures") + "?" + urlencode({"skip": skip, "limit": limit}))
+        return [parse(Erasure, erasure) for erasure in page["erasures"]]
+
     def set_archive(self, url: str, *, restore_window: str | None = None) -> None:
         """Keeps old history at `s3://BUCKET/PREFIX` or `file:///FOLDER`, or changes the restore window."""
         self.post(path("archive"), {"url": url, "restore_window": restore_window})
@@ -239,7 +249,7 @@ class Client:
         order["snapshot"] = outline["snapshot"]
         table = to_arrow(labels)
         names = [column["name"] for column in outline["columns"]]
-        if clashes := {*names, "_simulated", "_stale", "_degraded"} & set(table.column_names):
+        if clashes := {*names, "_simulated", "_stale", "_degraded", "_gone"} & set(table.column_names):
             raise ValueError(f"the labels already have the columns {sorted(clashes)}")
         keys = _label_columns(table, outline["entity_column"], outline["inputs"])
 

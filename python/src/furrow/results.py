@@ -47,6 +47,17 @@ class Value:
 
 
 @dataclass(frozen=True)
+class Erasure:
+    """It is `purged` once no file holds the entity's rows. The key is not kept."""
+
+    accepted_at: datetime
+    entity_type: str
+    state: Literal["erased", "purged"]
+    author: str | None = None
+    reason: str | None = None
+
+
+@dataclass(frozen=True)
 class Gap:
     """Event times for which a stream lacks rows. It has no `end` while its cause lasts."""
 
@@ -111,7 +122,7 @@ class _Rows:
 
 @dataclass(frozen=True)
 class TrainingSet(_Rows):
-    """The labels, in order, with a column for each feature, `_simulated`, `_stale` and `_degraded`."""
+    """The labels, in order, with each feature, `_simulated`, `_stale`, `_degraded` and `_gone`."""
 
     features: list[str]
     snapshot: datetime

@@ -21,7 +21,7 @@ export class Refusal extends Error {
  */
 export const isVerdict = (error) =>
   error instanceof Refusal &&
-  ["refused", "bad_input", "forbidden", "not_found"].includes(error.code);
+  ["refused", "gone", "bad_input", "forbidden", "not_found"].includes(error.code);
 
 /**
  * A template tag that escapes each value as one part of a URL.

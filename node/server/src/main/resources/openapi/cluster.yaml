@@ -150,6 +150,59 @@ paths:
                 properties:
                   files: {type: integer}
                   lost: {type: array, items: {type: string}, description: The SHA-256 of each that is still lost or damaged.}
+  /v1/erasures:
+    post:
+      operationId: erase
+      tags: [Cluster]
+      summary: Erase an entity's rows and decisions for good
+      description: Reads of the entity at earlier acceptance times then get 410. It can't be undone.
+      security: [{token: [administrator]}]
+      parameters:
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [entity_type, entity, reason]
+              properties:
+                entity_type: {type: string}
+                entity: {$ref: '#/components/schemas/Entity'}
+                reason: {type: string}
+      responses:
+        '200':
+          description: It counts from this time on.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
+    get:
+      operationId: listErasures
+      tags: [Cluster]
+      summary: List the erasures
+      security: [{token: [administrator]}]
+      parameters:
+        - {name: skip, in: query, schema: {type: integer}}
+        - {name: limit, in: query, description: 'Default 1,000.', schema: {type: integer}}
+      responses:
+        '200':
+          description: The newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [total, erasures]
+                properties:
+                  total: {type: integer}
+                  erasures:
+                    type: array
+                    items:
+                      type: object
+                      required: [accepted_at, entity_type, state]
+                      properties:
+                        accepted_at: {$ref: '#/components/schemas/Time'}
+                        entity_type: {type: string}
+                        state: {enum: [erased, purged], description: It is purged once no file holds its rows.}
+                        author: {type: string}
+                        reason: {type: string}
   /v1/restore/confirm:
     post:
       operationId: confirmRestore

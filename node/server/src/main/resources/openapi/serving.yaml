@@ -138,6 +138,7 @@ paths:
                   as_of: {$ref: '#/components/schemas/Time'}
                   rows: {type: array, items: {$ref: '#/components/schemas/RowVersion'}}
                   truncated: {type: boolean}
+                  erased_at: {$ref: '#/components/schemas/Time', description: When the entity was last erased.}
                   withheld: {type: array, items: {type: string}, description: The tables that the token's team may not read.}
   /v1/training-sets:
     post:

@@ -69,6 +69,9 @@ public final class Catalog {
   /** The catalog before a cluster is created. */
   public static final Catalog EMPTY = new Catalog();
 
+  /** The entity type of features that read only a request's inputs. */
+  public static final String UNNAMED_TYPE = "entity";
+
   /** Nested {@code ago}s multiply, and rules follow them before a plan has refused so many. */
   private static final int MAX_REPEATED_PINS = 100_000;
 
@@ -492,7 +495,7 @@ public final class Catalog {
 
   /** The first entity type that the given features need, which is also the name of its column. */
   public String entityOf(List<FeatureRef> refs) {
-    return Objects.requireNonNullElse(findEntityOf(refs), "entity");
+    return Objects.requireNonNullElse(findEntityOf(refs), UNNAMED_TYPE);
   }
 
   /** The same, or null if they read only a request's inputs. */

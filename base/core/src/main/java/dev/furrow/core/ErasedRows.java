@@ -87,11 +87,9 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
   public void requireKept(EntityKey entity, long asOf) {
     if (isGone(entity, asOf)) {
       throw FurrowException.gone(
-          "this %s was erased at %s, so nothing of it can be read as of %s"
+          "this %s was erased at %s, and all that was known of it before is gone"
               .formatted(
-                  String.join(" or ", keyTypes),
-                  Times.format(erasedAt(entity, Times.NEVER)),
-                  Times.format(asOf)));
+                  String.join(" or ", keyTypes), Times.format(erasedAt(entity, Times.NEVER))));
     }
   }
 

@@ -55,6 +55,13 @@ public class FurrowException extends RuntimeException {
     return code.retryable() && !sameOnEveryNode;
   }
 
+  /** Throws this on, unless it has that code. */
+  public void rethrowUnless(ErrorCode expected) {
+    if (code != expected) {
+      throw this;
+    }
+  }
+
   /** This failure, marked as one that every node would give now. */
   public FurrowException onEveryNode() {
     return new FurrowException(code, getMessage(), reasons, getCause(), true);

@@ -55,6 +55,8 @@ public final class Main {
           UpgradeCommand.class,
           NightlyCommand.class,
           ArchiveCommand.class,
+          EraseCommand.class,
+          ErasuresCommand.class,
           ConfirmRestoreCommand.class,
           ConfirmTimeCommand.class,
           ViewCommand.class,

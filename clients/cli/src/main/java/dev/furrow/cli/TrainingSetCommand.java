@@ -1,6 +1,7 @@
 package dev.furrow.cli;
 
 import static dev.furrow.core.TrainingColumns.DEGRADED;
+import static dev.furrow.core.TrainingColumns.GONE;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
 
@@ -102,7 +103,8 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
         List.of(
             new Field(SIMULATED, FieldType.LONG),
             new Field(STALE, FieldType.BOOLEAN),
-            new Field(DEGRADED, FieldType.BOOLEAN)));
+            new Field(DEGRADED, FieldType.BOOLEAN),
+            new Field(GONE, FieldType.BOOLEAN)));
 
     try (TrainingFile result = new TrainingFile(labelFile, out, added);
         Progress progress = output().progress("Training set", result.labelCount())) {
@@ -127,7 +129,9 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
                   "stale_rows",
                   totals.stale,
                   "degraded_rows",
-                  totals.degraded));
+                  totals.degraded,
+                  "gone_rows",
+                  totals.gone));
     }
   }
 
@@ -136,16 +140,19 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
     long simulated;
     long stale;
     long degraded;
+    long gone;
 
     /** Returns the rows so far. */
     synchronized long add(VectorSchemaRoot batch) {
       BigIntVector simulatedValues = (BigIntVector) batch.getVector(SIMULATED);
       BitVector staleRows = (BitVector) batch.getVector(STALE);
       BitVector degradedRows = (BitVector) batch.getVector(DEGRADED);
+      BitVector goneRows = (BitVector) batch.getVector(GONE);
       for (int row = 0; row < batch.getRowCount(); row++) {
         simulated += simulatedValues.get(row);
         stale += staleRows.get(row);
         degraded += degradedRows.get(row);
+        gone += goneRows.get(row);
       }
       rows += batch.getRowCount();
       return rows;

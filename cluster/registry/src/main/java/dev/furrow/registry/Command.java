@@ -275,7 +275,7 @@ public sealed interface Command {
           entityType,
           Erasure.placeOf(key.hash()),
           Erasure.digestOf(cluster.createdAt(), key),
-          reason);
+          ErasureRules.withoutKey(reason, key));
     }
   }
 

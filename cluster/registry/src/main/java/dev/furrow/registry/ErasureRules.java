@@ -3,16 +3,23 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** Who may erase an entity. {@link dev.furrow.core.ErasedRows} says what that means. */
 public final class ErasureRules {
   /** In the audit log, which alone has an erasure's author and reason. */
-  public static final String ACTION = "erase";
+  public static final String SUBJECT = "(erasures)";
+
+  static final String ACTION = "erase";
+
+  /** A shorter one is in a reason by chance, and leaving it out would only point to it. */
+  private static final int SHORTEST_TELLING_KEY = 4;
 
   private ErasureRules() {}
 
@@ -33,8 +40,16 @@ public final class ErasureRules {
     decision.change(
         new Change.AddErasure(
             new Erasure(command.entityType(), command.place(), command.digest(), decision.time)));
-    decision.audit(ACTION, command.entityType(), "", command.reason());
+    decision.audit(ACTION, SUBJECT, command.entityType(), command.reason());
     return decision.done();
+  }
+
+  /** The audit log is kept for ever. */
+  static String withoutKey(String reason, EntityKey key) {
+    return key.bytes().length < SHORTEST_TELLING_KEY
+        ? reason
+        : reason.replaceAll(
+            "(?<!\\p{Alnum})" + Pattern.quote(key.text()) + "(?!\\p{Alnum})", "(the key)");
   }
 
   /** A model's subject has decisions, even if it has no table. */

@@ -58,7 +58,7 @@ public final class LastingChanges {
     for (Erasure erasure : later.allErasures()) {
       if (known.add(erasure)) {
         changes.add(new Change.AddErasure(erasure));
-        changes.add(audit(erasure.at(), ErasureRules.ACTION, erasure.entityType()));
+        changes.add(audit(erasure.at(), ErasureRules.ACTION, ErasureRules.SUBJECT));
       }
     }
   }

@@ -11,6 +11,7 @@ import dev.furrow.server.admin.AccessRoutes;
 import dev.furrow.server.admin.BackupRoutes;
 import dev.furrow.server.admin.ClusterRoutes;
 import dev.furrow.server.admin.DefinitionRoutes;
+import dev.furrow.server.admin.ErasureRoutes;
 import dev.furrow.server.admin.HealthRoutes;
 import dev.furrow.server.admin.Metrics;
 import dev.furrow.server.admin.SplitRoutes;
@@ -360,6 +361,7 @@ final class Node implements AutoCloseable {
             hasServed));
     serve(new TableRoutes(timeline, calls, kafka::report));
     serve(new GapRoutes(timeline, changes, visibility));
+    serve(new ErasureRoutes(timeline, changes, visibility, annex));
     new GapGauges(timeline, metrics);
     return kafka;
   }

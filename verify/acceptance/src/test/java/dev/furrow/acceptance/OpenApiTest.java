@@ -359,6 +359,9 @@ class OpenApiTest {
     api.call("POST /v1/shards/split", Map.of("to", api.call("GET /v1/shards").path("shards")));
     api.call("POST /v1/archive", Map.of("url", "file://" + archive, "restore_window", "7d"));
     api.call("POST /v1/archive/scrub");
+    api.call(
+        "POST /v1/erasures", Map.of("entity_type", "borrower", "entity", 1, "reason", "asked"));
+    api.call("GET /v1/erasures?limit=5");
     api.call("POST /v1/nightly");
     api.call("POST /v1/restore/confirm", Map.of("reason", "there was none"));
     api.call("POST /v1/time/confirm", Map.of("reason", "the clocks are right"));

@@ -298,7 +298,7 @@ public final class Scans {
               && comparer.countWhole(pinned.parts(), range);
       while (!isCounted && walk.next()) {
         if (!table.erased().isEmpty()) {
-          visibility.heedErasure(table, EntityWalk.toEntity(walk.key()));
+          var _ = versions.of(table, EntityWalk.toEntity(walk.key()));
         }
         comparer.compareEntity();
         health.check();

@@ -117,7 +117,10 @@ public final class DistributionRoutes implements RouteGroup {
       }
       RowBatch labels = TableKeys.asRows(keys, keyColumns, schema, time);
       try {
-        TrainingRows rows = Unmeasurable.ifRefused(() -> training.evaluate(recipe, labels));
+        TrainingRows rows = Unmeasurable.ifRefused(() -> training.evaluate(recipe, labels)).kept();
+        if (rows.size() == 0) {
+          throw new Unmeasurable("every row is gone");
+        }
         measured.add(new Distribution.Values(time, rows, plan.type(0).equals(FieldType.STRING)));
         IntStream.range(0, labels.size()).mapToObj(labels::entity).forEach(disclosed::add);
       } catch (Unmeasurable _) {

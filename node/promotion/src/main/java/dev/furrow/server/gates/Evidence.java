@@ -104,7 +104,7 @@ final class Evidence implements LiveEvidence {
       if (run.holdout == null) {
         throw new Unmeasurable("the run had no holdout; give one with --holdout");
       }
-      requireSize(run.holdout, new BitSet());
+      requireSize(run.holdout, new BitSet(), new BitSet());
       usedHoldout = run.holdout;
     }
     return usedHoldout;
@@ -114,18 +114,23 @@ final class Evidence implements LiveEvidence {
   @Override
   public Observations onHoldout() {
     HoldoutScorer.Scored scored = scored(contest.candidate());
-    return knownOnly ? scored.knownRows() : scored.everyRow();
+    return knownOnly ? scored.knownRows() : scored.keptRows();
   }
 
   /** Another version's scores of the same rows, whichever of their keys its own tables know. */
   double[] scoresOf(ModelVersion other) {
-    return Observations.pick(scored(other).everyRow().anyScores(), rows());
+    return Observations.pick(scored(other).scores().anyScores(), rows());
   }
 
   /** The holdout's rows that count. */
   int[] rows() {
-    BitSet leftOut = knownOnly ? scored(contest.candidate()).unknown() : new BitSet();
-    return HoldoutScorer.rowsBut(leftOut, holdout());
+    HoldoutScorer.Scored scored = scored(contest.candidate());
+    BitSet leftOut = knownOnly ? scored.unknown() : new BitSet();
+    return HoldoutScorer.rowsBut(scored.gone(), leftOut, holdout());
+  }
+
+  int goneRows() {
+    return scored(contest.candidate()).gone().cardinality();
   }
 
   double[] labels() {
@@ -138,15 +143,15 @@ final class Evidence implements LiveEvidence {
         run.onHoldout.computeIfAbsent(
             version.version(),
             _ -> run.scorer.score(version, rows, contest.snapshot(), run.ticket));
-    if (!scored.unknown().isEmpty()) {
-      metUnknown = true;
-      requireSize(rows, scored.unknown());
+    metUnknown |= !scored.unknown().isEmpty();
+    if (!scored.unknown().isEmpty() || !scored.gone().isEmpty()) {
+      requireSize(rows, scored.unknown(), scored.gone());
     }
     return scored;
   }
 
-  private void requireSize(Holdout rows, BitSet unknown) {
-    new HoldoutSize(rows, unknown).require(contest.gate().definition().holdout(), check);
+  private void requireSize(Holdout rows, BitSet unknown, BitSet gone) {
+    new HoldoutSize(rows, unknown, gone).require(contest.gate().definition().holdout(), check);
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Scores a holdout from the rows that a training set of it would have. */
@@ -27,11 +28,17 @@ public final class HoldoutScorer {
   private static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
   /**
-   * @param everyRow with NaN for a row that the model failed on
+   * @param scores of every row, with NaN for one that is gone or that the model failed on
+   * @param keptRows the rows that are not gone
    * @param knownRows the same without the unknown
    * @param unknown the rows whose keys no table knows
    */
-  record Scored(Observations everyRow, Observations knownRows, BitSet unknown) {}
+  record Scored(
+      Observations scores,
+      Observations keptRows,
+      Observations knownRows,
+      BitSet unknown,
+      BitSet gone) {}
 
   private final Timeline timeline;
   private final Workers workers;
@@ -54,6 +61,7 @@ public final class HoldoutScorer {
     int stale = 0;
     int degraded = 0;
     BitSet unknown = new BitSet();
+    BitSet gone = new BitSet();
     for (int from = 0; from < holdout.size(); from += training.maxRows(recipe)) {
       ticket.check();
       LoadedModel model = Unmeasurable.ifRefused(() -> Futures.await(models.get(version)));
@@ -63,6 +71,10 @@ public final class HoldoutScorer {
           Unmeasurable.ifRefused(() -> training.evaluateFindingUnknown(recipe, labels));
       System.arraycopy(scores(version, rows, ticket), 0, scores, from, rows.size());
       for (int row = 0; row < rows.size(); row++) {
+        if (rows.isGone(row)) {
+          gone.set(from + row);
+          continue;
+        }
         stale += rows.isStale(row) ? 1 : 0;
         degraded += rows.isDegraded(row) ? 1 : 0;
         unknown.set(from + row, rows.isUnknown(row));
@@ -76,10 +88,11 @@ public final class HoldoutScorer {
     }
 
     String origin =
-        "%s at the snapshot %s%s%s%s"
+        "%s at the snapshot %s%s%s%s%s"
             .formatted(
                 holdout,
                 Times.format(snapshot),
+                gone.isEmpty() ? "" : ", without " + gone.cardinality() + " that are gone",
                 stale == 0 ? "" : ", " + stale + " of them stale",
                 degraded == 0 ? "" : ", " + degraded + " across a gap or a reject",
                 unknown.isEmpty()
@@ -87,16 +100,23 @@ public final class HoldoutScorer {
                     : ", " + unknown.cardinality() + " of keys that no table knows");
     boolean external = version.spec().model() instanceof Predictor.External;
     return new Scored(
-        new Observations(external ? null : scores, ofAll.rows(), origin),
+        new Observations(external ? null : scores, List.of(), origin),
         new Observations(
-            external ? null : Observations.pick(scores, rowsBut(unknown, holdout)),
+            external ? null : Observations.pick(scores, rowsBut(gone, new BitSet(), holdout)),
+            ofAll.rows(),
+            origin),
+        new Observations(
+            external ? null : Observations.pick(scores, rowsBut(gone, unknown, holdout)),
             ofKnown.rows(),
             origin + (unknown.isEmpty() ? "" : " left out")),
-        unknown);
+        unknown,
+        gone);
   }
 
-  static int[] rowsBut(BitSet leftOut, Holdout holdout) {
-    return IntStream.range(0, holdout.size()).filter(row -> !leftOut.get(row)).toArray();
+  static int[] rowsBut(BitSet gone, BitSet leftOut, Holdout holdout) {
+    return IntStream.range(0, holdout.size())
+        .filter(row -> !gone.get(row) && !leftOut.get(row))
+        .toArray();
   }
 
   private double[] scores(ModelVersion version, TrainingRows rows, Ticket ticket) {
@@ -120,7 +140,8 @@ public final class HoldoutScorer {
     long began = System.nanoTime();
     int row = from;
     do {
-      scores[row] = scorer.scoreOrNaN(numbers(model.plan(), rows, row));
+      scores[row] =
+          rows.isGone(row) ? Double.NaN : scorer.scoreOrNaN(numbers(model.plan(), rows, row));
     } while (++row < scores.length && System.nanoTime() - began < SLICE_NANOS);
     return row;
   }

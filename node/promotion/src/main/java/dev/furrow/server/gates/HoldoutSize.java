@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * @param unknown rows whose keys no table knows; they all look alike to a model, so they don't
  *     count
  */
-record HoldoutSize(Holdout holdout, BitSet unknown) {
+record HoldoutSize(Holdout holdout, BitSet unknown, BitSet gone) {
   void require(HoldoutRule rule, Check check) {
     atLeast(rule.minEntities(), "min_entities", entities(_ -> true), "");
     if (check instanceof Check.Quality quality && quality.metric() != Check.Metric.RMSE) {
@@ -47,18 +47,19 @@ record HoldoutSize(Holdout holdout, BitSet unknown) {
   }
 
   private int entities(IntPredicate among) {
-    return holdout.entities(row -> !unknown.get(row) && among.test(row));
+    return holdout.entities(row -> !unknown.get(row) && !gone.get(row) && among.test(row));
   }
 
   private void atLeast(int least, String setting, int entities, String which) {
     if (entities < least) {
       throw new Unmeasurable(
-          "the holdout is too small to tell: it has %d entities%s, under the gate's %s of %d%s"
+          "the holdout is too small to tell: it has %d entities%s, under the gate's %s of %d%s%s"
               .formatted(
                   entities,
                   which,
                   setting,
                   least,
+                  gone.isEmpty() ? "" : "; %d of its rows are gone".formatted(gone.cardinality()),
                   unknown.isEmpty()
                       ? ""
                       : "; no table knows %d others, so check the keys"

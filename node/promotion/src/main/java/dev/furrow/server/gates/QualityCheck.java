@@ -22,6 +22,9 @@ final class QualityCheck {
     double value = ours.measure(check.metric());
     report.metric(check.name(), value);
     report.metric("rows", ours.scores().length);
+    if (evidence.goneRows() > 0) {
+      report.metric("gone", evidence.goneRows());
+    }
     report.atLeast(check.name(), value, "min", check.min());
     report.atMost(check.name(), value, "max", check.max());
     report.note("%s %s on %s".formatted(check.name(), Report.show(value), seen.origin()));

@@ -16,7 +16,18 @@ final class ShadowCheck {
 
   static void judge(Check.Shadow check, LiveEvidence evidence, Report report) {
     Contest contest = evidence.contest();
-    List<Trial> all = evidence.trials(contest.candidate(), check.minRequests());
+    List<Trial> tried = evidence.trials(contest.candidate(), check.minRequests());
+    List<Trial> all = tried.stream().filter(trial -> !trial.wasSkipped()).toList();
+    if (all.size() < tried.size()) {
+      report.metric("gone", tried.size() - all.size());
+      report.note(
+          "%d requests were left out, since what they read is gone"
+              .formatted(tried.size() - all.size()));
+      if (all.size() < Math.max(1, check.minRequests())) {
+        throw new Unmeasurable(
+            "it needs %d requests, and %d are left".formatted(check.minRequests(), all.size()));
+      }
+    }
     List<Trial> answered = all.stream().filter(trial -> trial.error() == null).toList();
     int errors = all.size() - answered.size();
     report.metric("requests", all.size());
@@ -48,7 +59,7 @@ final class ShadowCheck {
       report.metric("non_finite", (double) broken);
       report.fail("%d of %d scores are NaN or infinite".formatted(broken, answered.size()));
     } else if (check.maxShift() != null && contest.champion() instanceof ModelVersion champion) {
-      compare(check, contest, all, evidence.trials(champion, check.minRequests()), report);
+      compare(check, contest, tried, evidence.trials(champion, check.minRequests()), report);
     } else if (check.maxShift() != null) {
       report.note("there is no champion to compare with");
     }

@@ -6,6 +6,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -55,6 +56,7 @@ public final class ShadowReplay {
   /** How far back traffic counts as live. */
   static final Duration RECENT = Duration.ofDays(7);
 
+  private static final String GONE = "what it read is gone";
   private static final int MAX_REQUESTS = 100_000;
   private static final int REQUESTS_PER_CALL = 500;
   private static final int GATHERED_AT_ONCE = 10_000;
@@ -78,7 +80,17 @@ public final class ShadowReplay {
       if (failure.code().retryable()) {
         throw failure;
       }
-      return new Trial(null, Double.NaN, false, 0, Refusals.withoutValues(failure));
+      return new Trial(
+          null,
+          Double.NaN,
+          false,
+          0,
+          failure.code() == ErrorCode.GONE ? GONE : Refusals.withoutValues(failure));
+    }
+
+    /** Such a request says nothing of the model. */
+    boolean wasSkipped() {
+      return GONE.equals(error);
     }
 
     static String commonestError(List<Trial> trials) {

@@ -71,8 +71,7 @@ public final class Annex {
   }
 
   /** Newest first. */
-  public List<AuditEntry> audit(@Nullable String subject, int skip, int limit) {
-    AuditLog log = timeline.catalog().auditLog();
+  public List<AuditEntry> audit(AuditLog log, @Nullable String subject, int skip, int limit) {
     List<AuditEntry> found = new ArrayList<>();
     int toSkip = skip;
     for (int next = log.pages().size(); next >= 0 && found.size() < limit; next--) {

@@ -117,6 +117,7 @@ public final class AccessRoutes implements RouteGroup {
   private Map<String, List<AuditEntry>> audit(Request request) {
     List<AuditEntry> newestFirst =
         annex.audit(
+            timeline.catalog().auditLog(),
             request.query("subject"),
             request.intQuery("skip", 0),
             request.intQuery("limit", DEFAULT_AUDIT_ENTRIES));

@@ -6,6 +6,8 @@ import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.decisions.ErasedDecisions;
+import dev.furrow.server.decisions.Subjects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +43,11 @@ public record DecisionFilter(
   @Override
   public Predicate<Decision> matcher(Catalog catalog) {
     Subjects subjects = new Subjects(catalog);
+    ErasedDecisions erased = new ErasedDecisions(catalog);
     return decision ->
-        matches(decision, subjects) && (served == null || served.includes(decision, catalog));
+        matches(decision, subjects)
+            && !erased.test(decision)
+            && (served == null || served.includes(decision, catalog));
   }
 
   private boolean matches(Decision decision, Subjects subjects) {

@@ -11,6 +11,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
+import dev.furrow.server.decisions.Subjects;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
@@ -92,6 +93,17 @@ public final class DecisionRoutes implements RouteGroup {
     routes.get("/v1/decisions/{id}", Access.role(Role.READER), this::explain).takes("events");
   }
 
+  /** Finding nothing must not pass for an entity that never had a decision. */
+  private void requireNotErased(DecisionFilter filter, @Nullable String typeOfModel) {
+    if (filter.entity() instanceof EntityKey key) {
+      Catalog catalog = timeline.catalog();
+      String named = filter.entityType() != null ? filter.entityType() : typeOfModel;
+      for (String type : named == null ? EntityTypes.all(catalog) : Set.of(named)) {
+        catalog.erasures().of(List.of(type)).requireKept(key, filter.times().from());
+      }
+    }
+  }
+
   private Found search(Request request) {
     Search search = request.json(Search.class);
     int limit = LogSearch.limit(search.limit());
@@ -107,6 +119,9 @@ public final class DecisionRoutes implements RouteGroup {
       EntityTypes.requireKnown(catalog, search.entityType());
     }
     LogPage<Decision> page = log.find(search.filter(), search.cursor(), limit);
+    if (page.entries().isEmpty() && page.next() == null && search.cursor() == null) {
+      requireNotErased(search.filter(), entityColumn);
+    }
     if (search.entity() != null
         && search.entityType() == null
         && EntityTypes.all(catalog).size() > 1) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.audit;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -7,6 +8,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
+import dev.furrow.server.decisions.ErasedDecisions;
 import dev.furrow.server.decisions.ShardedLog;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -71,13 +73,20 @@ public final class DecisionSearch {
     return search.find(filter, cursor, limit);
   }
 
-  /** Throws NOT_FOUND if the log has no such decision. */
+  /** Throws NOT_FOUND if the log has no such decision, and GONE if it was erased. */
   public Decision get(DecisionId id) {
 
     long deadline = System.nanoTime() + STORING_WAIT.toNanos();
     do {
       long committed = Futures.await(timeline.barrier());
       Decision[] found = Futures.await(lookUp.onHash(id.entityHash(), committed, id));
+      Catalog catalog = timeline.catalog();
+      // Once a purge has taken the record, only the id tells whose it was.
+      if (found.length > 0
+          ? new ErasedDecisions(catalog).test(found[0])
+          : id.time() >= 0 && catalog.erasures().lastOfHash(id.entityHash()) >= id.time()) {
+        throw FurrowException.gone("this decision was erased with its entity");
+      }
       if (found.length > 0) {
         return found[0];
       }

@@ -10,6 +10,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.ViewId;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.decisions.Disclosure;
+import dev.furrow.server.decisions.ErasedDecisions;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
@@ -40,8 +41,10 @@ public final class DisclosureRoutes implements RouteGroup {
 
     @Override
     public Predicate<Disclosure> matcher(Catalog catalog) {
+      ErasedDecisions erased = new ErasedDecisions(catalog);
       return entry ->
-          (target == null || entry.targets().contains(target))
+          !erased.test(entry)
+              && (target == null || entry.targets().contains(target))
               && (team == null || team.equals(entry.team()))
               && (caller == null || Identity.areSame(caller, entry.caller()));
     }

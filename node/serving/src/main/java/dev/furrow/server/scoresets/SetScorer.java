@@ -29,6 +29,7 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Assessment;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
+import dev.furrow.server.serving.Instants;
 import dev.furrow.server.serving.Others;
 import dev.furrow.server.training.Labels;
 import dev.furrow.server.training.Share;
@@ -139,7 +140,7 @@ final class SetScorer {
       this.model = model;
       this.store = store;
       // The node that asks may have seen the instant, and not yet heard that it was lost.
-      catalog.cluster().requireKnown(set.asOf());
+      Instants.requireAnswerable(timeline, set.asOf());
       keys = RowBatch.decode(share.sized());
       gathered = new Bytes.Reader(share.sized());
       ModelVersion version = set.versionIn(catalog);
@@ -148,6 +149,16 @@ final class SetScorer {
     }
 
     void scoreRow(int row) {
+      try {
+        scoreKept(row);
+      } catch (FurrowException e) {
+        e.rethrowUnless(ErrorCode.GONE);
+        new ScoredRow(Double.NaN, false, false, false, "gone: " + e.getMessage(), List.of())
+            .writeTo(out);
+      }
+    }
+
+    private void scoreKept(int row) {
       Evaluator evaluator = evaluators.ofWorker();
       Plan plan = model.plan();
       EntityKey key = keys.entity(row);

@@ -67,6 +67,7 @@ public final class CallKeeping implements AutoCloseable {
   private void save() {
     try {
       calls.forgetOld(timeline.time());
+      calls.forgetErased(timeline.catalog().erasures());
       long revision = calls.revision();
       long forgottenBefore = firstMinute.forgottenBefore();
       boolean wasCalled = revision > 0;

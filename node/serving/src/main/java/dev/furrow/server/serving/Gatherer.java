@@ -198,6 +198,10 @@ public final class Gatherer {
   private static Column follow(PlanPart part, PlanPart.Link link, Column links, Column column) {
     for (int row = 0; row < links.answers().length; row++) {
       byte[] values = links.answers()[row].values();
+      if (Gathered.isGone(values)) {
+        column.answers()[row] = Answer.GONE;
+        continue;
+      }
       column.keys()[row] = Gathered.keyOf(link, values);
       if (column.keys()[row] == null) {
         column.answers()[row] =

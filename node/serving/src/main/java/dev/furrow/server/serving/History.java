@@ -240,6 +240,7 @@ public final class History implements RouteGroup {
     ByteArrayBuilder bytes = new ByteArrayBuilder();
     try (JsonGenerator out = Json.MAPPER.createGenerator(bytes)) {
       out.writeStartObject().writeStringProperty("as_of", Times.format(asOf));
+      long erasedAt = Times.BEGINNING;
       Page page = new Page(out.writeArrayPropertyStart("rows"), query.limit(), mayBeHeavy);
       for (Table table : tables) {
         Sight sight = Sight.at(asOf, catalog::loadStates);
@@ -253,8 +254,13 @@ public final class History implements RouteGroup {
               ticket.check();
               return page.add(table, standings.mend(row));
             });
+        store.erased(table.id()).requireKept(query.entity(), asOf);
+        erasedAt = Math.max(erasedAt, store.erased(table.id()).erasedAt(query.entity(), asOf));
       }
       out.writeEndArray().writeBooleanProperty("truncated", page.truncated);
+      if (erasedAt != Times.BEGINNING) {
+        out.writeStringProperty("erased_at", Times.format(erasedAt));
+      }
       if (!withheld.isEmpty()) {
         out.writePOJOProperty("withheld", withheld);
       }

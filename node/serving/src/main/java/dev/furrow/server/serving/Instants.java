@@ -52,12 +52,23 @@ public final class Instants {
 
   public static long toRead(Timeline timeline, ShardStore store, long asked) {
     if (asked != Times.NEVER) {
-      timeline.catalog().cluster().requireKnown(asked);
+      requireAnswerable(timeline, asked);
       return asked;
     }
     long newest = store.readableAt();
     requireFresh(timeline, newest);
     return newest;
+  }
+
+  /**
+   * For an instant that a caller names. Where entities are erased, a copy that has lost touch can't
+   * know whose past is gone.
+   */
+  public static void requireAnswerable(Timeline timeline, long asked) {
+    timeline.catalog().cluster().requireKnown(asked);
+    if (!timeline.catalog().erasures().isEmpty()) {
+      requireFresh(timeline, timeline.time());
+    }
   }
 
   /** For an instant that was the copy's newest when a score began. */

@@ -56,7 +56,10 @@ final class PartReader {
   /**
    * @param values see {@link Gathered#encode}
    */
-  record Answer(byte[] values, Feeds.Lag lag, long nanos) {}
+  record Answer(byte[] values, Feeds.Lag lag, long nanos) {
+    /** In bulk work, it costs only its own row. */
+    static final Answer GONE = new Answer(Gathered.gone(), Feeds.Lag.NONE, 0);
+  }
 
   /** So that a shard with few of the keys has room for a few long texts. */
   private static final long SPARE_BYTES = 256 << 10;
@@ -188,7 +191,7 @@ final class PartReader {
 
       count = in.count();
       // The node that asks may have seen the instant, and not yet heard that it was lost.
-      catalog.cluster().requireKnown(order.instant());
+      Instants.requireAnswerable(timeline, order.instant());
     }
 
     /** May take long. */
@@ -207,7 +210,13 @@ final class PartReader {
     }
 
     void answerNext(FedPlan compiled, Evaluator evaluator) {
-      Answer answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup());
+      Answer answer;
+      try {
+        answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup());
+      } catch (FurrowException e) {
+        e.rethrowUnless(ErrorCode.GONE);
+        answer = Answer.GONE;
+      }
       write(answer);
       valueBytes += answer.values().length;
       if (order.kind().isBulk()

@@ -3,6 +3,8 @@ package dev.furrow.server.serving;
 import static java.util.function.BinaryOperator.maxBy;
 import static java.util.stream.Collectors.toMap;
 
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedKeys;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.nio.ByteBuffer;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -198,6 +201,27 @@ public final class RecentCalls {
             revision++;
           }
         });
+  }
+
+  /** Drops the calls that name an erased key. */
+  synchronized void forgetErased(ErasedKeys erasures) {
+    calls.forEach(
+        (way, call) -> {
+          if (call.time <= erasures.newestAt()
+              && keysOf(call.question().request())
+                  .anyMatch(key -> erasures.lastOfHash(key.hash()) >= call.time)) {
+            remove(way);
+            revision++;
+          }
+        });
+  }
+
+  private static Stream<EntityKey> keysOf(ScoreRequest request) {
+    return Stream.concat(
+        Stream.of(request.entity()),
+        Stream.ofNullable(request.entities())
+            .flatMap(others -> others.keys().values().stream())
+            .filter(Objects::nonNull));
   }
 
   private synchronized void keep(Way way, Call call) {

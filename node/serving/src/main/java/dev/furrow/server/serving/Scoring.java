@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -284,7 +285,10 @@ public final class Scoring implements RouteGroup {
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for a refusal to be stored.
   private void logRefusal(Question question, FurrowException refusal) {
     int shard = timeline.shardMap().shardOf(question.request().entity());
-    if (log.hasRoom(shard) && timeline.catalog().findModel(question.model()) != null) {
+    // Logging a refused replay would store an erased key again.
+    if (refusal.code() != ErrorCode.GONE
+        && log.hasRoom(shard)
+        && timeline.catalog().findModel(question.model()) != null) {
       log.record(question.refused(timeline.now(), refusal));
     }
   }

@@ -1,6 +1,7 @@
 package dev.furrow.server.training;
 
 import static dev.furrow.core.TrainingColumns.DEGRADED;
+import static dev.furrow.core.TrainingColumns.GONE;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
 
@@ -61,6 +62,7 @@ public final class ArrowRows {
       }
     }
     addColumn(0, 0, numbers);
+    addColumn(0, 0, bitmap);
     addColumn(0, 0, bitmap);
     addColumn(0, 0, bitmap);
   }
@@ -142,6 +144,7 @@ public final class ArrowRows {
     }
     fillBits(skipValidity(places), rows::isStale);
     fillBits(skipValidity(places), rows::isDegraded);
+    fillBits(skipValidity(places), rows::isGone);
   }
 
   private void fillBits(ByteBuffer bits, IntPredicate isSet) {
@@ -179,6 +182,7 @@ public final class ArrowRows {
     fields.add(Field.notNullable(SIMULATED, MinorType.BIGINT.getType()));
     fields.add(Field.notNullable(STALE, MinorType.BIT.getType()));
     fields.add(Field.notNullable(DEGRADED, MinorType.BIT.getType()));
+    fields.add(Field.notNullable(GONE, MinorType.BIT.getType()));
     return new Schema(fields, Map.of("snapshot", Times.format(recipe.snapshot())));
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.server.training;
 
 import static dev.furrow.core.TrainingColumns.DEGRADED;
+import static dev.furrow.core.TrainingColumns.GONE;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
 
@@ -40,7 +41,7 @@ public record Recipe(
   /** Each feature is written {@code REF} or {@code NAME=REF}. */
   public static Recipe ofFeatures(List<String> features, long snapshot) {
     List<ModelSpec.Input> columns = features.stream().map(Recipe::column).toList();
-    Set<String> names = new HashSet<>(List.of(SIMULATED, STALE, DEGRADED));
+    Set<String> names = new HashSet<>(List.of(SIMULATED, STALE, DEGRADED, GONE));
     for (ModelSpec.Input column : columns) {
       if (!names.add(column.label())) {
         throw FurrowException.badInput("two columns would be named " + column.label());

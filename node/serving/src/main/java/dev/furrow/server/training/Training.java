@@ -29,6 +29,7 @@ import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
+import dev.furrow.server.serving.Instants;
 import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.PlanCaches;
 import dev.furrow.store.ShardStore;
@@ -205,7 +206,7 @@ public final class Training {
       recipe = recipes.get(ByteBuffer.wrap(json), _ -> Json.read(json, Recipe.class));
       catalog = catalog(recipe);
       // The node that asks may have seen the snapshot, and not yet heard that it was lost.
-      catalog.cluster().requireKnown(recipe.snapshot());
+      Instants.requireAnswerable(timeline, recipe.snapshot());
       labels = RowBatch.decode(request.sized());
       gathered = new Bytes.Reader(request.sized());
       features = compile(recipe);
@@ -233,6 +234,15 @@ public final class Training {
       if (!store.archived().isEmpty()) {
         lookAheadOf(row);
       }
+      try {
+        evaluateKept(row);
+      } catch (FurrowException e) {
+        e.rethrowUnless(ErrorCode.GONE);
+        rows.setGone(row);
+      }
+    }
+
+    private void evaluateKept(int row) {
       Evaluator evaluator = evaluators.ofWorker();
       EntityKey entity = labels.entity(row);
       long time = labels.eventTime(row);

@@ -21,14 +21,15 @@ import java.util.stream.IntStream;
 /**
  * Evaluated rows in the labels' order, read in place from what the shards sent. A shard's answer is
  * rows of words, and then their texts. A row has a word for each feature, which is 0 for a null;
- * one with its count of simulated values above three flags; and a bitmap of its nulls.
+ * one with its count of simulated values above four flags; and a bitmap of its nulls.
  */
 public final class TrainingRows {
 
   private static final int STALE = 1;
   private static final int DEGRADED = 2;
   private static final int UNKNOWN = 4;
-  private static final int FLAG_BITS = 3;
+  private static final int GONE = 8;
+  private static final int FLAG_BITS = 4;
 
   /** So many rows are turned into columns at a time, within the processor's cache. */
   private static final int TILE_ROWS = 16;
@@ -55,6 +56,14 @@ public final class TrainingRows {
         starts[rows[index]] = index * wordsPerRow(types.length) * Long.BYTES;
       }
     }
+  }
+
+  private TrainingRows(TrainingRows all, int[] rows) {
+    types = all.types;
+    others =
+        all.others.isEmpty() ? List.of() : IntStream.of(rows).mapToObj(all.others::get).toList();
+    answers = IntStream.of(rows).mapToObj(row -> all.answers[row]).toArray(byte[][]::new);
+    starts = IntStream.of(rows).map(row -> all.starts[row]).toArray();
   }
 
   private static int wordsPerRow(int columns) {
@@ -90,6 +99,16 @@ public final class TrainingRows {
   /** Whether no table had any row of the entity, even by the snapshot. */
   public boolean isUnknown(int row) {
     return (bits(row, types.length) & UNKNOWN) != 0;
+  }
+
+  /** Whether the row is null, because an erasure or a retention limit took what it needs. */
+  public boolean isGone(int row) {
+    return (bits(row, types.length) & GONE) != 0;
+  }
+
+  /** The rows that are not gone. */
+  public TrainingRows kept() {
+    return new TrainingRows(this, IntStream.range(0, size()).filter(row -> !isGone(row)).toArray());
   }
 
   /** What a model gets: NaN for a null or a string. */
@@ -209,11 +228,23 @@ public final class TrainingRows {
         }
       }
       for (int column = values.nextNull(0); column < width; column = values.nextNull(column + 1)) {
-        int nulls = start + width + 1 + column / Long.SIZE;
-        words.put(start + column, 0).put(nulls, words.get(nulls) | 1L << column);
+        setNull(start, column);
       }
       int flags = (stale ? STALE : 0) | (degraded ? DEGRADED : 0) | (unknown ? UNKNOWN : 0);
       words.put(start + width, (long) values.simulatedCount() << FLAG_BITS | flags);
+    }
+
+    void setGone(int row) {
+      int start = row * wordsPerRow(types.length);
+      for (int column : allColumns) {
+        setNull(start, column);
+      }
+      words.put(start + types.length, GONE);
+    }
+
+    private void setNull(int start, int column) {
+      int nulls = start + types.length + 1 + column / Long.SIZE;
+      words.put(start + column, 0).put(nulls, words.get(nulls) | 1L << column);
     }
 
     private long bits(Values values, int column) {

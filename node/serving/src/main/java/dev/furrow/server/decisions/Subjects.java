@@ -1,9 +1,8 @@
-package dev.furrow.server.audit;
+package dev.furrow.server.decisions;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
-import dev.furrow.server.decisions.Decision;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -11,18 +10,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entity types that decisions were about, which their models tell. For one thread. */
-final class Subjects {
+public final class Subjects {
   private record Decider(String model, @Nullable Integer version) {}
 
   private final Catalog catalog;
   private final Map<Decider, Optional<String>> known = new HashMap<>();
 
-  Subjects(Catalog catalog) {
+  public Subjects(Catalog catalog) {
     this.catalog = catalog;
   }
 
   /** Empty if every version of its model reads only inputs. */
-  Optional<String> of(Decision decision) {
+  public Optional<String> of(Decision decision) {
     Model model = catalog.findModel(decision.model());
     if (model == null) {
       return Optional.empty();
