@@ -128,7 +128,8 @@ public final class ArchiveKeeper implements AutoCloseable {
     this.node = node;
     pins = new Pins(timeline::catalog, timeline::time);
     scrub = new ArchiveScrub(self, node.cache().suspects(), node.scratch(), peers::ofOtherMembers);
-    fetching = new Pass("archive-fetch", (_, _, store) -> fetch(store));
+    fetching =
+        new Pass("archive-fetch", (_, shard, store) -> pins.prepare(shard, () -> fetch(store)));
     shedding = new Pass("archive-shed", this::shed);
     Gauge.builder("furrow.archive.bytes", () -> archivedBytes).register(metrics);
     Gauge.builder("furrow.archive.lacking.bytes", () -> lackingBytes).register(metrics);
@@ -179,12 +180,13 @@ public final class ArchiveKeeper implements AutoCloseable {
 
   /** Starts to fetch what some features need here. Returns how many bytes they still lack. */
   long prepareFor(List<FeatureRef> features) {
-    pins.expect(features);
+    Map<Integer, ShardStore> unprepared = stores();
+    unprepared.keySet().removeAll(pins.expect(features));
     LocalNeeds needs = LocalNeeds.only(timeline.catalog(), features);
     List<Integer> tables =
         timeline.catalog().tablesBehind(features).stream().map(Table::id).toList();
     long lacking = 0;
-    for (ShardStore store : stores().values()) {
+    for (ShardStore store : unprepared.values()) {
       for (int table : tables) {
         lacking += store.archived().lacking(table, needs.of(table, store.readableAt()));
       }

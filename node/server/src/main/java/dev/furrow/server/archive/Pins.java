@@ -10,6 +10,7 @@ import dev.furrow.store.ShardStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -24,7 +25,10 @@ final class Pins {
   private record Derived(Catalog catalog, Set<List<FeatureRef>> coming, LocalNeeds needs) {}
 
   private final Supplier<Catalog> catalogs;
-  private final Cache<List<FeatureRef>, Boolean> coming;
+
+  /** With the shards whose copies have fetched what the features read. */
+  private final Cache<List<FeatureRef>, Set<Integer>> coming;
+
   private @Nullable Derived derived;
 
   Pins(Supplier<Catalog> catalogs, LongSupplier time) {
@@ -37,8 +41,22 @@ final class Pins {
     this.catalogs = catalogs;
   }
 
-  void expect(List<FeatureRef> features) {
-    coming.put(features, true);
+  /**
+   * Returns the shards that are prepared for the features. Such a copy is kept up as for a version
+   * in service. Later loads and reverts may leave it short for a while, and a move that waited for
+   * those too might never find all copies whole at once.
+   */
+  Set<Integer> expect(List<FeatureRef> features) {
+    Set<Integer> prepared = coming.get(features, _ -> ConcurrentHashMap.newKeySet());
+    coming.put(features, prepared);
+    return Set.copyOf(prepared);
+  }
+
+  /** Runs a copy's fetch, which prepares it for the moves that were announced before. */
+  void prepare(int shard, Runnable fetch) {
+    List<Set<Integer>> announced = List.copyOf(coming.asMap().values());
+    fetch.run();
+    announced.forEach(prepared -> prepared.add(shard));
   }
 
   IntFunction<LocalNeed> of(ShardStore store) {
