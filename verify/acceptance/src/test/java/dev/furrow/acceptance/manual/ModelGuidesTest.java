@@ -1,0 +1,31 @@
+package dev.furrow.acceptance.manual;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+
+class ModelGuidesTest extends FromFirstModel {
+  @ParameterizedTest
+  @ValueSource(strings = {"models", "gates", "promotion", "monitors", "portfolios", "decisions", "console"})
+  void theExampleRunsAsShown(String guide) throws IOException {
+    newcomer.follow(guide);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "python")
+  void theExampleRunsWithTheClientInstalled(String guide) throws IOException {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":"))
+            .anyMatch(folder -> Files.exists(Path.of(folder, "micromamba"))),
+        "needs micromamba");
+    String python =
+        "$ PYTHONPATH=python/src '%s/scripts/python' python \"$PWD\"/".formatted(Page.CHECKOUT);
+    newcomer.follow(guide, Map.of("$ python ", python));
+  }
+}
