@@ -56,7 +56,7 @@ final class Restoring {
     }
     if (needsConfirming(identityFolder)) {
       output.note(
-          "With the new token, repeat whatever followed the backup, rollbacks and revocations first. Values are degraded, promotions are refused and older tokens change nothing until `furrow confirm-restore --reason TEXT`.");
+          "With the new token, repeat whatever followed the backup, rollbacks and revocations first. Values are degraded, and promotions and older tokens are refused, until `furrow confirm-restore --reason TEXT`.");
     }
     if (archive == null && options.archive() instanceof ArchiveUrl url) {
       output.note(

@@ -129,7 +129,7 @@ final class NodeCommand implements Callable<Integer> {
         new Certificates(identityFolder, Instant.now()).suppliedFor(cluster, name, address.host()));
   }
 
-  /** The system properties are for experiments and fault tests; see docs/guides/operations.md. */
+  /** The system properties are for experiments and fault tests; see docs/internals/settings.md. */
   private TimelineSettings timelineSettings(CompletableFuture<String> halted) {
     TimelineSettings settings =
         TimelineSettings.of(identityFolder, dataFolder.resolve("timeline"), halted::complete);

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 final class Newcomer implements AutoCloseable {
   private static final int DEFAULT_PORT = 7400;
   private static final Pattern PORT = Pattern.compile("(?<=:|--port )74\\d0\\b");
+  private static final String AIM = "```console\n$ eval \"$(furrow cluster env --dir /tmp/furrow)\"\n```\n";
 
   private final Path dir;
   private final Cli settings;
@@ -40,7 +41,7 @@ final class Newcomer implements AutoCloseable {
 
   /** Leaves running the cluster from which the other guides start. */
   void buildFirstModel() throws IOException {
-    run(Page.guide("first-model").text());
+    run(relocated(Page.guide("first-model").text()));
   }
 
   void follow(String guide) throws IOException {
@@ -51,16 +52,16 @@ final class Newcomer implements AutoCloseable {
    * @param standIns what the test has in place of things that the guide expects its reader to have
    */
   void follow(String guide, Map<String, String> standIns) throws IOException {
-    String text = Page.guide(guide).text();
+    String text = relocated(AIM + Page.guide(guide).text());
     for (Map.Entry<String, String> standIn : standIns.entrySet()) {
       text = text.replace(standIn.getKey(), standIn.getValue());
     }
-    run("```console\n$ eval \"$(furrow cluster env --dir /tmp/furrow)\"\n```\n" + text);
+    run(text);
   }
 
   private void run(String text) throws IOException {
     try (Terminal terminal = new Terminal(settings, dir.resolve("printed"))) {
-      for (Page.Step step : new Page(relocated(text)).steps()) {
+      for (Page.Step step : new Page(text).steps()) {
         switch (step) {
           case Page.SavedFile file -> settings.write(file.name(), file.content());
           case Page.Command command -> terminal.type(command);
