@@ -24,9 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random histories of a view, against the rule in docs/reference/streams.md. A deleted entity has no
- * values until it is inserted again, or is in a load that runs past the deletion. From then on the
- * usual rules apply, as if it had no past.
+ * Random histories of a view, against the rule in docs/reference/streams.md. A deleted entity has
+ * no values until it is inserted again, or is in a load that runs past the deletion. From then on
+ * the usual rules apply, as if it had no past.
  */
 class DeletionModelTest {
   private static final int TABLE = 16;

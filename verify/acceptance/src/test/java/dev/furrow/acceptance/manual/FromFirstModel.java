@@ -8,7 +8,10 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The guides of one class share the first model's cluster, as a reader's would. Each is named in a {@code ValueSource}, where {@link ManualTest} looks for it. */
+/**
+ * The guides of one class share the first model's cluster, as a reader's would. Each is named in a
+ * {@code ValueSource}, where {@link ManualTest} looks for it.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class FromFirstModel {
   Newcomer newcomer;

@@ -3,16 +3,17 @@ package dev.furrow.acceptance.manual;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelGuidesTest extends FromFirstModel {
   @ParameterizedTest
-  @ValueSource(strings = {"models", "gates", "promotion", "monitors", "portfolios", "decisions", "console"})
+  @ValueSource(
+      strings = {"models", "gates", "promotion", "monitors", "portfolios", "decisions", "console"})
   void theExampleRunsAsShown(String guide) throws IOException {
     newcomer.follow(guide);
   }

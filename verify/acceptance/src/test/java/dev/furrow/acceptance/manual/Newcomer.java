@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 final class Newcomer implements AutoCloseable {
   private static final int DEFAULT_PORT = 7400;
   private static final Pattern PORT = Pattern.compile("(?<=:|--port )74\\d0\\b");
-  private static final String AIM = "```console\n$ eval \"$(furrow cluster env --dir /tmp/furrow)\"\n```\n";
+  private static final String AIM =
+      "```console\n$ eval \"$(furrow cluster env --dir /tmp/furrow)\"\n```\n";
 
   private final Path dir;
   private final Cli settings;

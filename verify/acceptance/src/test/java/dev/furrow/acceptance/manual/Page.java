@@ -19,7 +19,8 @@ record Page(String text) {
   static final Path GUIDES = CHECKOUT.resolve("docs/guides");
 
   private static final Pattern BLOCK =
-      Pattern.compile("(?ms)(?:`(?<file>[\\w-]+\\.\\w+)`:\n\n)?^```(?<kind>\\w*)\n(?<body>.*?)^```$");
+      Pattern.compile(
+          "(?ms)(?:`(?<file>[\\w-]+\\.\\w+)`:\n\n)?^```(?<kind>\\w*)\n(?<body>.*?)^```$");
   private static final Pattern PROMPT = Pattern.compile("(?m)^\\$ (.*)\n((?:(?!\\$ ).*\n)*)");
   private static final Pattern LINK = Pattern.compile("]\\((?![a-z]+:)([^)\\s]+)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
