@@ -13,7 +13,7 @@ The first plan was to put the rare rules in `internals/` to meet the budget. Tha
 |---|---|
 | Tests that repeat the commands | They drift from the page. |
 | Scripts in `examples/`, included in the pages | Needs a build step for the docs. |
-| A cluster for each guide | The first model takes about 18 s, and there are 24 guides. |
+| A cluster for each guide | The first model takes about 16 s, and there are 24 guides. |
 | Type the page's own `console` blocks into one bash | Chosen. Three classes share a cluster each, and take 82 to 106 s and 230 CPU-seconds together on a busy machine. |
 
 Sharing a cluster forces each guide to use names of its own, which a reader who takes them in any order needs too.
