@@ -15,6 +15,7 @@ from archive import Archive
 from attempts import Attempts
 from clocks import Clocks
 from cuts import Cuts
+from erasures import Erasures
 from explore import Model, Verdict, explore
 from files import Files
 from gate import Addition, Departure, Gate, Newcomer, Outgrown, Outlived, Retirement, Seats
@@ -49,6 +50,7 @@ MODELS: dict[str, type[Model[Any]]] = {
         Archive,
         Points,
         Holds,
+        Erasures,
         Gate,
         Addition,
         Newcomer,

@@ -25,7 +25,7 @@ public record Restores(List<Restore> all) {
       @Micros long backupAsOf, @Micros long restoredAt, @Micros long confirmedAt) {
     /** What may be lost, and the way on. */
     public String describe() {
-      return "the cluster was restored at %s from a backup as of %s, and lacks any later loads, patches, reverts, definitions, gate results, rollbacks and revocations (repeat them or give them up, and run `furrow confirm-restore --reason TEXT`)"
+      return "the cluster was restored at %s from a backup as of %s, and lacks any later loads, patches, reverts, definitions, gate results, erasures, rollbacks and revocations (repeat them or give them up, and run `furrow confirm-restore --reason TEXT`)"
           .formatted(Times.format(restoredAt), Times.format(backupAsOf));
     }
   }

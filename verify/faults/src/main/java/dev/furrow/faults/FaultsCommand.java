@@ -89,8 +89,11 @@ public final class FaultsCommand {
         description = "Give topics `partitioner: furrow`, and now and then a misplaced record.")
     boolean ranged;
 
+    @Option(names = "--erasures", description = "Erase some entities again and again.")
+    boolean erasures;
+
     Intensity intensity() {
-      return new Intensity(Math.max(1, ease), ballast, !narrow, ranged);
+      return new Intensity(Math.max(1, ease), ballast, !narrow, ranged, erasures);
     }
 
     Path newHistory() throws IOException {

@@ -27,7 +27,13 @@ class RollingUpgradeTest {
     NextBuild.writeTo(dir.resolve("next-lib"));
     Path file = dir.resolve("history.jsonl");
     new LocalRun(
-            dir, 1, 3, 0, List.of(FaultKind.UPGRADE), RESTARTS, new Intensity(3, 0, true, false))
+            dir,
+            1,
+            3,
+            0,
+            List.of(FaultKind.UPGRADE),
+            RESTARTS,
+            new Intensity(3, 0, true, false, false))
         .record(file, System.err::println);
 
     History history = History.read(file);

@@ -21,7 +21,7 @@ class WideWorkloadTest {
   void aSoundHistoryPassesAndNoForgeryOfItDoes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws IOException {
     Path file = dir.resolve("history.jsonl");
-    new LocalRun(dir, 1, 1, 0, List.of(BROKER_PAUSE), 2, new Intensity(3, 0, true, false))
+    new LocalRun(dir, 1, 1, 0, List.of(BROKER_PAUSE), 2, new Intensity(3, 0, true, false, false))
         .record(file, System.err::println);
     History history = History.read(file);
 

@@ -13,7 +13,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ModelGuidesTest extends FromFirstModel {
   @ParameterizedTest
   @ValueSource(
-      strings = {"models", "gates", "promotion", "monitors", "portfolios", "decisions", "console"})
+      strings = {
+        "models",
+        "gates",
+        "promotion",
+        "monitors",
+        "portfolios",
+        "decisions",
+        "erasure",
+        "console"
+      })
   void theExampleRunsAsShown(String guide) throws IOException {
     newcomer.follow(guide);
   }

@@ -61,6 +61,7 @@ public final class Checker {
     ReadCheck.run(history, findings);
     ClockCheck.run(history, findings);
     ReformCheck.run(history, findings);
+    ErasureCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());
@@ -116,6 +117,9 @@ public final class Checker {
     if (history.began().wide() && history.began().kafka()) {
       essential.addAll(
           List.of("transaction", "feastfeatures", "whole tally", "loss", "tallyrow", "gapmove"));
+    }
+    if (!history.all(Fact.Erasure.class).isEmpty()) {
+      essential.addAll(List.of("erasure", "leaverevent", "leaverread"));
     }
     essential.removeAll(answered.keySet());
     essential.forEach(kind -> findings.add(Promise.AVAILABILITY, "no " + kind + " ever succeeded"));

@@ -32,6 +32,8 @@ public enum Promise {
    * A restored cluster has what was backed up, takes writes, and resumes Kafka where that ended.
    */
   RESTORE,
+  /** An erased entity's past is gone within 5 s, and its old events never count again. */
+  ERASURE,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

@@ -22,6 +22,15 @@ public sealed interface Fact {
   record Began(int format, String run, long seed, long wallClock, boolean kafka, boolean wide)
       implements Fact {}
 
+  /** An event of an entity that gets erased. Its amount is its id, and it may be sent again. */
+  record LeaverEvent(int entity, long time, long amount, long instant) implements Fact {}
+
+  record Erasure(int entity, long instant) implements Fact {}
+
+  /** The sum of those events. */
+  record LeaverRead(int entity, long asOf, @Nullable Long value, boolean degraded)
+      implements Fact {}
+
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}
 

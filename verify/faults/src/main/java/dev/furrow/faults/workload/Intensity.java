@@ -7,9 +7,10 @@ package dev.furrow.faults.workload;
  * @param ballast unchecked rows a second
  * @param wide whether to add the clients and features of docs/internals/testing.md's wide workload
  * @param ranged whether topics have {@code partitioner: furrow}
+ * @param erasures whether some entities are erased
  */
-public record Intensity(int ease, int ballast, boolean wide, boolean ranged) {
+public record Intensity(int ease, int ballast, boolean wide, boolean ranged, boolean erasures) {
   public Intensity(int ease, int ballast) {
-    this(ease, ballast, false, false);
+    this(ease, ballast, false, false, false);
   }
 }

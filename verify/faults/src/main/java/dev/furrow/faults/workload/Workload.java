@@ -33,6 +33,7 @@ public final class Workload implements AutoCloseable {
   private static final int LONGEST_NAP_MILLIS = 500;
   private static final int FREQUENT_MILLIS = 2000;
   private static final int LEAST_ROUNDS = 8;
+  private static final int LEAVERS = 4;
 
   private final Session session;
   private final SplittableRandom random;
@@ -104,6 +105,9 @@ public final class Workload implements AutoCloseable {
       tallies.installModels(random);
       new GapMoves(session).installModel(random);
     }
+    if (intensity.erasures()) {
+      Leaver.define(session, random);
+    }
     setUp.awaitScoresFromEveryNode();
     // Training labels reach back a second from a score.
     Pace.sleep(Duration.ofSeconds(1));
@@ -164,6 +168,11 @@ public final class Workload implements AutoCloseable {
     }
     if (feeds != null) {
       startWide(feeds, ease);
+    }
+    for (int entity = 0; intensity.erasures() && entity < LEAVERS; entity++) {
+      Leaver leaver = new Leaver(session, entity);
+      spawn(1, 300 * ease, leaver::change);
+      spawn(1, 60 * ease, leaver::read);
     }
   }
 
