@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.catalog.Catalog;
@@ -53,6 +54,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int REHEARSALS = 20_000;
   private static final Duration LONGEST_ROUND = Duration.ofSeconds(3);
   private static final Duration LONGEST = Duration.ofSeconds(15);
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(10);
   private static final int SUBJECTS = 1_000;
   private static final int ROWS_SCANNED = 20_000;
   private static final int ROWS_PER_SUBJECT = 100;
@@ -222,12 +224,14 @@ public final class WarmUp implements AutoCloseable {
         loaded.plan().hasParts() ? assessment.with(Others.missing(loaded.plan())) : assessment);
   }
 
-  /** The entities of a sample of recent rows, so that busy ones weigh as they do in traffic. */
+  /** The entities of a sample of recent rows, so that busy ones weigh as they do in traffic. The node is not ready meanwhile, so a slow disk gives a smaller sample. */
   private List<Subject> subjects(Catalog catalog) {
     List<Subject> found = new ArrayList<>();
+    long deadline = System.nanoTime() + LONGEST_SEARCH.toNanos();
+    BooleanSupplier goesOn = () -> found.size() < SUBJECTS && System.nanoTime() - deadline < 0;
     for (CopyStatus copy : shards.status()) {
       for (Table table : catalog.tables()) {
-        if (found.size() < SUBJECTS && shards.local(copy.shard()) instanceof ShardStore store) {
+        if (goesOn.getAsBoolean() && shards.local(copy.shard()) instanceof ShardStore store) {
           long now = store.readableAt();
           long from = Math.max(now - Times.DAY, store.archived().localFrom(table.id()));
           int[] rows = {0};
@@ -239,7 +243,7 @@ public final class WarmUp implements AutoCloseable {
                 if (rows[0] % ROWS_PER_SUBJECT == 0) {
                   found.add(new Subject(store, row.entity()));
                 }
-                return found.size() < SUBJECTS && ++rows[0] < ROWS_SCANNED;
+                return goesOn.getAsBoolean() && ++rows[0] < ROWS_SCANNED;
               });
         }
       }
