@@ -1,5 +1,7 @@
 package dev.furrow.store.archiving;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -38,6 +40,10 @@ final class Carrier {
   private final List<Run> covered;
   private final List<Run> coveredBefore = new ArrayList<>();
   private final EntityWalk walk;
+
+  /** The largest run whose events are all later than the covered ones. */
+  private final @Nullable Run later;
+
   private final BlockSet carried = new BlockSet();
   private final LatestFinder latest = new LatestFinder(false);
   private final EventFinder events = new EventFinder(false);
@@ -63,6 +69,12 @@ final class Carrier {
     covered.forEach(run -> (former.covers(run) ? coveredBefore : added).add(run));
     walk = new EntityWalk(added, table.dictionaries(), TimeRange.ALL).within(table.hashes());
     walk.skipBodies();
+    long end = covered.stream().mapToLong(Run::maxTime).max().orElse(Times.NEVER);
+    later =
+        Stream.of(table.parts())
+            .flatMap(part -> part instanceof Run run && !run.isArchived() && run.minTime() > end ? Stream.of(run) : Stream.empty())
+            .max(Comparator.comparingLong(Run::rows))
+            .orElse(null);
   }
 
   /** Returns the file's size. */
@@ -124,7 +136,9 @@ final class Carrier {
   /** The time of the row that a read of the present ends at. Without one, it sees them all. */
   private long reachedBy(EntityKey entity) {
     if (need.carry() == LocalNeed.Carry.NEWEST_EVENT) {
-      return events.newestTime(table, entity, sight);
+      // Any later event spares the covered ones, and most entities need only this one look-up.
+      long some = later == null ? Times.BEGINNING : events.newestTime(table, entity, later.minTime(), later.maxTime() + 1, sight);
+      return some != Times.BEGINNING ? some : events.newestTime(table, entity, sight);
     }
     Slice row = latest.find(table, entity, need.readAt(), sight, health::check);
     return row == null ? Times.BEGINNING : row.block().time(row.from());

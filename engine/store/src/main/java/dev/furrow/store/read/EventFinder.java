@@ -102,18 +102,23 @@ public final class EventFinder {
     return newest >= wholeFrom ? newest : newestIn(table, entity, wholeFrom, sight);
   }
 
+  /** The same among a range of event times. */
+  public long newestTime(Table table, EntityKey entity, long from, long to, Sight sight) {
+    return newestAmong(find(table, entity, from, to, sight));
+  }
+
   /** Looks ever further back from a time, since each archived run costs calls. */
   private long newestIn(Table table, EntityKey entity, long before, Sight sight) {
     long start = Math.min(before, sight.acceptedBy());
     for (long reach = Times.DAY;
         start > Times.BEGINNING + reach && reach < 4_000 * Times.DAY;
         reach *= 4) {
-      long newest = newestAmong(find(table, entity, start - reach, NEVER, sight));
+      long newest = newestTime(table, entity, start - reach, NEVER, sight);
       if (newest >= start - reach) {
         return newest;
       }
     }
-    return newestAmong(find(table, entity, Times.BEGINNING, NEVER, sight));
+    return newestTime(table, entity, Times.BEGINNING, NEVER, sight);
   }
 
   private long newestAmong(int found) {
