@@ -1,7 +1,5 @@
 package dev.furrow.store.archiving;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -22,8 +20,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,11 @@ final class Carrier {
     long end = covered.stream().mapToLong(Run::maxTime).max().orElse(Times.NEVER);
     later =
         Stream.of(table.parts())
-            .flatMap(part -> part instanceof Run run && !run.isArchived() && run.minTime() > end ? Stream.of(run) : Stream.empty())
+            .flatMap(
+                part ->
+                    part instanceof Run run && !run.isArchived() && run.minTime() > end
+                        ? Stream.of(run)
+                        : Stream.empty())
             .max(Comparator.comparingLong(Run::rows))
             .orElse(null);
   }
@@ -137,7 +141,10 @@ final class Carrier {
   private long reachedBy(EntityKey entity) {
     if (need.carry() == LocalNeed.Carry.NEWEST_EVENT) {
       // Any later event spares the covered ones, and most entities need only this one look-up.
-      long some = later == null ? Times.BEGINNING : events.newestTime(table, entity, later.minTime(), later.maxTime() + 1, sight);
+      long some =
+          later == null
+              ? Times.BEGINNING
+              : events.newestTime(table, entity, later.minTime(), later.maxTime() + 1, sight);
       return some != Times.BEGINNING ? some : events.newestTime(table, entity, sight);
     }
     Slice row = latest.find(table, entity, need.readAt(), sight, health::check);

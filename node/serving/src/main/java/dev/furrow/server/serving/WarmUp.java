@@ -1,6 +1,5 @@
 package dev.furrow.server.serving;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.catalog.Catalog;
@@ -37,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -224,7 +224,10 @@ public final class WarmUp implements AutoCloseable {
         loaded.plan().hasParts() ? assessment.with(Others.missing(loaded.plan())) : assessment);
   }
 
-  /** The entities of a sample of recent rows, so that busy ones weigh as they do in traffic. The node is not ready meanwhile, so a slow disk gives a smaller sample. */
+  /**
+   * The entities of a sample of recent rows, so that busy ones weigh as they do in traffic. The
+   * node is not ready meanwhile, so a slow disk gives a smaller sample.
+   */
   private List<Subject> subjects(Catalog catalog) {
     List<Subject> found = new ArrayList<>();
     long deadline = System.nanoTime() + LONGEST_SEARCH.toNanos();

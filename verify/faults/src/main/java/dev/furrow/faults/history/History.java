@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,7 @@ public final class History {
   private static final ObjectReader LINE = Json.MAPPER.readerFor(new TypeReference<Op<Fact>>() {});
 
   private final List<Op<?>> ops;
+  private final Map<Class<?>, List<?>> byKind = new HashMap<>();
   private final NavigableMap<Long, Long> newestInstantByEnd = new TreeMap<>();
 
   public History(List<? extends Op<?>> recorded) {
@@ -75,7 +77,9 @@ public final class History {
   /** The operations of one kind, failed ones too. */
   @SuppressWarnings("unchecked")
   public <F extends Fact> List<Op<F>> all(Class<F> kind) {
-    return ops.stream().filter(op -> kind.isInstance(op.fact())).map(op -> (Op<F>) op).toList();
+    return (List<Op<F>>)
+        byKind.computeIfAbsent(
+            kind, _ -> ops.stream().filter(op -> kind.isInstance(op.fact())).toList());
   }
 
   public <F extends Fact> List<Op<F>> succeeded(Class<F> kind) {
