@@ -72,6 +72,10 @@ groups:
         expr: max(furrow_restore_points_damaged) > 0
         labels: {severity: ticket}
         annotations: {summary: "Some instants can't be restored; see restore_point in furrow status"}
+      - alert: FurrowErasureNotPurged
+        expr: max(furrow_erasure_unpurged_age_seconds) > 26 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "An erasure is not purged after 26 days; see furrow erasures"}
       - alert: FurrowNightlyOverdue
         expr: min(furrow_nightly_age_seconds) > 26 * 3600
         labels: {severity: ticket}

@@ -55,6 +55,7 @@ class Erasure:
     state: Literal["erased", "purged"]
     author: str | None = None
     reason: str | None = None
+    waiting_for: str | None = None
 
 
 @dataclass(frozen=True)

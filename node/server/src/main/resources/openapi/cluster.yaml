@@ -201,6 +201,7 @@ paths:
                         accepted_at: {$ref: '#/components/schemas/Time'}
                         entity_type: {type: string}
                         state: {enum: [erased, purged], description: It is purged once no file holds its rows.}
+                        waiting_for: {type: string, description: What has to happen before it is purged.}
                         author: {type: string}
                         reason: {type: string}
   /v1/restore/confirm:

@@ -97,6 +97,7 @@ public final class Catalog {
   private final ErasedKeys erasedKeys;
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
+  private final Purges purges;
   private final @Nullable ArchiveSettings archive;
   private final Splits splits;
   private final @Nullable ShardMap shardMap;
@@ -127,6 +128,7 @@ public final class Catalog {
     erasedKeys = ErasedKeys.NONE;
     nightlyRun = null;
     restores = Restores.NONE;
+    purges = Purges.NONE;
     archive = null;
     splits = Splits.NONE;
     shardMap = null;
@@ -158,6 +160,7 @@ public final class Catalog {
     erasedKeys = draft.erasedKeys();
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
+    purges = draft.purges;
     archive = draft.archive;
     splits = draft.splits;
     shardMap = cluster == null ? null : new ShardMap(cluster.shards(), splits.done());
@@ -215,6 +218,9 @@ public final class Catalog {
       all.add(new Change.PutRestores(restores));
     }
     erasures.forEach(erasure -> all.add(new Change.AddErasure(erasure)));
+    if (!purges.equals(Purges.NONE)) {
+      all.add(new Change.PutPurges(purges));
+    }
     audit.pages().forEach(page -> all.add(new Change.AnnexAudit(page)));
     audit().forEach(entry -> all.add(new Change.AddAudit(entry)));
     return all;
@@ -658,6 +664,10 @@ public final class Catalog {
 
   public Restores restores() {
     return restores;
+  }
+
+  public Purges purges() {
+    return purges;
   }
 
   public ErasedKeys erasures() {

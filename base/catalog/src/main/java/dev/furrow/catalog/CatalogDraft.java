@@ -58,6 +58,7 @@ final class CatalogDraft {
   Restores restores;
   @Nullable ArchiveSettings archive;
   Splits splits;
+  Purges purges;
   AuditLog audit;
   ChunkedList<Erasure> erasures;
   Readers readers;
@@ -100,6 +101,7 @@ final class CatalogDraft {
     tables = base.tables.edit();
     unnamed = base.unnamed.edit();
     audit = base.audit;
+    purges = base.purges();
     erasures = base.erasures;
     gaps = base.gaps.edit();
     views = base.views.edit();
@@ -149,6 +151,7 @@ final class CatalogDraft {
       case Change.PutSignOn put -> signOn = put.signOn();
       case Change.PutReaders(var all) -> readers = all;
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
+      case Change.PutPurges(var all) -> purges = all;
       case Change.PutRestores(var all) -> restores = all;
       case Change.PutArchive(var settings) -> archive = settings;
       case Change.AddErasure(var erasure) -> erasures = erasures.plus(erasure);

@@ -91,6 +91,8 @@ public sealed interface Change {
 
   record AddErasure(Erasure erasure) implements Change {}
 
+  record PutPurges(Purges purges) implements Change {}
+
   record AddAudit(AuditEntry entry) implements Change {}
 
   /** The annex has the oldest of the audit log's recent entries. */

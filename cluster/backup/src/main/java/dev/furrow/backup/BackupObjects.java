@@ -130,6 +130,18 @@ final class BackupObjects {
     deleteBefore("bases", time);
   }
 
+  /** There may be millions, so they are not listed into memory. */
+  void deleteLogsBefore(long time) {
+    String prefix = key("logs", "");
+    store.list(
+        prefix,
+        log -> {
+          if (timeOf(log.key().substring(prefix.length())) < time) {
+            store.delete(log.key());
+          }
+        });
+  }
+
   long floor() {
     return names("floors", "").mapToLong(Long::parseLong).max().orElse(0);
   }

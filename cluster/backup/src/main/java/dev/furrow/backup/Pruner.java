@@ -12,6 +12,26 @@ public final class Pruner {
 
   private Pruner() {}
 
+  /** Whether a log or a base that was begun by some time has yet to be pruned. */
+  public static boolean keepsAnyFrom(long time, Archive archive, String cluster) {
+    BackupObjects objects = new BackupObjects(archive.objects(), cluster);
+    return objects.chapters().stream().anyMatch(chapter -> chapter.start() <= time)
+        || archive.roots(ROOTS).stream()
+            .anyMatch(root -> BackupObjects.timeOf(root.substring(ROOTS.length())) <= time);
+  }
+
+  /** Then deletes the logs of such chapters whose upload ended only after the pruning. */
+  public static void deleteStrayLogs(long time, Archive archive, String cluster) {
+    new BackupObjects(archive.objects(), cluster).deleteLogsBefore(time + 1);
+  }
+
+  /** The other clusters that have restore points in an archive. */
+  public static List<String> othersIn(Archive archive, String cluster) {
+    return BackupObjects.clustersIn(archive.objects()).stream()
+        .filter(other -> !other.equals(cluster))
+        .toList();
+  }
+
   /** The archive's collector then deletes the files that only the pruned bases named. */
   public static void prune(Archive archive, String cluster, long now, Duration window) {
     BackupObjects objects = new BackupObjects(archive.objects(), cluster);

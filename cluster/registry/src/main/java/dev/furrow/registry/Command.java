@@ -6,6 +6,7 @@ import dev.furrow.catalog.AnnexPage;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
@@ -208,6 +209,14 @@ public sealed interface Command {
 
   /** Makes a view's first {@code featureCount} features available: those that were backfilled. */
   record PublishBackfill(ViewId view, int featureCount) implements Internal {}
+
+  record BeginPurge(Purge purge) implements Internal {}
+
+  /** Says that no node has the rows of the purge with this instant any more. */
+  record NodesPurged(@Micros long instant) implements Internal {}
+
+  /** Says that the archive has none of them either. */
+  record FinishPurge(@Micros long instant) implements Internal {}
 
   /** Records a run that has just finished. */
   record RecordNightlyRun(@Micros long startedAt, int views, long checked, long mismatches)

@@ -2,6 +2,7 @@ package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Erasure;
@@ -9,6 +10,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Who may erase an entity. {@link dev.furrow.core.ErasedRows} says what that means. */
@@ -50,6 +52,14 @@ public final class ErasureRules {
         ? reason
         : reason.replaceAll(
             "(?<!\\p{Alnum})" + Pattern.quote(key.text()) + "(?!\\p{Alnum})", "(the key)");
+  }
+
+  static Result movePurges(Decision decision, UnaryOperator<Purges> step) {
+    Purges next = step.apply(decision.catalog.purges());
+    if (!next.equals(decision.catalog.purges())) {
+      decision.change(new Change.PutPurges(next));
+    }
+    return decision.done();
   }
 
   /** A model's subject has decisions, even if it has no table. */

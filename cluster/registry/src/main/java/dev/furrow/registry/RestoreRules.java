@@ -4,6 +4,7 @@ import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
@@ -86,6 +87,7 @@ final class RestoreRules {
         null);
     if (decision.since(Level.V0_4)) {
       record(decision, command);
+      var _ = ErasureRules.movePurges(decision, Purges::restored);
     }
     if (command.answers() != null) {
       Ruling.list(new Bytes.Reader(command.answers()), RememberedResults.Answer::readFrom)

@@ -133,6 +133,12 @@ final class Rules {
               ? FurrowException.notFound("no change was made under this key")
               : recall.refusal().exception();
       case Command.Erase erase -> ErasureRules.erase(decision, erase);
+      case Command.BeginPurge(var purge) ->
+          ErasureRules.movePurges(decision, all -> all.begin(purge));
+      case Command.NodesPurged(long instant) ->
+          ErasureRules.movePurges(decision, all -> all.leaveNodes(instant, decision.time));
+      case Command.FinishPurge(long instant) ->
+          ErasureRules.movePurges(decision, all -> all.finish(instant));
       case Command.Note note -> AccessRules.note(decision, note);
     };
   }

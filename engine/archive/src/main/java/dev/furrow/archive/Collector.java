@@ -34,7 +34,7 @@ public final class Collector {
     // An object that comes later may have a root that is not read, and would be condemned in vain.
     Set<Long> earlier = new HashSet<>();
     forEachObject(objects, key -> earlier.add(shortened(Archive.sha256Of(key))));
-    Set<Long> named = named(objects);
+    Set<Long> named = named(objects, ROOTS);
     int deleted = 0;
     for (String mark : marks) {
       long condemnedAt = Long.parseLong(mark.substring(mark.lastIndexOf('/') + 1));
@@ -57,16 +57,30 @@ public final class Collector {
     return deleted;
   }
 
+  /** The keys of the files that no root of one cluster names, and of any unfinished uploads. */
+  public static Set<String> unneededBy(String cluster, ObjectStore objects) {
+    Set<Long> named = named(objects, ROOTS + cluster + "/");
+    Set<String> keys = new HashSet<>(objects.keys(FolderObjects.UNFINISHED + "/"));
+    forEachObject(
+        objects,
+        key -> {
+          if (!named.contains(shortened(Archive.sha256Of(key)))) {
+            keys.add(key);
+          }
+        });
+    return keys;
+  }
+
   /**
    * If a root has gone, the list may lack its successor, and condemning that one's files would cost
    * a copy of each.
    */
-  private static Set<Long> named(ObjectStore objects) {
+  private static Set<Long> named(ObjectStore objects, String roots) {
     Set<Long> named = new HashSet<>();
     Set<String> read = new HashSet<>();
     for (boolean listsAgain = true; listsAgain; ) {
       listsAgain = false;
-      for (String root : objects.keys(ROOTS)) {
+      for (String root : objects.keys(roots)) {
         if (!read.add(root)) {
           continue;
         }

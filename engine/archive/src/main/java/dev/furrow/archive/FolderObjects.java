@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * and its absence is an outage: an unmounted disk must not pass for an empty archive.
  */
 final class FolderObjects implements ObjectStore {
-  private static final String UNFINISHED = ".unfinished";
+  static final String UNFINISHED = ".unfinished";
 
   private static final Executor THREADS =
       Executors.newCachedThreadPool(

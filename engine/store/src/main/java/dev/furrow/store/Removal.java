@@ -3,6 +3,7 @@ package dev.furrow.store;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.Times;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,27 @@ public interface Removal {
 
     long loadId();
 
-    /** Null for an id that is a number. */
-    @Nullable String textId();
+    /** A {@code Long} or a {@code String}. */
+    Object id();
 
     /** As in a {@link RowVersion}. */
     @Nullable Object value(int field);
+
+    /** A copy of its first so many fields, as if it were current. */
+    default RowVersion copy(EntityKey entity, int fields) {
+      List<@Nullable Object> values = new ArrayList<>();
+      for (int field = 0; field < fields; field++) {
+        values.add(value(field));
+      }
+      return new RowVersion(
+          entity,
+          eventTime(),
+          id(),
+          acceptedAt(),
+          loadId(),
+          false,
+          RowVersion.Standing.CURRENT,
+          values);
+    }
   }
 }

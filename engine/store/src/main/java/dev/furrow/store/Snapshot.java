@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface Snapshot extends AutoCloseable {
   Progress progress();
 
+  /** The last purge that its store had ended. */
+  long purged();
+
   /**
    * Its other files, which are in the archive, by name. A folder that is given them too needs no
    * archive.

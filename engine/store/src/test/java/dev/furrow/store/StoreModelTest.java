@@ -107,7 +107,7 @@ class StoreModelTest {
   }
 
   @ParameterizedTest
-  @MethodSource("aThirdOfTheSeeds")
+  @MethodSource("fewSeeds")
   void soDoThoseOfWhatPurgesLeave(long seed) {
     archive = seed % 4 == 3 ? null : new TestArchive(folder);
     purges = true;

@@ -3,6 +3,7 @@ package dev.furrow.server;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.FolderSeeds;
+import dev.furrow.core.Futures;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NettyTransport;
@@ -71,6 +72,10 @@ import dev.furrow.server.promotion.ManifestRoutes;
 import dev.furrow.server.promotion.ModelRoutes;
 import dev.furrow.server.protocols.FeastRoutes;
 import dev.furrow.server.protocols.InferenceRoutes;
+import dev.furrow.server.purge.NodePurge;
+import dev.furrow.server.purge.Obstacles;
+import dev.furrow.server.purge.PurgeCalls;
+import dev.furrow.server.purge.PurgeCoordinator;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scoresets.ScoreSetRoutes;
@@ -188,7 +193,7 @@ final class Node implements AutoCloseable {
         own(new PeerFiles(self, transport, timeline, shards, metrics, storage.upkeep()));
     archiveKeeper =
         own(new ArchiveKeeper(self.name(), timeline, shards, archive, peerFiles, metrics));
-    own(new ArchiveSweep(timeline, archive, metrics));
+    ArchiveSweep sweep = own(new ArchiveSweep(timeline, archive, metrics));
     DailyUpkeep daily =
         own(
             new DailyUpkeep(
@@ -200,7 +205,18 @@ final class Node implements AutoCloseable {
                 checkpoints,
                 storage.upkeep(),
                 nightlyAt));
-    addServices(daily);
+    Runnable settle = addServices(daily);
+    NodePurge ownPurge =
+        own(new NodePurge(dataFolder, timeline, shards, archiveKeeper, daily, storage.upkeep()));
+    PurgeCoordinator purges =
+        own(
+            new PurgeCoordinator(
+                timeline,
+                new PurgeCalls(
+                    transport, timeline, ownPurge, archiveKeeper, archive.cache(), settle),
+                new Obstacles(timeline, calls, annex),
+                sweep,
+                metrics));
     own(
         serve(
             new Backfills(timeline, shards, calls, workers, checkpoints, storage.upkeep(), daily)));
@@ -208,7 +224,15 @@ final class Node implements AutoCloseable {
         own(
             serve(
                 new Nightly(
-                    self, dataFolder, timeline, calls, workers, metrics, checkpoints, daily)));
+                    self,
+                    dataFolder,
+                    timeline,
+                    calls,
+                    workers,
+                    metrics,
+                    checkpoints,
+                    daily,
+                    purges::purgeNow)));
     if (simulated != null) {
       serve(
           new SimulationRoutes(
@@ -230,7 +254,8 @@ final class Node implements AutoCloseable {
     LOG.info("Node {} of {} has started", self, self.cluster());
   }
 
-  private void addServices(DailyUpkeep daily) {
+  /** Returns what settles the traces of their requests before a purge. */
+  private Runnable addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
     own(new CacheWarming(timeline, shards, evaluators));
     Gatherer gatherer = new Gatherer(timeline, shards, calls, workers, evaluators);
@@ -312,8 +337,13 @@ final class Node implements AutoCloseable {
     serve(new DistributionRoutes(timeline, calls, training, disclosures));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
-    addAdministration(
-        rehearsals, own(new WarmUp(dataFolder, timeline, shards, models, evaluators)));
+    WarmUp warmUp = own(new WarmUp(dataFolder, timeline, shards, models, evaluators));
+    addAdministration(rehearsals, warmUp);
+    return () -> {
+      Futures.await(logs.drain());
+      rehearsals.saveCalls();
+      warmUp.deleteScratch();
+    };
   }
 
   private KafkaIngest addIngest(

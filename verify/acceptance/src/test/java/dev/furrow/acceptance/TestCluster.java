@@ -1,11 +1,19 @@
 package dev.furrow.acceptance;
 
+import dev.furrow.client.Body;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Request;
+import dev.furrow.core.Times;
 import dev.furrow.files.Folders;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -54,6 +62,21 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
     return Cli.in(dir)
         .with("FURROW_URL", String.join(",", nodes.urls()))
         .with("FURROW_TOKEN", nodes.token());
+  }
+
+  /** Moves simulated clocks, and waits for the registry to follow. */
+  public void setClocksBehind(long micros, FurrowClient client) {
+    Request move = Request.post("/v1/simulation/clock", Body.json(Map.of("behind_micros", micros)));
+    nodes
+        .urls()
+        .forEach(
+            url ->
+                client
+                    .send(move.onlyTo(URI.create(url)).withTimeout(Duration.ofMinutes(2)))
+                    .orThrow());
+    long set = Times.wallClock() - micros;
+    Awaitility.await()
+        .until(() -> Times.parse(client.get("/v1/status").get("time").asString()) >= set);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
+import dev.furrow.store.PurgeMark;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.compaction.Niceness;
 import java.time.Duration;
@@ -38,9 +39,22 @@ final class Auditor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
   private static final Duration DIGEST_TIMEOUT = Duration.ofHours(12);
 
+  private static final long PURGING = -1;
   private static final long ASK_AGAIN_AFTER = 10 * Times.SECOND;
 
-  private record Digest(ShardStore store, long at, CompletableFuture<Long> value) {}
+  private record Digest(ShardStore store, long at, PurgeMark mark, CompletableFuture<Sum> value) {}
+
+  /**
+   * A digest of a copy's rows. Copies purge at different moments, and differ meanwhile.
+   *
+   * @param purged the last purge of the copy, or {@link #PURGING}
+   */
+  private record Sum(long rows, long purged) {
+    /** Release 0.3.0 knows no purges. */
+    static Sum read(Bytes.Reader in) {
+      return new Sum(in.int64(), in.remaining() > 0 ? in.int64() : 0);
+    }
+  }
 
   private final Peers peers;
   private final Map<Integer, StoreFolder> folders;
@@ -73,7 +87,10 @@ final class Auditor implements AutoCloseable {
 
   void listen() {
     peers.answer(
-        Peers.DIGEST, in -> digest(in.count(), in.int64()).thenApply(Peers.body(0)::int64));
+        Peers.DIGEST,
+        in ->
+            digest(in.count(), in.int64())
+                .thenApply(sum -> Peers.body(0).int64(sum.rows).int64(sum.purged)));
     peers.answer(Peers.SCRUB, in -> scrub(in.count()).thenApply(_ -> Peers.body(0)));
     peers.answer(Peers.LEASE_SCRUB, in -> scrubLease(in.string()).thenApply(_ -> Peers.body(0)));
   }
@@ -109,9 +126,15 @@ final class Auditor implements AutoCloseable {
       if (first) {
         Futures.await(scrub(shard));
       }
-      long mine = Futures.await(digest(shard, at));
+      Sum sum = Futures.await(digest(shard, at));
+      long mine = sum.rows;
       ShardPlacement placement = peers.placement(shard);
-      List<Long> others = digestsOfOthers(placement, at);
+      List<Sum> answers = digestsOfOthers(placement, at);
+      List<Long> others =
+          answers.stream()
+              .filter(other -> other.purged == sum.purged && sum.purged != PURGING)
+              .map(Sum::rows)
+              .toList();
       if (scanner.isShutdown()) {
         return;
       }
@@ -128,7 +151,7 @@ final class Auditor implements AutoCloseable {
       int own = placement.members().contains(peers.self()) ? 1 : 0;
       if (silent > 0 && agreeing + own < placement.majority()) {
         undecidedSince.put(shard, peers.time());
-        if (first) {
+        if (first && others.size() == answers.size()) {
           LOG.warn(
               "Shard {}: too few copies have answered to confirm this one's rows at {}",
               shard,
@@ -149,12 +172,12 @@ final class Auditor implements AutoCloseable {
   }
 
   /** Leaves out the members that can't answer. */
-  private List<Long> digestsOfOthers(ShardPlacement placement, long at) {
+  private List<Sum> digestsOfOthers(ShardPlacement placement, long at) {
     Bytes.Writer request = Peers.body(0).varint(placement.shard()).int64(at);
-    List<CompletableFuture<List<Long>>> answers =
+    List<CompletableFuture<List<Sum>>> answers =
         othersOf(placement)
             .map(member -> peers.call(member, Peers.DIGEST, request, DIGEST_TIMEOUT))
-            .map(call -> call.thenApply(in -> List.of(in.int64())).exceptionally(_ -> List.of()))
+            .map(call -> call.thenApply(in -> List.of(Sum.read(in))).exceptionally(_ -> List.of()))
             .toList();
     return Futures.awaitAll(answers).stream().flatMap(List::stream).toList();
   }
@@ -170,17 +193,30 @@ final class Auditor implements AutoCloseable {
 
   /** Computed once, however many peers ask. */
   @SuppressWarnings("ReferenceEquality")
-  private CompletableFuture<Long> digest(int shard, long at) {
+  private CompletableFuture<Sum> digest(int shard, long at) {
     ShardStore store = readableAt(shard, at);
+    PurgeMark mark = store.purgeMark();
     return digests
         .compute(
             shard,
             (_, known) ->
-                known != null && known.store() == store && known.at() == at
+                known != null
+                        && known.store() == store
+                        && known.at() == at
+                        && known.mark().equals(mark)
                     ? known
                     : new Digest(
-                        store, at, CompletableFuture.supplyAsync(() -> store.digest(at), scanner)))
+                        store,
+                        at,
+                        mark,
+                        CompletableFuture.supplyAsync(() -> sum(store, at, mark), scanner)))
         .value();
+  }
+
+  private static Sum sum(ShardStore store, long at, PurgeMark mark) {
+    long rows = mark.isSettled() ? store.digest(at) : 0;
+    return new Sum(
+        rows, mark.isSettled() && mark.equals(store.purgeMark()) ? mark.ended() : PURGING);
   }
 
   private ShardStore readableAt(int shard, long at) {

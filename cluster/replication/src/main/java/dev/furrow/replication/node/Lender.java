@@ -168,6 +168,10 @@ final class Lender implements Leases {
         .orElse(Long.MAX_VALUE);
   }
 
+  boolean lendsFromBefore(long purge) {
+    return loans.values().stream().anyMatch(loan -> loan.purged < purge);
+  }
+
   void releaseLapsed() {
     loans.forEach(
         (id, loan) -> {

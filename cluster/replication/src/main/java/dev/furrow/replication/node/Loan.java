@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Loan {
   final Lease lease;
   final long keepsLogAfter;
+  final long purged;
   private final Path folder;
   private final Map<String, ArchivedFile> archived;
   private volatile long renewedAt = System.nanoTime();
@@ -38,6 +39,7 @@ final class Loan {
     String id = UUID.randomUUID().toString();
     this.keepsLogAfter = keepsLogAfter;
     folder = parent.resolve(id);
+    purged = snapshot.purged();
     List<Lease.File> files = new ArrayList<>();
     archived = isWhole ? snapshot.archived() : Map.of();
     archived.forEach(

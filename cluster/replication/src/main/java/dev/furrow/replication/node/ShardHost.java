@@ -200,6 +200,24 @@ public final class ShardHost implements Shards, AutoCloseable {
         answer -> answer.complete(replicas.acceptedAfter(shard, position, time, maxBytes)));
   }
 
+  /** Names all that the write-ahead log has so far, for {@link #dropLogThrough}. */
+  public CompletableFuture<Long> logEnd() {
+    return inTurn(turns::handOver, answer -> answer.complete(wal.lastSequence()));
+  }
+
+  /** Has that part of the log deleted once the stores have saved it, and says whether it is. */
+  public boolean dropLogThrough(long end) {
+    return wal.dropThrough(end);
+  }
+
+  /**
+   * Whether every store on the disk has ended a purge, be it in use, set aside, incoming or lent.
+   */
+  public boolean arePurged(long purge) {
+    return folders.values().stream().allMatch(folder -> folder.isPurged(purge))
+        && !lender.lendsFromBefore(purge);
+  }
+
   public List<ShardReport> reports() {
     return turns.isStopped() ? List.of() : reports;
   }

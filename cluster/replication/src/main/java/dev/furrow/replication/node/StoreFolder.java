@@ -128,6 +128,18 @@ final class StoreFolder implements CopyStore {
     return generation != null && generation.isSound() ? generation.store : null;
   }
 
+  /** Whether the folder has nothing but a store that has ended a purge. */
+  boolean isPurged(long purge) {
+    try {
+      return Files.notExists(folder)
+          || (working instanceof Generation only
+              && only.store.isPurged(purge)
+              && list().equals(List.of(only.path)));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Has a store rebuilt whose checksums hold, but whose content is wrong. */
   @SuppressWarnings("ReferenceEquality")
   void condemn(ShardStore store, String why) {

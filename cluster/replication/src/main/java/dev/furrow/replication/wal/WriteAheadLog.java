@@ -21,7 +21,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -71,6 +73,11 @@ public final class WriteAheadLog implements Journal, Closeable {
   private final AtomicInteger entriesWaiting = new AtomicInteger();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Deque<LogFile> finished = new ConcurrentLinkedDeque<>();
+
+  /** Each file until it is deleted, with the sequence number of its first record. */
+  private final Map<LogFile, Long> onDisk = new ConcurrentHashMap<>();
+
+  private volatile long unwantedThrough;
   private volatile long syncedThrough;
   private volatile long busySinceNanos;
   private volatile boolean busy;
@@ -110,6 +117,7 @@ public final class WriteAheadLog implements Journal, Closeable {
         if (name.matches("\\d{16}\\.log")) {
           lastFileNumber = Long.parseLong(name.substring(0, 16));
           finished.add(LogFile.recover(path, lastSequence, recovery, disk));
+          onDisk.put(finished.getLast(), lastSequence + 1);
           lastSequence = finished.getLast().lastSequence();
         }
       }
@@ -173,11 +181,27 @@ public final class WriteAheadLog implements Journal, Closeable {
     long room = failed ? -1 : retainedBytes;
     for (LogFile file : finished.reversed()) {
       room -= weightOf(file);
-      if (room < 0) {
+      if (room < 0 || isUnwanted(file)) {
         return file.lastSequence();
       }
     }
     return 0;
+  }
+
+  public long lastSequence() {
+    return lastSequence;
+  }
+
+  /**
+   * Counts the records up to a sequence number as excess, and says whether all have left the disk.
+   */
+  public boolean dropThrough(long sequence) {
+    unwantedThrough = sequence;
+    return syncedThrough >= sequence && onDisk.keySet().stream().noneMatch(this::isUnwanted);
+  }
+
+  private boolean isUnwanted(LogFile file) {
+    return onDisk.getOrDefault(file, Long.MAX_VALUE) <= unwantedThrough;
   }
 
   @Override
@@ -195,7 +219,7 @@ public final class WriteAheadLog implements Journal, Closeable {
     }
     if (!redundant.isEmpty()) {
       finished.removeAll(redundant);
-      Thread.startVirtualThread(() -> redundant.forEach(WriteAheadLog::delete));
+      Thread.startVirtualThread(() -> redundant.forEach(this::delete));
     }
     return gone;
   }
@@ -204,9 +228,10 @@ public final class WriteAheadLog implements Journal, Closeable {
     return Math.max(file.bytes(), (long) RECORD_WEIGHT * file.records());
   }
 
-  private static void delete(LogFile file) {
+  private void delete(LogFile file) {
     try {
       file.delete();
+      onDisk.remove(file);
     } catch (IOException e) {
       LOG.warn("Can't delete a finished log file", e);
     }
@@ -225,6 +250,10 @@ public final class WriteAheadLog implements Journal, Closeable {
       }
       if (!batch.isEmpty() && !trySync(batch)) {
         pauseUntil(busySinceNanos + RETRY_NANOS);
+      }
+      if (current != null && isUnwanted(current)) {
+        finished.add(current);
+        current = null;
       }
     }
   }
@@ -255,6 +284,7 @@ public final class WriteAheadLog implements Journal, Closeable {
     try {
       if (current == null) {
         current = LogFile.create(folder.resolve("%016d.log".formatted(++lastFileNumber)));
+        onDisk.put(current, batch.getFirst().sequence());
       }
       current.append(batch, buffer, disk);
       if (weightOf(current) >= retainedBytes / FILES_RETAINED) {

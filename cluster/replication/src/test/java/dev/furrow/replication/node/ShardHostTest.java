@@ -30,7 +30,10 @@ import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.wal.FaultyDisk.Fault;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Loads;
+import dev.furrow.store.LocalNeed;
 import dev.furrow.store.Progress;
+import dev.furrow.store.PurgeOrder;
+import dev.furrow.store.Removal;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -422,6 +425,24 @@ class ShardHostTest {
     assertHoldEverything("a", "b", "c");
     assertThat(cluster.dataOf("a").resolve("shards/0/1")).exists();
     assertThat(cluster.dataOf("b").resolve("shards/0/1")).exists();
+  }
+
+  @Test
+  void aCopyThatPurgesBeforeTheOthersIsNotReplacedAndCanDropItsLog() throws IOException {
+    cluster.auditInterval = Duration.ofMillis(300);
+    cluster.found(1, 3, "a", "b", "c");
+    long instant = write("a", 10).acceptedAt();
+    ShardHost host = cluster.host("c");
+    Removal.Rule all = _ -> _ -> true;
+
+    Futures.await(host.awaitReadable(0, instant, PATIENCE))
+        .purge(new PurgeOrder(instant, _ -> all, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
+    long end = Futures.await(host.logEnd());
+
+    await().atMost(PATIENCE).until(() -> host.dropLogThrough(end));
+    assertThat(list(cluster.dataOf("c").resolve("wal"))).isEmpty();
+    await().during(Duration.ofSeconds(2)).until(() -> host.arePurged(instant));
+    assertThat(cluster.host("a").arePurged(instant)).isFalse();
   }
 
   @Test

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +179,9 @@ public final class Archiver implements ArchivedRuns {
     for (Run run : runs) {
       archived.put(
           run,
-          run.files().stream().map(file -> asArchived(table, file, known, file.uid())).toList());
+          run.files().stream()
+              .map(file -> asArchived(file, describe(table, file, file.uid()), known))
+              .toList());
     }
     synchronized (this) {
       isEmpty = false;
@@ -200,8 +203,10 @@ public final class Archiver implements ArchivedRuns {
         if (known == null) {
           throw FurrowException.unavailable("the archive has not taken a rewritten file");
         }
-        long firstUid = Objects.requireNonNull(file.info().archived()).firstUid();
-        archived = store.segments.openArchived(table, asArchived(table, local, known, firstUid));
+
+        archived =
+            store.segments.openArchived(
+                table, asArchived(local, describeSifted(table, file, local, sieve), known));
       } finally {
         store.segments.discard(List.of(local));
       }
@@ -221,20 +226,44 @@ public final class Archiver implements ArchivedRuns {
   }
 
   /** The digest reads every block, so a file from before release 0.4.0 is verified here. */
-  private SegmentInfo asArchived(
-      Table table, SegmentFile file, Map<Path, FileSet.File> known, long firstUid) {
-    Sight all = Sight.at(Times.NEVER - 1, store.loads);
+  private SegmentInfo.Archived describe(Table table, SegmentFile file, long firstUid) {
     long[] digests =
         new Scans(table, store.health)
-            .digests(file, store.hashes.split(SegmentInfo.Archived.PARTS), all);
+            .digests(file, store.hashes.split(SegmentInfo.Archived.PARTS), everything());
+    return new SegmentInfo.Archived(store.hashes, digests, null, firstUid);
+  }
+
+  /** Digests are sums, so only the entities that lost rows need be read. */
+  private SegmentInfo.Archived describeSifted(
+      Table table, SegmentFile former, SegmentFile sifted, Sieve sieve) {
+    SegmentInfo.Archived was = Objects.requireNonNull(former.info().archived());
+    Set<Long> losers = sieve.losers();
+    if (losers == null) {
+      return describe(table, sifted, was.firstUid());
+    }
+    Scans scans = new Scans(table, store.health);
+    List<HashRange> parts = was.shard().split(SegmentInfo.Archived.PARTS);
+    long[] digests = was.rowDigests().clone();
+    for (long hash : losers) {
+      int part = (int) parts.stream().filter(range -> range.endsBefore(hash)).count();
+      if (table.hashes().contains(hash)) {
+        digests[part] +=
+            scans.digest(sifted, hash, everything()) - scans.digest(former, hash, everything());
+      }
+    }
+    return new SegmentInfo.Archived(was.shard(), digests, null, was.firstUid());
+  }
+
+  private Sight everything() {
+    return Sight.at(Times.NEVER - 1, store.loads);
+  }
+
+  private static SegmentInfo asArchived(
+      SegmentFile file, SegmentInfo.Archived rows, Map<Path, FileSet.File> known) {
+    FileSet.File sidecar = known.get(file.sidecar(Segment.ARCHIVED_SIDECAR));
     return file.info()
         .withSha256(Objects.requireNonNull(known.get(file.file().path())).sha256())
-        .with(
-            new SegmentInfo.Archived(
-                store.hashes,
-                digests,
-                known.get(file.sidecar(Segment.ARCHIVED_SIDECAR)),
-                firstUid));
+        .with(new SegmentInfo.Archived(rows.shard(), rows.rowDigests(), sidecar, rows.firstUid()));
   }
 
   private static FileSet.File identify(Path file) {

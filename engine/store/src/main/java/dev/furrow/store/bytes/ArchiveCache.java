@@ -11,6 +11,8 @@ import dev.furrow.store.FileSet;
 import dev.furrow.store.bytes.ChunkFile.Chunk;
 import dev.furrow.store.compaction.Niceness;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -308,6 +310,17 @@ public final class ArchiveCache implements AutoCloseable {
     suspects.add(sha256);
     if (chunks instanceof ChunkFile kept) {
       kept.forget(sha256);
+    }
+  }
+
+  /** Deletes its file. Reads that are under way can still finish. */
+  public synchronized void empty() {
+    try {
+      close();
+      chunks = null;
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

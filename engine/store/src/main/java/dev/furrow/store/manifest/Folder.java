@@ -268,6 +268,11 @@ public final class Folder {
     }
 
     @Override
+    public long purged() {
+      return manifest.purge().ended();
+    }
+
+    @Override
     public SortedMap<String, ArchivedFile> archived() {
       SortedMap<String, ArchivedFile> byName = new TreeMap<>();
       for (SegmentInfo entry : manifest.segments()) {

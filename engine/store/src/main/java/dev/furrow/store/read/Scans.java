@@ -354,7 +354,14 @@ public final class Scans {
 
   /** A part's digest for each of some ranges, which are in order and cover the table's hashes. */
   public long[] digests(Part part, List<HashRange> ranges, Sight sight) {
-    return readDigests(new Table.Pinned(List.of(part)), ranges, sight);
+    return readDigests(new Table.Pinned(List.of(part)), table.hashes(), ranges, sight);
+  }
+
+  /** What the entities with one hash add to a part's digest. */
+  public long digest(Part part, long hash, Sight sight) {
+    return readDigests(
+        new Table.Pinned(List.of(part)), new HashRange(hash, hash), List.of(HashRange.ALL), sight)[
+        0];
   }
 
   private boolean isWhollyAccepted(Run run, Sight sight) {
@@ -369,12 +376,16 @@ public final class Scans {
   }
 
   private long readDigest(Table.Pinned pinned, Sight sight) {
-    return readDigests(pinned, List.of(HashRange.ALL), sight)[0];
+    return readDigests(pinned, table.hashes(), List.of(HashRange.ALL), sight)[0];
   }
 
-  private long[] readDigests(Table.Pinned pinned, List<HashRange> ranges, Sight sight) {
+  private long[] readDigests(
+      Table.Pinned pinned, HashRange hashes, List<HashRange> ranges, Sight sight) {
     EntityWalk walk =
-        new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL).within(table.hashes());
+        new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL).within(hashes);
+    if (hashes.first() == hashes.last()) {
+      walk.skipTowards(hashes.first());
+    }
     Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
     long[] sums = new long[ranges.size()];
     for (int range = 0; walk.next(); ) {

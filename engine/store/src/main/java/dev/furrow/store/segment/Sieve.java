@@ -14,7 +14,9 @@ import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +26,15 @@ public final class Sieve {
   private static final int INHERITED_FLAGS =
       ~(BlockHeader.REPEATS | BlockHeader.RETRACTIONS | BlockHeader.AVAILABILITY);
 
+  private static final int FEW_LOSERS = 1_000;
+
   private final Removal.Rule rule;
   private final long acceptedBy;
   private final Dictionaries dictionaries;
   private final Health health;
   private final Rows rows = new Rows();
   private final Rows kept = new Rows();
+  private final Set<Long> losers = new HashSet<>();
   private final Candidate candidate = new Candidate();
 
   /** No row that was accepted after {@code acceptedBy} goes. */
@@ -73,6 +78,7 @@ public final class Sieve {
 
   /** Writes what stays of a file, and says whether anything does. */
   public boolean copy(SegmentFile file, RunWriter writer) throws IOException {
+    losers.clear();
     boolean hasRows = false;
     for (EntityWalk walk = new EntityWalk(List.of(file), dictionaries, TimeRange.ALL);
         walk.next(); ) {
@@ -82,6 +88,13 @@ public final class Sieve {
     return hasRows;
   }
 
+  /**
+   * The hashes of the entities that lost rows in the last {@link #copy}, or null if they were many.
+   */
+  public @Nullable Set<Long> losers() {
+    return losers.size() > FEW_LOSERS ? null : losers;
+  }
+
   /** A block that loses no row keeps its bytes. */
   private boolean copyEntity(EntityWalk walk, RunWriter writer) throws IOException {
     Predicate<Removal.Row> goes = rule.of(EntityWalk.toEntity(walk.key()));
@@ -89,6 +102,9 @@ public final class Sieve {
     for (int i = walk.blocks().size() - 1; i >= 0; i--) {
       BlockView block = walk.blocks().get(i);
       boolean isWhole = goes == null || !sift(block, goes);
+      if (!isWhole && losers.size() <= FEW_LOSERS) {
+        losers.add(walk.hash());
+      }
       if (!hasBegun && (isWhole || kept.size() > 0)) {
         writer.beginEntity(walk.hash());
         hasBegun = true;
@@ -142,8 +158,10 @@ public final class Sieve {
     }
 
     @Override
-    public @Nullable String textId() {
-      return rows.hasNumericId(row) ? null : new String(rows.spellId(row), StandardCharsets.UTF_8);
+    public Object id() {
+      return rows.hasNumericId(row)
+          ? (Object) rows.cell(Columns.ID, row)
+          : new String(rows.spellId(row), StandardCharsets.UTF_8);
     }
 
     @Override

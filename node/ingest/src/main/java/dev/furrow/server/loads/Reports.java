@@ -102,6 +102,10 @@ final class Reports {
         List.of(Futures.await(examples.on(EntityKey.of(load.id()), publishedAt, question))));
   }
 
+  static Example exampleIn(String json) {
+    return Json.MAPPER.readValue(json, Kept.class).example();
+  }
+
   private int shardOf(long loadId) {
     return timeline.shardMap().shardOf(EntityKey.of(loadId));
   }

@@ -146,6 +146,11 @@ final class Quarantine {
     return -tableId;
   }
 
+  /** Of a drawer or an annex. */
+  static int tableOf(EntityKey key) {
+    return Math.abs(Integer.parseInt(key.text().substring(0, key.text().indexOf('/'))));
+  }
+
   private EntityKey drawer(int tableId, int shard) {
     return keyIn(shard, Integer.toString(tableId));
   }

@@ -276,6 +276,11 @@ public final class Rehearsals implements AutoCloseable {
         : List.of();
   }
 
+  /** See {@link CallKeeping#saveNow}. */
+  public void saveCalls() {
+    keeping.saveNow();
+  }
+
   @Override
   public void close() {
     sharing.close();

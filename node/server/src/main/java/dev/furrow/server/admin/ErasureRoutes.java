@@ -18,6 +18,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.Visibility;
 import dev.furrow.server.node.Annex;
+import dev.furrow.server.purge.PurgeCoordinator;
 import dev.furrow.timeline.Timeline;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class ErasureRoutes implements RouteGroup {
       @Micros long acceptedAt,
       String entityType,
       String state,
+      @Nullable String waitingFor,
       @Nullable String author,
       @Nullable String reason) {}
 
@@ -85,15 +87,17 @@ public final class ErasureRoutes implements RouteGroup {
         catalog.allErasures().reversed().stream()
             .skip(skip)
             .limit(limit)
-            .map(erasure -> listed(erasure, audited.get(erasure.at())))
+            .map(erasure -> listed(erasure, catalog, audited.get(erasure.at())))
             .toList());
   }
 
-  private static Listed listed(Erasure erasure, @Nullable AuditEntry entry) {
+  private static Listed listed(Erasure erasure, Catalog catalog, @Nullable AuditEntry entry) {
+    String awaited = PurgeCoordinator.awaitedBy(erasure, catalog);
     return new Listed(
         erasure.at(),
         erasure.entityType(),
-        "erased",
+        awaited == null ? "purged" : "erased",
+        awaited,
         entry == null ? null : entry.author(),
         entry == null ? null : entry.reason());
   }

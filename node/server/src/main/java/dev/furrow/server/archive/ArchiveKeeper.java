@@ -12,7 +12,10 @@ import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.PurgeOrder;
+import dev.furrow.store.Removal;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.compaction.Niceness;
@@ -29,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -161,16 +165,57 @@ public final class ArchiveKeeper implements AutoCloseable {
             });
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void shed(Archive archive, int shard, ShardStore store) {
-    Custody custody = custodies.get(shard);
-    if (custody == null || custody.store != store) {
-      custody = new Custody(archive, new StoreRoot.Copy(self, shard), store, () -> leads(shard));
-      custodies.put(shard, custody);
+    unlessBusy(
+        custodyOf(archive, shard, store),
+        custody -> {
+          custody.renew();
+          scrub.checkDue(archive, shard, store.archived().files(), store.readableAt());
+          store.archived().shed(pins.of(store), custody);
+        });
+  }
+
+  private static void unlessBusy(Custody custody, Consumer<Custody> work) {
+    if (custody.turn.tryLock()) {
+      try {
+        work.accept(custody);
+      } finally {
+        custody.turn.unlock();
+      }
     }
-    custody.renew();
-    scrub.checkDue(archive, shard, store.archived().files(), store.readableAt());
-    store.archived().shed(pins.of(store), custody);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Custody custodyOf(Archive archive, int shard, ShardStore store) {
+    return custodies.compute(
+        shard,
+        (_, known) ->
+            known != null && known.store == store
+                ? known
+                : new Custody(archive, new StoreRoot.Copy(self, shard), store, () -> leads(shard)));
+  }
+
+  /** Has the copies write new roots before their time, so that the old ones can be released. */
+  public void renewRoots() {
+    custodies.values().forEach(custody -> unlessBusy(custody, Custody::renewNow));
+  }
+
+  /** Purges a copy. None of its runs leaves for the archive meanwhile. */
+  public void purge(
+      int shard, ShardStore store, long instant, Removal removal, Runnable renewSummaries) {
+    if (!(node.find() instanceof Archive archive)) {
+      store.purge(new PurgeOrder(instant, removal, pins.of(store), _ -> false, renewSummaries));
+      return;
+    }
+    Custody custody = custodyOf(archive, shard, store);
+    ArchivedRuns.Custodian custodian =
+        files -> node.findLabelled() != null && custody.takesAtOnce(files);
+    custody.turn.lock();
+    try {
+      store.purge(new PurgeOrder(instant, removal, pins.of(store), custodian, renewSummaries));
+    } finally {
+      custody.turn.unlock();
+    }
   }
 
   private boolean leads(int shard) {

@@ -2,6 +2,8 @@ package dev.furrow.server.archive;
 
 import dev.furrow.archive.Archive;
 import dev.furrow.archive.Collector;
+import dev.furrow.backup.Pruner;
+import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -10,7 +12,11 @@ import dev.furrow.store.Rounds;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The registry's leader releases outdated {@link StoreRoot}s each round, and collects each day. */
 public final class ArchiveSweep implements AutoCloseable {
@@ -25,6 +31,8 @@ public final class ArchiveSweep implements AutoCloseable {
   private final Periodic schedule;
   private List<StoreRoot> outdated = List.of();
   private long outdatedAt;
+  private Set<String> suspects = Set.of();
+  private long suspectsOf;
   private long collectedAt = Times.BEGINNING;
   private long sweptAt = Times.BEGINNING;
 
@@ -35,7 +43,50 @@ public final class ArchiveSweep implements AutoCloseable {
     schedule = new Periodic("archive-sweep", ArchiveKeeper.PAUSE, this::sweepIfDue);
   }
 
-  private void sweepIfDue() {
+  /**
+   * Takes one step towards an archive that has nothing from before a purge left the nodes.
+   *
+   * @param grace shortens the collector's
+   * @param renewRoots has every copy write a new root
+   * @return what it still waits for, or null
+   */
+  public synchronized @Nullable String sweepFor(Purge purge, Duration grace, Runnable renewRoots) {
+    Archive archive = Objects.requireNonNull(node.findLabelled());
+    String cluster = timeline.catalog().cluster().id();
+    if (hasRootFrom(purge.leftNodesAt(), archive)) {
+      renewRoots.run();
+      releaseRoots(archive);
+    }
+    if (hasRootFrom(purge.leftNodesAt(), archive)
+        || Pruner.keepsAnyFrom(purge.leftNodesAt(), archive, cluster)) {
+      return "older restore points and lists of files to be released";
+    }
+    deleted.increment(
+        Collector.collect(archive.objects(), timeline.time(), Math.min(GRACE, Times.of(grace))));
+    // What a root names now was purged, so only what none named at the first look may not be.
+    Set<String> unneeded = Collector.unneededBy(cluster, archive.objects());
+    if (suspectsOf == purge.instant()) {
+      unneeded.retainAll(suspects);
+    }
+    suspects = unneeded;
+    suspectsOf = purge.instant();
+    List<String> others = Pruner.othersIn(archive, cluster);
+    if (!others.isEmpty()) {
+      return "the restore points of the clusters " + others + " to be deleted";
+    }
+    if (!suspects.isEmpty()) {
+      return "replaced files to be deleted, which another cluster's roots may prevent";
+    }
+    Pruner.deleteStrayLogs(purge.leftNodesAt(), archive, cluster);
+    return null;
+  }
+
+  private static boolean hasRootFrom(long time, Archive archive) {
+    return archive.roots(StoreRoot.FOLDER).stream()
+        .anyMatch(root -> StoreRoot.parse(root).time() <= time);
+  }
+
+  private synchronized void sweepIfDue() {
     long now = timeline.time();
     if (timeline.isLeader()
         && sweptAt <= now - Rounds.LENGTH

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -28,6 +30,10 @@ final class Custody implements ArchivedRuns.Custodian {
   private record Wait(long lacking, int looks) {}
 
   final ShardStore store;
+
+  /** Held from before the archive takes a file until the store lists it. */
+  final Lock turn = new ReentrantLock();
+
   private final Archive archive;
   private final StoreRoot.Copy copy;
   private final BooleanSupplier isPrimary;
@@ -51,6 +57,11 @@ final class Custody implements ArchivedRuns.Custodian {
     hold(List.of());
   }
 
+  void renewNow() {
+    heldAt = Times.BEGINNING;
+    renew();
+  }
+
   private void hold(Collection<FileSet.File> leaving) {
     long time = store.readableAt();
     Set<String> files = new HashSet<>();
@@ -69,9 +80,11 @@ final class Custody implements ArchivedRuns.Custodian {
   @Override
   public boolean takes(SequencedMap<FileSet.File, Path> files) {
     hold(files.keySet());
-    if (!isPrimary.getAsBoolean() && awaitsPrimary(files)) {
-      return false;
-    }
+    return (isPrimary.getAsBoolean() || !awaitsPrimary(files)) && takesAtOnce(files);
+  }
+
+  boolean takesAtOnce(SequencedMap<FileSet.File, Path> files) {
+    hold(files.keySet());
     files.forEach((file, path) -> archive.secure(file.sha256(), path));
     return true;
   }

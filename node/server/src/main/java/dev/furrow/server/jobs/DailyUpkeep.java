@@ -120,7 +120,7 @@ public final class DailyUpkeep implements AutoCloseable {
             .toList());
   }
 
-  CompletableFuture<Void> tend(int shard, ShardStore store, Urgency urgency) {
+  public CompletableFuture<Void> tend(int shard, ShardStore store, Urgency urgency) {
     Rounds rounds = Rounds.of(shard);
     if (urgency == Urgency.NOW) {
       return inTurn(store, turn -> renewNow(store, rounds, turn));

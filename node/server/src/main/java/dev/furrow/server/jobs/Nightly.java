@@ -31,8 +31,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The batch path's daily run: on every shard it checks a sample of the checkpoints against their
- * raw events. A run that is asked for first brings the {@link DailyUpkeep} of those copies forward.
- * The registry's leader starts a run that is due, so a new leader repeats one that was cut short.
+ * raw events. A run that is asked for first purges what is erased, and brings the {@link
+ * DailyUpkeep} of those copies forward. The registry's leader starts a run that is due, so a new
+ * leader repeats one that was cut short.
  */
 public final class Nightly implements RouteGroup, AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(5);
@@ -49,6 +50,7 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   private final Workers workers;
   private final Checkpoints checkpoints;
   private final DailyUpkeep daily;
+  private final Runnable purge;
   private final ShardCall<byte[], byte[]> onShard;
   private final Periodic schedule;
 
@@ -60,7 +62,9 @@ public final class Nightly implements RouteGroup, AutoCloseable {
       Workers workers,
       MeterRegistry metrics,
       Checkpoints checkpoints,
-      DailyUpkeep daily) {
+      DailyUpkeep daily,
+      Runnable purge) {
+    this.purge = purge;
     this.self = self;
     this.dataFolder = dataFolder;
     this.timeline = timeline;
@@ -79,7 +83,13 @@ public final class Nightly implements RouteGroup, AutoCloseable {
 
   @Override
   public void addTo(Routes routes) {
-    routes.post("/v1/nightly", Access.role(Role.ADMINISTRATOR), _ -> run(/* tendsFirst= */ true));
+    routes.post(
+        "/v1/nightly",
+        Access.role(Role.ADMINISTRATOR),
+        _ -> {
+          purge.run();
+          return run(/* tendsFirst= */ true);
+        });
   }
 
   /** Returns once a run that is due has ended. Only the leader does anything. */

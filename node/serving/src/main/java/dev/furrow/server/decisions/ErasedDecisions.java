@@ -15,8 +15,15 @@ import java.util.List;
 public final class ErasedDecisions {
   private final Catalog catalog;
   private final Subjects subjects;
+  private final long through;
 
   public ErasedDecisions(Catalog catalog) {
+    this(catalog, Times.NEVER);
+  }
+
+  /** Counts only the erasures up to a time. */
+  public ErasedDecisions(Catalog catalog, long through) {
+    this.through = through;
     this.catalog = catalog;
     subjects = new Subjects(catalog);
   }
@@ -47,6 +54,6 @@ public final class ErasedDecisions {
   }
 
   private boolean isErased(List<String> keyTypes, EntityKey key, long time) {
-    return catalog.erasures().of(keyTypes).erasedAt(key, Times.NEVER) >= time;
+    return catalog.erasures().of(keyTypes).erasedAt(key, through) >= time;
   }
 }

@@ -5,6 +5,7 @@ import dev.furrow.replication.Shards;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -33,6 +34,11 @@ public final class RequestLogs implements AutoCloseable {
 
   public ShardedLog<Disclosure> disclosures() {
     return disclosures;
+  }
+
+  /** Completes once all that was recorded so far is in the shards. */
+  public CompletableFuture<Void> drain() {
+    return CompletableFuture.allOf(decisions.drain(), disclosures.drain());
   }
 
   @Override

@@ -127,6 +127,20 @@ public final class ShardedLog<T extends Logged> {
     writer.execute(this::flush);
   }
 
+  /** Completes once every entry so far is stored, those from before a restart too. */
+  CompletableFuture<Void> drain() {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              collect();
+              outboxes.values().forEach(Outbox::seal);
+              return underWay.values().stream()
+                  .map(Batch::stored)
+                  .toArray(CompletableFuture<?>[]::new);
+            },
+            writer)
+        .thenCompose(CompletableFuture::allOf);
+  }
+
   private void resend(List<Leftovers.Write> left) {
     List<CompletableFuture<Void>> all = new ArrayList<>();
     for (Leftovers.Write write : left) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
@@ -7,6 +8,7 @@ import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +51,19 @@ public final class CallKeeping implements AutoCloseable {
 
   public FirstMinute firstMinute() {
     return firstMinute;
+  }
+
+  /** Returns once the file has no call that names an erased key. */
+  public void saveNow() {
+    if (CompletableFuture.supplyAsync(
+            () -> {
+              save();
+              return failing;
+            },
+            writer)
+        .join()) {
+      throw FurrowException.unavailable("can't write " + file.path());
+    }
   }
 
   /** There is no file in a new folder, as after a restore, or after an upgrade. */

@@ -28,6 +28,7 @@ import dev.furrow.store.Sight;
 import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -83,6 +84,17 @@ public final class WarmUp implements AutoCloseable {
     this.models = models;
     this.evaluators = evaluators;
     watch = new Periodic("warm-up", Duration.ofSeconds(1), this::rehearseWhatIsNew);
+  }
+
+  /** Deletes the rows that a crash has left of a rehearsal, or waits for the one under way. */
+  public void deleteScratch() {
+    synchronized (scratch) {
+      try {
+        FileTrees.delete(scratch);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** The first call that finds the models loaded starts the rehearsal. */
@@ -164,14 +176,16 @@ public final class WarmUp implements AutoCloseable {
       for (Subject real : subjects) {
         if (BusyRehearsal.like(real.store(), real.entity(), timeline.catalog(), plans)
             instanceof BusyRehearsal busy) {
-          FileTrees.delete(scratch);
-          try {
-            long reads =
-                busy.run(
-                    scratch, real.store().readableAt(), () -> System.nanoTime() - deadline < 0);
-            LOG.info("Rehearsed {} reads of busy keys", reads);
-          } finally {
+          synchronized (scratch) {
             FileTrees.delete(scratch);
+            try {
+              long reads =
+                  busy.run(
+                      scratch, real.store().readableAt(), () -> System.nanoTime() - deadline < 0);
+              LOG.info("Rehearsed {} reads of busy keys", reads);
+            } finally {
+              FileTrees.delete(scratch);
+            }
           }
           return;
         }

@@ -1,0 +1,49 @@
+package dev.furrow.catalog;
+
+import dev.furrow.core.Erasure;
+import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch of erasures on its way out of all files.
+ *
+ * @param instant names it. It removes no row that was accepted later.
+ * @param through it is for the erasures up to this time
+ * @param holds those of them that it can't finish
+ * @param leftNodesAt since when no node has had their rows, or {@link Times#NEVER}
+ */
+public record Purge(
+    @Micros long instant, @Micros long through, List<Hold> holds, @Micros long leftNodesAt) {
+  public static final Purge NONE = new Purge(0, 0, List.of(), 0);
+
+  /** What some erasures, known by their times, wait for. */
+  public record Hold(String waitingFor, Set<Long> erasures) {
+    public Hold {
+      erasures = Collections.unmodifiableSet(new TreeSet<>(erasures));
+    }
+  }
+
+  public Purge {
+    holds = List.copyOf(holds);
+  }
+
+  public boolean hasLeftNodes() {
+    return leftNodesAt != Times.NEVER;
+  }
+
+  public boolean finishes(Erasure erasure) {
+    return erasure.at() <= through && holdOn(erasure) == null;
+  }
+
+  public @Nullable Hold holdOn(Erasure erasure) {
+    return holds.stream()
+        .filter(hold -> hold.erasures.contains(erasure.at()))
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.furrow.catalog;
+
+import dev.furrow.core.Times;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's purges. Each is <i>begun</i>, then has <i>left the nodes</i>, and then is
+ * <i>done</i>: the archive has none of its rows either. Each includes all earlier ones.
+ *
+ * @param open oldest first. Only the last may still be on the nodes.
+ */
+public record Purges(Purge done, List<Purge> open) {
+  public static final Purges NONE = new Purges(Purge.NONE, List.of());
+
+  public Purges {
+    open = List.copyOf(open);
+  }
+
+  public Purge latest() {
+    return open.isEmpty() ? done : open.getLast();
+  }
+
+  /** The last that is known up to an instant. */
+  public Purge lastBy(long instant) {
+    return Stream.concat(Stream.of(done), open.stream())
+        .filter(purge -> purge.instant() <= instant)
+        .reduce(Purge.NONE, (_, later) -> later);
+  }
+
+  public Purges begin(Purge next) {
+    return next.instant() <= latest().instant() || next.through() < latest().through()
+        ? this
+        : endingWith(next);
+  }
+
+  public Purges leaveNodes(long instant, long time) {
+    Purge last = latest();
+    return last.instant() != instant || last.hasLeftNodes()
+        ? this
+        : endingWith(new Purge(instant, last.through(), last.holds(), time));
+  }
+
+  public Purges finish(long instant) {
+    Purge purge = lastBy(instant);
+    return purge.instant() != instant || !purge.hasLeftNodes()
+        ? this
+        : new Purges(purge, open.stream().filter(later -> later.instant() > instant).toList());
+  }
+
+  /** A restore may bring back the files from before any that is not done. */
+  public Purges restored() {
+    Purge last = latest();
+    return open.isEmpty()
+        ? this
+        : new Purges(
+            done, List.of(new Purge(last.instant(), last.through(), last.holds(), Times.NEVER)));
+  }
+
+  private Purges endingWith(Purge last) {
+    return new Purges(
+        done, Stream.concat(open.stream().filter(Purge::hasLeftNodes), Stream.of(last)).toList());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.furrow.server.kafka;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Purge;
+import dev.furrow.catalog.definitions.KafkaSettings;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.Loads;
+import dev.furrow.store.Removal;
+import dev.furrow.store.RowVersion;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.Sight;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What a purge does about the {@link Quarantine}, whose rows are not kept by entity. */
+public final class ErasedRejects {
+  /** The ways in which a key may stand in a record: as a word, as a longer name, or in quotes. */
+  private static final List<Pattern> SPELLINGS =
+      Stream.of("[\\p{L}\\p{N}]++", "[^\\s\"',:;=\\[\\]{}]++", "[^\"]++")
+          .map(Pattern::compile)
+          .toList();
+
+  private ErasedRejects() {}
+
+  /** It takes the rejects of erased entities, and all that were replayed or discarded. */
+  public static Removal.Rule rule(ShardStore store, Catalog catalog, Purge purge) {
+    LongSet kept = new LongOpenHashSet();
+    forEachStanding(
+        store,
+        purge.instant(),
+        row -> {
+          String entity = Reject.markOf(row).map(Reject.MarkPlace::entity).findAny().orElse(null);
+          long erasedAt =
+              entity == null
+                  ? Times.BEGINNING
+                  : catalog
+                      .erased(Quarantine.tableOf(row.entity()))
+                      .erasedAt(EntityKey.of(entity), purge.through());
+          if (!ErasedRows.covers(erasedAt, row.eventTime(), row.acceptedAt())) {
+            kept.add(identity(row.entity(), row.eventTime(), row.id()));
+          }
+        });
+    return drawer -> row -> !kept.contains(identity(drawer, row.eventTime(), row.id()));
+  }
+
+  /**
+   * The times of the erasures whose key may be in a reject without an entity. Such a record may as
+   * well be another's, so only a replay or a discard can let it go.
+   */
+  public static Set<Long> heldUp(ShardStore store, Catalog catalog, long instant) {
+    Set<Long> times = new HashSet<>();
+    Map<Integer, Long> firstUnreadable = new HashMap<>();
+    forEachStanding(
+        store,
+        instant,
+        row -> {
+          if (Reject.markOf(row).findAny().isPresent()) {
+            return;
+          }
+          int table = Quarantine.tableOf(row.entity());
+          long since = Math.min(row.eventTime(), row.acceptedAt());
+          if (catalog.table(table).kafka() instanceof KafkaSettings topic
+              && topic.format() == KafkaSettings.Format.JSON) {
+            ErasedRows erased = catalog.erased(table);
+            keysIn(Reject.of(row, since, Set.of()))
+                .flatMap(
+                    key ->
+                        erased.keyTypes().stream()
+                            .map(type -> erased.keys().erasedAt(type, key, instant)))
+                .filter(at -> at >= since)
+                .forEach(times::add);
+          } else {
+            firstUnreadable.merge(table, since, Math::min);
+          }
+        });
+    firstUnreadable.forEach(
+        (table, since) ->
+            catalog.allErasures().stream()
+                .filter(
+                    one ->
+                        one.at() >= since
+                            && catalog.erased(table).keyTypes().contains(one.entityType()))
+                .forEach(one -> times.add(one.at())));
+    return times;
+  }
+
+  private static Stream<EntityKey> keysIn(Reject reject) {
+    // Only the reason has a tombstone's key.
+    String text =
+        reject.size() == 0 ? reject.reason() : new String(reject.value(), StandardCharsets.UTF_8);
+    return SPELLINGS.stream()
+        .flatMap(spelling -> spelling.matcher(text).results())
+        .map(found -> found.group().getBytes(StandardCharsets.UTF_8))
+        .filter(bytes -> bytes.length <= EntityKey.MAX_BYTES)
+        .map(EntityKey::ofCanonical);
+  }
+
+  private static void forEachStanding(
+      ShardStore store, long instant, Consumer<RowVersion> visitor) {
+    store.scan(
+        TableSchema.REJECTS_ID,
+        TimeRange.ALL,
+        Sight.at(instant, Loads.NONE),
+        row -> {
+          visitor.accept(row);
+          return true;
+        });
+  }
+
+  /** Millions must fit in memory, and a clash only keeps a row. */
+  private static long identity(EntityKey drawer, long time, Object id) {
+    byte[] name = (drawer.text() + "/" + time + "/" + id).getBytes(StandardCharsets.UTF_8);
+    return EntityKey.hash(name, 0, name.length);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.furrow.server.purge;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Purge;
+import dev.furrow.core.Erasure;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.server.kafka.ErasedRejects;
+import dev.furrow.server.loads.ErasedExamples;
+import dev.furrow.server.node.Annex;
+import dev.furrow.server.node.ShardCall;
+import dev.furrow.server.node.ShardCalls;
+import dev.furrow.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds what a purge that began now would have to leave in place. */
+public final class Obstacles {
+  private final Timeline timeline;
+  private final Annex annex;
+  private final ShardCall<Long, Long[]> inRejects;
+
+  public Obstacles(Timeline timeline, ShardCalls calls, Annex annex) {
+    this.timeline = timeline;
+    this.annex = annex;
+    inRejects =
+        calls.json(
+            "erased-rejects",
+            ShardCalls.Pace.BACKGROUND,
+            Long.class,
+            Long[].class,
+            (_, store, instant) ->
+                ErasedRejects.heldUp(store, timeline.catalog(), instant).toArray(Long[]::new));
+  }
+
+  /**
+   * @param areSettled whether every node had stored its decisions, after {@code through}
+   */
+  Purge survey(long through, boolean areSettled) {
+    Catalog catalog = timeline.currentCatalog();
+    long instant = Futures.await(timeline.barrier()); // so no load has ended after it unseen
+    List<Erasure> unfinished = Removals.unfinishedBy(catalog.purges().latest(), through, catalog);
+    Map<String, Predicate<Erasure>> obstacles = new LinkedHashMap<>();
+    obstacles.put("every node to be up, and to have stored its decisions", _ -> !areSettled);
+    obstacles.put(
+        "the loads that began before it to be published or abandoned",
+        one ->
+            catalog.pendingLoads().stream()
+                .anyMatch(
+                    load ->
+                        load.begunAt() <= one.at()
+                            && catalog
+                                .erased(load.tableId())
+                                .keyTypes()
+                                .contains(one.entityType())));
+    obstacles.put(
+        "a replay or discard of the rejects without an entity that may have its key",
+        ofKeysErasedAt(
+            inRejects.onAll(instant, instant).stream()
+                .flatMap(Stream::of)
+                .collect(Collectors.toSet())));
+    obstacles.put(
+        "a release that can purge it from the report of a load from before 0.4.0",
+        ofKeysErasedAt(ErasedExamples.heldUp(catalog, annex)));
+    List<Purge.Hold> holds = new ArrayList<>();
+    obstacles.forEach(
+        (name, holdsUp) ->
+            holds.add(
+                new Purge.Hold(
+                    name,
+                    unfinished.stream()
+                        .filter(holdsUp)
+                        .map(Erasure::at)
+                        .collect(Collectors.toSet()))));
+    holds.removeIf(hold -> hold.erasures().isEmpty());
+    return new Purge(instant, through, holds, Times.NEVER);
+  }
+
+  /** A key may have been erased several times. */
+  private Predicate<Erasure> ofKeysErasedAt(Set<Long> times) {
+    Set<Long> digests =
+        timeline.currentCatalog().allErasures().stream()
+            .filter(one -> times.contains(one.at()))
+            .map(Erasure::digest)
+            .collect(Collectors.toSet());
+    return one -> digests.contains(one.digest());
+  }
+}

@@ -1,0 +1,227 @@
+package dev.furrow.server.purge;
+
+import dev.furrow.archive.ArchiveException;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Purge;
+import dev.furrow.catalog.Purges;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.core.Erasure;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.registry.Command;
+import dev.furrow.server.archive.ArchiveSweep;
+import dev.furrow.server.purge.NodePurge.Standing;
+import dev.furrow.server.purge.PurgeCalls.Ask;
+import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.store.Rounds;
+import dev.furrow.timeline.Timeline;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves {@link Purges} on. The registry's leader does so by itself, and any node does for {@code
+ * furrow nightly}. Several may at once, and each may stop at any step.
+ *
+ * <ul>
+ *   <li>A purge finishes an erasure only if all of its rows were in the shards by the purge's
+ *       instant, and may be removed. Otherwise it holds it, and is repeated once that has changed.
+ *   <li>It has left the nodes only when every node, up or not, has said twice in a row that it is
+ *       clean. Once would miss a copy that moved between two answers.
+ *   <li>It is done only when the archive has nothing from before then, and no node caches any.
+ * </ul>
+ */
+public final class PurgeCoordinator implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PurgeCoordinator.class);
+
+  /**
+   * With the usual restore window and the collector's grace, a week of the 30 days is for the work.
+   */
+  private static final long GATHERS_FOR = 7 * 4 * Rounds.LENGTH;
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  /** Releasing roots takes three, and collecting two. */
+  private static final int HURRIED_SWEEPS = 10;
+
+  private final Timeline timeline;
+  private final PurgeCalls nodes;
+  private final Obstacles obstacles;
+  private final ArchiveSweep sweep;
+  private final Periodic schedule;
+  private long surveyedAt;
+  private long sweptAt;
+
+  public PurgeCoordinator(
+      Timeline timeline,
+      PurgeCalls nodes,
+      Obstacles obstacles,
+      ArchiveSweep sweep,
+      MeterRegistry metrics) {
+    this.timeline = timeline;
+    this.nodes = nodes;
+    this.obstacles = obstacles;
+    this.sweep = sweep;
+    Gauge.builder(
+            "furrow.erasure.unpurged.age.seconds",
+            () -> (double) ageOfOldest(one -> !purges().done().finishes(one)) / Times.SECOND)
+        .register(metrics);
+    schedule = new Periodic("purge", PAUSE, this::stepIfLeader);
+  }
+
+  /** Purges every erasure so far, and returns once no node can get any further with that. */
+  public void purgeNow() {
+    long now = Futures.await(timeline.barrier());
+    if (!Removals.unfinishedBy(purges().latest(), now, timeline.catalog()).isEmpty()) {
+      submit(new Command.BeginPurge(survey(now)));
+    }
+    while (leaveNodes()) {
+      LockSupport.parkNanos(PAUSE.toNanos() / 4);
+    }
+    for (int left = HURRIED_SWEEPS; left > 0 && !leaveArchive(Duration.ZERO); left--) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  private void stepIfLeader() {
+    if (!timeline.isLeader()) {
+      return;
+    }
+    var _ = leaveNodes();
+    long now = timeline.time();
+    Purge latest = purges().latest();
+    if (ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR) {
+      submit(new Command.BeginPurge(survey(now)));
+    } else if (!latest.holds().isEmpty()
+        && latest.hasLeftNodes()
+        && isTimeAgain(surveyedAt, now - latest.leftNodesAt())) {
+      surveyedAt = now;
+      repeatIfFreed(latest);
+    } else if (isTimeAgain(sweptAt, Times.of(window(timeline.catalog())))) {
+      sweptAt = now;
+      var _ = leaveArchive(window(timeline.catalog()));
+    }
+  }
+
+  /** What has taken long is looked at seldom. */
+  private boolean isTimeAgain(long last, long waited) {
+    return timeline.time() - last >= Math.min(Times.HOUR, waited / 4);
+  }
+
+  private void repeatIfFreed(Purge last) {
+    Purge next = survey(last.through());
+    if (Removals.unfinishedBy(last, last.through(), timeline.catalog()).stream()
+        .anyMatch(next::finishes)) {
+      submit(new Command.BeginPurge(next));
+    }
+  }
+
+  private Purge survey(long through) {
+    return obstacles.survey(through, nodes.askAll(Ask.SETTLE, through).isEmpty());
+  }
+
+  /** Returns whether some node is still at work. */
+  private boolean leaveNodes() {
+    Purge purge = purges().latest();
+    if (purge.hasLeftNodes()) {
+      return false;
+    }
+    Map<String, Standing> left = nodes.askAll(Ask.STANDING, purge.instant());
+    if (!left.isEmpty()) {
+      return left.values().stream().allMatch(Standing.KEEPING_LOG::equals)
+          ? !nodes.askAll(Ask.DROP_LOG, purge.instant()).containsValue(Standing.HELD_UP)
+          : left.containsValue(Standing.WORKING);
+    }
+    if (!nodes.askAll(Ask.STANDING, purge.instant()).isEmpty()) {
+      return true;
+    }
+    submit(new Command.NodesPurged(purge.instant()));
+    return false;
+  }
+
+  /** Returns whether every purge that has waited out the restore window is done. */
+  private boolean leaveArchive(Duration grace) {
+    Duration window = window(timeline.catalog());
+    for (Purge purge : purges().open()) {
+      if (purge.leftNodesAt() > timeline.time() - Times.of(window)) {
+        break;
+      }
+      if (!hasLeftArchive(purge, grace)
+          || !nodes.askAll(Ask.LAST_LOOK, purge.instant()).isEmpty()) {
+        return false;
+      }
+      submit(new Command.FinishPurge(purge.instant()));
+    }
+    return true;
+  }
+
+  private boolean hasLeftArchive(Purge purge, Duration grace) {
+    String awaited;
+    try {
+      awaited =
+          timeline.catalog().archive() == null
+              ? null
+              : sweep.sweepFor(purge, grace, () -> nodes.askAll(Ask.RENEW_ROOTS, purge.instant()));
+    } catch (ArchiveException e) {
+      awaited = "the archive: " + e.getMessage();
+    }
+    if (awaited != null) {
+      LOG.info("The purge of {} waits for {}", Times.format(purge.instant()), awaited);
+    }
+    return awaited == null;
+  }
+
+  private static Duration window(Catalog catalog) {
+    return catalog.archive() instanceof ArchiveSettings archive
+            && archive.restoreWindow() instanceof Duration window
+        ? window
+        : Duration.ZERO;
+  }
+
+  /** What an erasure waits for; null once it is purged. */
+  public static @Nullable String awaitedBy(Erasure erasure, Catalog catalog) {
+    Purges purges = catalog.purges();
+    if (purges.done().finishes(erasure)) {
+      return null;
+    }
+    for (Purge purge : purges.open()) {
+      if (purge.finishes(erasure)) {
+        return !purge.hasLeftNodes() || catalog.archive() == null
+            ? "every node to be up, and to have rewritten its files"
+            : "the archive to drop older files, after %s, and to hold nothing of another cluster"
+                .formatted(Times.format(purge.leftNodesAt() + Times.of(window(catalog))));
+      }
+    }
+    return purges.latest().holdOn(erasure) instanceof Purge.Hold hold
+        ? hold.waitingFor()
+        : "the next purge";
+  }
+
+  private long ageOfOldest(Predicate<Erasure> wanted) {
+    return timeline.catalog().allErasures().stream()
+        .filter(wanted)
+        .findFirst()
+        .map(one -> timeline.time() - one.at())
+        .orElse(0L);
+  }
+
+  private Purges purges() {
+    return timeline.catalog().purges();
+  }
+
+  private void submit(Command command) {
+    Futures.await(timeline.submit(Actor.CLUSTER, null, command));
+  }
+
+  @Override
+  public void close() {
+    schedule.close();
+  }
+}
