@@ -18,6 +18,7 @@ import dev.furrow.core.Times;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the fraud shape adds to Harrow: its model, its payments, and the check of its answers. */
@@ -98,7 +99,6 @@ final class CardPayments {
     }
   }
 
-  /** A merchant's payments keep to one partition, and a card's are far apart, so all keep order. */
   void send(LiveStream beside) {
     try (Topic topic = new Topic(brokers, FraudModel.TOPIC)) {
       long lastBeat = 0;
@@ -108,10 +108,9 @@ final class CardPayments {
         if (time > Clock.now()) {
           Clock.sleepUntil(time + Times.MILLISECOND);
         }
-        int merchant = payment.swipe().merchant();
-        topic.send(merchant % data.partitions(), merchant, payment.json());
+        topic.send(payment.partition(data), payment.swipe().merchant(), payment.json());
         if (time >= lastBeat + HEARTBEAT_EVERY) {
-          topic.heartbeat(data.partitions(), time);
+          topic.heartbeat(IntStream.range(0, data.partitions()).filter(beside::writes), time);
           lastBeat = time;
         }
       }

@@ -401,7 +401,6 @@ final class Options {
     require(
         !shape.isSlice() || (events == null && trainingRows == 0),
         "the harrow shape takes --days in place of --events, and no --train");
-    require(shape != Shape.FRAUD || drivers == 1, "the fraud shape takes one driver");
     require(hotCacheMb == 0 || (hot && hotCacheMb > 0), "--hot-cache needs --hot");
     require(treeModels >= 0 && treeModels <= Definitions.MODELS, "--tree-models takes 0 to 60");
     require(

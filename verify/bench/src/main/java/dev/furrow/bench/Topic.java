@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Callback;
@@ -85,14 +86,12 @@ final class Topic implements AutoCloseable {
 
   /** Says on every partition that nothing has happened up to now. */
   void heartbeat(int partitions) {
-    heartbeat(partitions, Clock.now());
+    heartbeat(IntStream.range(0, partitions), Clock.now());
   }
 
-  void heartbeat(int partitions, long upTo) {
+  void heartbeat(IntStream partitions, long upTo) {
     byte[] heartbeat = Json.bytes(Map.of("_heartbeat", Times.format(upTo)));
-    for (int partition = 0; partition < partitions; partition++) {
-      send(partition, 0, heartbeat);
-    }
+    partitions.forEach(partition -> send(partition, 0, heartbeat));
   }
 
   /** Nodes and a broker that have just started may take a while to find each other. */

@@ -29,7 +29,10 @@ public record Payment(Swipe swipe, Event event) {
             });
   }
 
-  /** Those that go with a run's events. The scored borrowers keep the pace of their history. */
+  /**
+   * Those that a driver sends with a run's events. The scored borrowers keep the pace of their
+   * history.
+   */
   public static Stream<Payment> beside(Dataset data, LiveStream events) {
     double eventsPerPayment = Shape.EVENTS_PER_REQUEST / SHARE;
     double scoredShare = eventsPerPayment * Times.SECOND / gapInHistory(data) / events.rate();
@@ -44,7 +47,8 @@ public record Payment(Swipe swipe, Event event) {
                           data.borrowers() + random.nextInt(Harrow.BORROWERS), MERCHANTS, random);
               long time = events.time((long) (number * eventsPerPayment));
               return new Payment(swipe, Event.random(time, number, random));
-            });
+            })
+        .filter(payment -> events.writes(payment.partition(data)));
   }
 
   /** A slice has as many merchants with a history as borrowers. */
@@ -54,6 +58,11 @@ public record Payment(Swipe swipe, Event event) {
 
   private static long gapInHistory(Dataset data) {
     return Math.round(Times.DAY / (SHARE * Harrow.REQUESTS_PER_DAY * data.borrowers()));
+  }
+
+  /** A merchant's payments keep to one partition, and a card's are far apart, so all keep order. */
+  public int partition(Dataset data) {
+    return swipe.merchant() % data.partitions();
   }
 
   public byte[] json() {
