@@ -1,6 +1,6 @@
 // One borrower's history: when each thing happened, against when Furrow learnt of it.
 
-import { get, post } from "./api.js";
+import { get, post, Refusal } from "./api.js";
 import { decisionTable, entityTypeFilter } from "./decisions.js";
 import { h, svg } from "./dom.js";
 import { count, milliseconds, plural } from "./format.js";
@@ -144,7 +144,7 @@ async function newestRows(query) {
  * @returns {Promise<Child>}
  */
 async function historyOf(query, show) {
-  const { rows, truncated, withheld, as_of, since } = await newestRows(query);
+  const { rows, truncated, withheld, erased_at, as_of, since } = await newestRows(query);
   const earlier = () => show({ ...query, as_of, to: since });
   /** @type {DecisionPage} */
   const { decisions, next } = await post("/v1/decisions/search", {
@@ -153,8 +153,11 @@ async function historyOf(query, show) {
     from: since ?? query.from,
     to: query.to ?? query.as_of,
     limit: MOST_DECISIONS,
-  });
+  }).catch((error) =>
+    error instanceof Refusal && error.code === "gone" ? { decisions: [] } : Promise.reject(error),
+  );
   return [
+    erased_at && notice("warn", `Its earlier rows and decisions were erased at ${erased_at}.`),
     withheld && notice("warn", "Left out, as your team may not read them:", withheld),
     (since || query.to) &&
       notice("warn", [

@@ -276,6 +276,7 @@ export interface History {
   rows: Row[];
   truncated: boolean;
   withheld?: string[];
+  erased_at?: string;
 }
 export interface Value {
   value: Cell;

@@ -99,6 +99,18 @@ test("a borrower without rows still has their decisions", async ({ page }) => {
   await expect(page.getByRole("main")).toContainText("no such rows");
 });
 
+test("an erased borrower's pages say so", async ({ page }) => {
+  const entity = "leaver";
+  const { decision_id } = await api("/v1/models/credit_risk/score", { entity, durable: true });
+  await api("/v1/erasures", { entity_type: "borrower_id", entity, reason: "asked" });
+  await open(page, "borrowers");
+  await page.getByLabel("Borrower", { exact: true }).fill(entity);
+  await page.keyboard.press("Enter");
+  await expect(page.getByRole("main")).toContainText("earlier rows and decisions were erased");
+  await page.evaluate((id) => location.assign(`#/decisions/${id}`), decision_id);
+  await expect(page.getByRole("main")).toContainText("was erased with its entity");
+});
+
 test("decisions are found by a pasted key, and by their days", async ({ page }) => {
   const { as_of } = await api("/v1/models/credit_risk/score", { entity: "dated", durable: true });
   /** @param {number} offset */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster's erasures, by key. Immutable. A key that shares no erasure's place costs no digest.
  */
 public final class ErasedKeys {
-  private static final int BUCKET_BITS = 12;
+  private static final int BUCKET_BITS = 14;
 
   public static final ErasedKeys NONE =
       new ErasedKeys(0, new Bucket[1 << BUCKET_BITS], Times.BEGINNING);

@@ -134,7 +134,12 @@ class ErasureTest {
               .toList();
       await().untilAsserted(() -> assertThat(decisionsOf(Map.of())).containsAll(ids));
     }
-    staged = client.begin(LoadRequest.load("draws", THAT_HOUR));
+    try (var producer = broker.producer(Map.of())) {
+ String bad = row(0, YESTERDAY, 77).replace(":77", ":\"much\"");
+ var _ = producer.send(new ProducerRecord<>("clicks", bad.getBytes(UTF_8)));
+}
+await().until(() -> client.get("/v1/rejects").toString().contains(ANN));
+staged = client.begin(LoadRequest.load("draws", THAT_HOUR));
     staged.stage(rowsOfAll(1));
     erasedAt =
         Times.parse(
@@ -188,7 +193,7 @@ class ErasureTest {
     assertThat(listed.get("accepted_at").asString()).isEqualTo(Times.format(erasedAt));
     assertThat(listed.get("reason").asString()).isEqualTo("letter of (the key) from May");
     assertThat(cli.text("audit")).contains("erase", "from May").doesNotContain(ANN);
-    assertThat(cli.refusal("erase", ANN, "borrower", "--reason", "swapped"))
+    assertThat(client.get("/v1/rejects").get("rejects")).isEmpty(); assertThat(cli.refusal("erase", ANN, "borrower", "--reason", "swapped"))
         .contains("borrower, card, merchant");
     assertThat(cli.refusal("erase", "borrower", "b1", "--reason", " ")).contains("reason");
     Object owner = Map.of("name", "owner", "team", "cards", "roles", List.of("model_owner"));

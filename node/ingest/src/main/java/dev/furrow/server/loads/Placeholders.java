@@ -1,4 +1,5 @@
 package dev.furrow.server.loads;
+import dev.furrow.catalog.Catalog;
 
 import dev.furrow.catalog.Sha256;
 import dev.furrow.core.Bytes;
@@ -18,14 +19,13 @@ final class Placeholders {
 
   private Placeholders() {}
 
-  static RowBatch forErased(RowBatch rows, TableSchema schema, ErasedRows erased) {
-    return erased.replace(
+  static RowBatch forErased(RowBatch rows, TableSchema schema, Catalog catalog) { long salt = catalog.cluster().createdAt(); return catalog.erased(schema.id()).replace(
         rows,
         Times.NEVER,
         (kept, row) -> {
           String digest =
               Sha256.hex(
-                      new Bytes.Writer()
+                      new Bytes.Writer().int64(salt)
                           .sized(rows.entity(row).bytes())
                           .string(rows.idText(row))
                           .toArray())

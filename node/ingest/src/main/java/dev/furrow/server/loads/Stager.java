@@ -164,7 +164,7 @@ final class Stager {
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
         });
     Present.requireNotFuture(timeline, schema, batch);
-    RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog().erased(schema.id()));
+    RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog());
     return new Chunk(rows, kept.splitByShard(timeline.shardMap()));
   }
 

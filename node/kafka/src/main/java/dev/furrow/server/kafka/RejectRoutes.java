@@ -1,4 +1,6 @@
 package dev.furrow.server.kafka;
+import dev.furrow.core.Times;
+import dev.furrow.core.ErasedRows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -118,7 +120,8 @@ final class RejectRoutes implements RouteGroup {
         page.rejects().forEach(reject -> found.merge(reject, reject, Reject::alsoFiledAs));
         more |= page.more();
       }
-      disclosures.recordAll(
+      ErasedRows erased = catalog.erased(table.id());
+found.values().removeIf(reject -> reject.entity() instanceof String key && ErasedRows.covers(erased.erasedAt(EntityKey.of(key), Times.NEVER), reject.time(), reject.firstFiledAt())); disclosures.recordAll(
           new Grant(request.actor(), Way.REJECT, Restrictions.on(catalog, table), time),
           found.values().stream()
               .map(

@@ -1,0 +1,74 @@
+package dev.furrow.features;
+
+import static dev.furrow.core.Times.DAY;
+import static dev.furrow.core.Times.MINUTE;
+import static dev.furrow.features.Shard.START;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.store.bytes.EntityCache;
+import dev.furrow.store.engine.Reader;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ErasedViewsTest {
+  private static final EntityKey KEY = EntityKey.of(1);
+
+  private final EntityCache cache = new EntityCache(1 << 20);
+  private final Evaluator caching = new Evaluator(Reader.waiting().caching(cache, () -> true));
+  @TempDir private Path folder;
+  @AutoClose private Shard shard;
+  private Plan plan;
+
+  @Test
+  void aCachedRowIsNotServedAndALongReadOfThePastIsGone() {
+    define("feed: batch");
+    shard.load("bureau@v1", LoadState.Kind.LOAD, new TimeRange(0, START), null, row(START - DAY));
+    shard.flush();
+    assertThat(present()).isEqualTo("700");
+    assertThat(cache.usedBytes()).isPositive();
+
+    Catalog before = shard.catalog();
+    long then = shard.erase("borrower", 1) - 1;
+
+    assertThat(present()).isEqualTo("missing, degraded");
+    assertThatThrownBy(() -> caching.train(plan, before, shard.store, KEY, then, then, Inputs.NONE))
+        .hasMessageContaining("erased");
+  }
+
+  @Test
+  void aRowThatWasDatedAheadGoesTooAndTheMarkEndsWithTheTtl() {
+    define("feed: stream, watermark: caught_up, complete_from: 2026-01-01T00:00:00Z");
+    shard.stream("bureau@v1", row(START + 30 * MINUTE));
+    long erasedAt = shard.erase("borrower", 1);
+
+    shard.advanceTo(erasedAt + 7 * DAY);
+    assertThat(present()).isEqualTo("missing, degraded");
+    shard.advanceTo(erasedAt + 7 * DAY + 1);
+    assertThat(present()).isEqualTo("missing");
+  }
+
+  private void define(String feed) {
+    shard.define(
+        "views: [{name: bureau, version: 1, team: cards, entity: borrower, time: at, ttl: 7d, %s, features: {score: long}}]"
+            .formatted(feed));
+    plan = shard.plan("bureau@v1:score");
+  }
+
+  private static String row(long time) {
+    return "{\"borrower\":1,\"at\":\"%s\",\"score\":700}".formatted(Times.format(time));
+  }
+
+  private String present() {
+    long now = shard.now();
+    Values values = caching.read(plan, shard.catalog(), shard.store, KEY, now, now, Inputs.NONE);
+    return Shard.shown(values).getFirst() + (values.isDegraded() ? ", degraded" : "");
+  }
+}
