@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PurgesTest {
-  private static final Erasure ERASURE = new Erasure("borrower", 1, 1, 5);
+  private static final Erasure ERASURE = new Erasure("borrower", 1, 1, 5, 0);
   private static final Purges BEGUN = Purges.NONE.begin(at(10));
 
   @Test

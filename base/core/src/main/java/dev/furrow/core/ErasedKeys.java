@@ -3,6 +3,7 @@ package dev.furrow.core;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,10 @@ public final class ErasedKeys {
 
   /** The key's last erasure by an acceptance time, or {@link Times#BEGINNING}. */
   public long erasedAt(String entityType, EntityKey key, long asOf) {
+    return greatest(Erasure::at, entityType, key, asOf);
+  }
+
+  long greatest(ToLongFunction<Erasure> time, String entityType, EntityKey key, long asOf) {
     int place = Erasure.placeOf(key.hash());
     long last = Times.BEGINNING;
     Bucket bucket = buckets[bucketOf(place)];
@@ -72,7 +77,7 @@ public final class ErasedKeys {
       if (one.at() <= asOf
           && one.entityType().equals(entityType)
           && one.digest() == Erasure.digestOf(salt, key)) {
-        last = Math.max(last, one.at());
+        last = Math.max(last, time.applyAsLong(one));
       }
     }
     return last;

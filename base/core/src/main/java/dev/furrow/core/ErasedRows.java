@@ -3,6 +3,7 @@ package dev.furrow.core;
 import dev.furrow.core.rows.RowBatch;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * What erasures take from a table whose key has these parts. A composite key goes with any part.
@@ -34,16 +35,22 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
 
   /** The entity's last erasure by an acceptance time, or {@link Times#BEGINNING}. */
   public long erasedAt(EntityKey entity, long asOf) {
-    if (isEmpty()) {
-      return Times.BEGINNING;
-    }
+    return isEmpty() ? Times.BEGINNING : greatest(Erasure::at, entity, asOf);
+  }
+
+  /** The last event time that one of the entity's erased rows may have had. */
+  public long erasedThrough(EntityKey entity) {
+    return greatest(one -> one.at() + one.datedAhead(), entity, Times.NEVER);
+  }
+
+  private long greatest(ToLongFunction<Erasure> time, EntityKey entity, long asOf) {
     if (keyTypes.size() == 1) {
-      return keys.erasedAt(keyTypes.get(0), entity, asOf);
+      return keys.greatest(time, keyTypes.get(0), entity, asOf);
     }
     List<EntityKey> parts = CompositeKey.partsOf(entity, keyTypes.size());
     long last = Times.BEGINNING;
     for (int i = 0; parts.size() == keyTypes.size() && i < parts.size(); i++) {
-      last = Math.max(last, keys.erasedAt(keyTypes.get(i), parts.get(i), asOf));
+      last = Math.max(last, keys.greatest(time, keyTypes.get(i), parts.get(i), asOf));
     }
     return last;
   }

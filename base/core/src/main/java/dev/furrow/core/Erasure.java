@@ -2,6 +2,7 @@ package dev.furrow.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 
@@ -10,8 +11,14 @@ import java.security.MessageDigest;
  *
  * @param place the first {@link #PLACE_BITS} of the key's hash, which many keys share
  * @param digest see {@link #digestOf}
+ * @param datedAhead by how much the event time of a row that it takes may be after it
  */
-public record Erasure(String entityType, int place, long digest, @Micros long at) {
+public record Erasure(
+    String entityType,
+    int place,
+    long digest,
+    @Micros long at,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long datedAhead) {
   public static final int PLACE_BITS = 24;
 
   private static final int OTHER_BITS = Long.SIZE - PLACE_BITS;
@@ -21,7 +28,7 @@ public record Erasure(String entityType, int place, long digest, @Micros long at
   }
 
   public static Erasure of(long salt, String entityType, EntityKey key, long at) {
-    return new Erasure(entityType, placeOf(key.hash()), digestOf(salt, key), at);
+    return new Erasure(entityType, placeOf(key.hash()), digestOf(salt, key), at, 0);
   }
 
   public static int placeOf(long hash) {

@@ -66,7 +66,10 @@ final class HistoryCommand extends Subcommand implements Runnable {
             limit);
     JsonNode history = client().post("/v1/history", body);
     output().result(history, Layout.table(history.path("rows")));
-    if (history.has("erased_at")) { output().note("Its earlier rows were erased at " + history.get("erased_at").asString() + "."); } if (history.has("withheld")) {
+    if (history.has("erased_at")) {
+      output().note("Its earlier rows were erased at " + history.get("erased_at").asString() + ".");
+    }
+    if (history.has("withheld")) {
       output()
           .note("Left out, as your team may not read them: " + Layout.of(history.get("withheld")));
     }

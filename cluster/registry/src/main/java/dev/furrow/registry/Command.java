@@ -277,14 +277,26 @@ public sealed interface Command {
 
   record ReportDisk(String node, DiskRoom room) implements Internal {}
 
-  /** Erases an entity for good. Its key never gets here; see {@link Erasure}. */
-  record Erase(String entityType, int place, long digest, String reason) implements Command {
-    public static Erase of(ClusterRecord cluster, String entityType, EntityKey key, String reason) {
+  /**
+   * Erases an entity for good. Its key never gets here; see {@link Erasure}.
+   *
+   * @param newestEvent no row of the entity has a later event time
+   */
+  record Erase(String entityType, int place, long digest, String reason, long newestEvent)
+      implements Command {
+    @Override
+    public Object request() {
+      return new Erase(entityType, place, digest, reason, 0);
+    }
+
+    public static Erase of(
+        ClusterRecord cluster, String entityType, EntityKey key, String reason, long newestEvent) {
       return new Erase(
           entityType,
           Erasure.placeOf(key.hash()),
           Erasure.digestOf(cluster.createdAt(), key),
-          ErasureRules.withoutKey(reason, key));
+          ErasureRules.withoutKey(reason, key),
+          newestEvent);
     }
   }
 

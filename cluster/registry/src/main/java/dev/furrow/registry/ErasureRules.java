@@ -41,7 +41,12 @@ public final class ErasureRules {
     }
     decision.change(
         new Change.AddErasure(
-            new Erasure(command.entityType(), command.place(), command.digest(), decision.time)));
+            new Erasure(
+                command.entityType(),
+                command.place(),
+                command.digest(),
+                decision.time,
+                Math.max(command.newestEvent(), decision.time) - decision.time)));
     decision.audit(ACTION, SUBJECT, command.entityType(), command.reason());
     return decision.done();
   }

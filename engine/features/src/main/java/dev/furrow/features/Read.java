@@ -27,6 +27,11 @@ record Read(
     return erasedAt != Times.BEGINNING;
   }
 
+  /** A value that reaches back to this event time may lack an erased row. */
+  long erasedThrough() {
+    return wasErased() ? catalog.erasures().of(plan.ownKey).erasedThrough(entity) : erasedAt;
+  }
+
   /** Throws GONE if the entity was erased after the instant. */
   void requireKept(long asOf) {
     if (erasedAt > asOf) {

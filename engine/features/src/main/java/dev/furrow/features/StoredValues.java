@@ -26,10 +26,11 @@ record StoredValues(StoreReader reader, Values values, Modes modes) {
     boolean isExpired = false;
     if (found == null) {
       values.setNulls(lookup.indexes(), Status.MISSING);
-      isInDoubt |= read.wasErased() && read.time() - read.erasedAt() <= lookup.ttl();
+      isInDoubt |= read.wasErased() && read.time() - read.erasedThrough() <= lookup.ttl();
     } else {
       int row = found.from();
       long eventTime = found.block().time(row);
+      isInDoubt |= eventTime < read.erasedThrough();
       isExpired = read.time() - eventTime > lookup.ttl();
       if (isExpired) {
         values.setNulls(lookup.indexes(), Status.EXPIRED);

@@ -46,16 +46,18 @@ class ErasedViewsTest {
   @Test
   void aRowThatWasDatedAheadGoesTooAndTheMarkEndsWithTheTtl() {
     define("feed: stream, watermark: caught_up, complete_from: 2026-01-01T00:00:00Z");
-    shard.stream("bureau@v1", row(START + 30 * MINUTE));
-    long erasedAt = shard.erase("borrower", 1);
+    long dated = START + 30 * MINUTE;
+    shard.stream("bureau@v1", row(dated));
+    shard.erase("borrower", 1);
 
-    shard.advanceTo(erasedAt + 7 * DAY);
+    shard.advanceTo(dated + 7 * DAY);
     assertThat(present()).isEqualTo("missing, degraded");
-    shard.advanceTo(erasedAt + 7 * DAY + 1);
+    shard.advanceTo(dated + 7 * DAY + 1);
     assertThat(present()).isEqualTo("missing");
   }
 
   private void define(String feed) {
+    shard = new Shard(folder);
     shard.define(
         "views: [{name: bureau, version: 1, team: cards, entity: borrower, time: at, ttl: 7d, %s, features: {score: long}}]"
             .formatted(feed));

@@ -52,6 +52,8 @@ class EvaluatorModelTest {
   /** Of entity 0. */
   private long erasedAt = Times.BEGINNING;
 
+  private long erasedThrough = Times.BEGINNING;
+
   /** Whether entity 0 gets so many events, mostly in order, that it gets live folds. */
   private boolean busy;
 
@@ -264,6 +266,11 @@ class EvaluatorModelTest {
         checkLive(live, plan, 0, shard.now());
         if (step % 8 == 1) {
           erasedAt = shard.erase("borrower", 0);
+          erasedThrough =
+              writes.stream()
+                  .flatMap(write -> write.events().stream())
+                  .mapToLong(Event::time)
+                  .reduce(erasedAt, Math::max);
         }
         checkLive(live, plan, 0, shard.now());
         check(0, shard.now(), shard.now());
@@ -283,7 +290,7 @@ class EvaluatorModelTest {
     }
   }
 
-  /** A value is marked if its window has the instant of the erasure. */
+  /** A value is marked if its window reaches back to the erasure, or to a row that it took. */
   private void checkErasureMarks(Values values) {
     for (int i = 0; i < values.size(); i++) {
       NaiveAggregate one = aggregates.get(i);
@@ -296,7 +303,8 @@ class EvaluatorModelTest {
               one.hop(),
               0,
               null);
-      List<Event> marker = List.of(new Event(0, erasedAt, 0L, 0, Map.of()));
+      List<Event> marker =
+          List.of(new Event(0, Math.min(erasedThrough, shard.now()), 0L, 0, Map.of()));
       assertThat(values.isDegraded(i))
           .isEqualTo(erasedAt != Times.BEGINNING && !ofAll.rows(marker, shard.now()).isEmpty());
     }

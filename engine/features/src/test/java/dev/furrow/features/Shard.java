@@ -191,7 +191,13 @@ final class Shard implements AutoCloseable {
   }
 
   long erase(String type, long key) {
-    submit(Command.Erase.of(catalog.cluster(), type, EntityKey.of(key), "asked"));
+    submit(
+        Command.Erase.of(
+            catalog.cluster(),
+            type,
+            EntityKey.of(key),
+            "asked",
+            store.newestEventTime(TableSchema.FIRST_USER_ID)));
     return now();
   }
 

@@ -391,7 +391,7 @@ final class Node implements AutoCloseable {
             hasServed));
     serve(new TableRoutes(timeline, calls, kafka::report));
     serve(new GapRoutes(timeline, changes, visibility));
-    serve(new ErasureRoutes(timeline, changes, visibility, annex));
+    serve(new ErasureRoutes(timeline, calls, changes, visibility, annex));
     new GapGauges(timeline, metrics);
     return kafka;
   }

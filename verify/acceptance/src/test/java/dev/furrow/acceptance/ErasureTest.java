@@ -98,6 +98,7 @@ class ErasureTest {
   private static Score hers;
   private static Score anothers;
   private static Score ofHerCard;
+  private static Load patch;
   private static Load staged;
   private static long erasedAt;
 
@@ -135,11 +136,15 @@ class ErasureTest {
       await().untilAsserted(() -> assertThat(decisionsOf(Map.of())).containsAll(ids));
     }
     try (var producer = broker.producer(Map.of())) {
- String bad = row(0, YESTERDAY, 77).replace(":77", ":\"much\"");
- var _ = producer.send(new ProducerRecord<>("clicks", bad.getBytes(UTF_8)));
-}
-await().until(() -> client.get("/v1/rejects").toString().contains(ANN));
-staged = client.begin(LoadRequest.load("draws", THAT_HOUR));
+      String bad = row(0, YESTERDAY, 77).replace(":77", ":\"much\"");
+      var _ = producer.send(new ProducerRecord<>("clicks", bad.getBytes(UTF_8)));
+    }
+    await().until(() -> client.get("/v1/rejects").toString().contains(ANN));
+    patch = client.begin(LoadRequest.patch("pairs"));
+    patch.stage(Body.jsonLines(row(0, YESTERDAY, 9).getBytes(UTF_8)));
+    patch.publish();
+    assertThat(client.get("/v1/loads/" + patch.id()).toString()).contains(ANN);
+    staged = client.begin(LoadRequest.load("draws", THAT_HOUR));
     staged.stage(rowsOfAll(1));
     erasedAt =
         Times.parse(
@@ -193,7 +198,9 @@ staged = client.begin(LoadRequest.load("draws", THAT_HOUR));
     assertThat(listed.get("accepted_at").asString()).isEqualTo(Times.format(erasedAt));
     assertThat(listed.get("reason").asString()).isEqualTo("letter of (the key) from May");
     assertThat(cli.text("audit")).contains("erase", "from May").doesNotContain(ANN);
-    assertThat(client.get("/v1/rejects").get("rejects")).isEmpty(); assertThat(cli.refusal("erase", ANN, "borrower", "--reason", "swapped"))
+    assertThat(client.get("/v1/rejects").get("rejects")).isEmpty();
+    assertThat(client.get("/v1/loads/" + patch.id()).toString()).doesNotContain(ANN);
+    assertThat(cli.refusal("erase", ANN, "borrower", "--reason", "swapped"))
         .contains("borrower, card, merchant");
     assertThat(cli.refusal("erase", "borrower", "b1", "--reason", " ")).contains("reason");
     Object owner = Map.of("name", "owner", "team", "cards", "roles", List.of("model_owner"));

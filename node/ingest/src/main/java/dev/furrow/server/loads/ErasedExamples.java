@@ -51,7 +51,7 @@ public final class ErasedExamples {
     return times;
   }
 
-  private static EntityKey entityOf(LoadReport.Example example) {
+  static EntityKey entityOf(LoadReport.Example example) {
     return EntityKey.ofCanonical(example.entity().getBytes(StandardCharsets.UTF_8));
   }
 }

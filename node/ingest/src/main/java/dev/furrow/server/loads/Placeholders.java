@@ -1,10 +1,9 @@
 package dev.furrow.server.loads;
-import dev.furrow.catalog.Catalog;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -19,23 +18,28 @@ final class Placeholders {
 
   private Placeholders() {}
 
-  static RowBatch forErased(RowBatch rows, TableSchema schema, Catalog catalog) { long salt = catalog.cluster().createdAt(); return catalog.erased(schema.id()).replace(
-        rows,
-        Times.NEVER,
-        (kept, row) -> {
-          String digest =
-              Sha256.hex(
-                      new Bytes.Writer().int64(salt)
-                          .sized(rows.entity(row).bytes())
-                          .string(rows.idText(row))
-                          .toArray())
-                  .substring(0, 16);
-          Row blank = new Row(rows.fieldCount()).time(rows.eventTime(row));
-          kept.add(
-              (schema.hasIds()
-                      ? blank.entity(EntityKey.of(NOBODY)).id(NOBODY + digest)
-                      : blank.entity(EntityKey.of(NOBODY + digest)))
-                  .retract());
-        });
+  static RowBatch forErased(RowBatch rows, TableSchema schema, Catalog catalog) {
+    long salt = catalog.cluster().createdAt();
+    return catalog
+        .erased(schema.id())
+        .replace(
+            rows,
+            Times.NEVER,
+            (kept, row) -> {
+              String digest =
+                  Sha256.hex(
+                          new Bytes.Writer()
+                              .int64(salt)
+                              .sized(rows.entity(row).bytes())
+                              .string(rows.idText(row))
+                              .toArray())
+                      .substring(0, 16);
+              Row blank = new Row(rows.fieldCount()).time(rows.eventTime(row));
+              kept.add(
+                  (schema.hasIds()
+                          ? blank.entity(EntityKey.of(NOBODY)).id(NOBODY + digest)
+                          : blank.entity(EntityKey.of(NOBODY + digest)))
+                      .retract());
+            });
   }
 }

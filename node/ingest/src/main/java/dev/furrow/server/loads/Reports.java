@@ -5,6 +5,7 @@ import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.LoadReport.Example;
 import dev.furrow.catalog.tables.LoadReport.FieldDifference;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Futures;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -87,8 +89,27 @@ final class Reports {
     return with(report, List.of());
   }
 
-  /** The whole report of a load that was published. */
+  /** The report of a load that was published, without the examples that are erased. */
   LoadReport of(Load load) {
+    ErasedRows erased = timeline.catalog().erased(load.tableId());
+    LoadReport report = asStored(load);
+    return withExamples(
+        report,
+        field ->
+            field.examples().stream()
+                .filter(one -> !erased.isGone(ErasedExamples.entityOf(one), load.begunAt()))
+                .toList());
+  }
+
+  private static LoadReport withExamples(
+      LoadReport report, Function<FieldDifference, List<Example>> examples) {
+    return report.withFields(
+        report.fields().stream()
+            .map(one -> new FieldDifference(one.field(), one.changed(), examples.apply(one)))
+            .toList());
+  }
+
+  private LoadReport asStored(Load load) {
     LoadReport report = Objects.requireNonNull(annex.detailsOf(load).report());
     // Releases up to 0.3.0 left the examples in it.
     if (report.fields().isEmpty()
@@ -117,15 +138,7 @@ final class Reports {
             .collect(
                 Collectors.groupingBy(
                     Kept::field, Collectors.mapping(Kept::example, Collectors.toList())));
-    return report.withFields(
-        report.fields().stream()
-            .map(
-                each ->
-                    new FieldDifference(
-                        each.field(),
-                        each.changed(),
-                        byField.getOrDefault(each.field(), List.of())))
-            .toList());
+    return withExamples(report, each -> byField.getOrDefault(each.field(), List.of()));
   }
 
   /** Those of the last comparison before the load was published. */

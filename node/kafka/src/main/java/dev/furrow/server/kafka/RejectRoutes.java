@@ -1,6 +1,4 @@
 package dev.furrow.server.kafka;
-import dev.furrow.core.Times;
-import dev.furrow.core.ErasedRows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,8 +7,10 @@ import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
@@ -121,7 +121,16 @@ final class RejectRoutes implements RouteGroup {
         more |= page.more();
       }
       ErasedRows erased = catalog.erased(table.id());
-found.values().removeIf(reject -> reject.entity() instanceof String key && ErasedRows.covers(erased.erasedAt(EntityKey.of(key), Times.NEVER), reject.time(), reject.firstFiledAt())); disclosures.recordAll(
+      found
+          .values()
+          .removeIf(
+              reject ->
+                  reject.entity() instanceof String key
+                      && ErasedRows.covers(
+                          erased.erasedAt(EntityKey.of(key), Times.NEVER),
+                          reject.time(),
+                          reject.firstFiledAt()));
+      disclosures.recordAll(
           new Grant(request.actor(), Way.REJECT, Restrictions.on(catalog, table), time),
           found.values().stream()
               .map(

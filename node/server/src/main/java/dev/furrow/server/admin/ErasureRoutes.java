@@ -5,9 +5,13 @@ import static dev.furrow.server.http.Bodies.required;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Erasure;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.ErasureRules;
 import dev.furrow.registry.Result;
@@ -18,11 +22,16 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.Visibility;
 import dev.furrow.server.node.Annex;
+import dev.furrow.server.node.ShardCall;
+import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.purge.PurgeCoordinator;
 import dev.furrow.timeline.Timeline;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Erases entities, and lists the erasures. No answer has a key, since none is kept. */
@@ -46,12 +55,22 @@ public final class ErasureRoutes implements RouteGroup {
   private final Changes changes;
   private final Visibility visibility;
   private final Annex annex;
+  private final ShardCall<int[], Long> newestEvent;
 
-  public ErasureRoutes(Timeline timeline, Changes changes, Visibility visibility, Annex annex) {
+  public ErasureRoutes(
+      Timeline timeline, ShardCalls calls, Changes changes, Visibility visibility, Annex annex) {
     this.timeline = timeline;
     this.changes = changes;
     this.visibility = visibility;
     this.annex = annex;
+    newestEvent =
+        calls.json(
+            "newest-of-tables",
+            ShardCalls.Pace.INTERACTIVE,
+            int[].class,
+            Long.class,
+            (_, store, ids) ->
+                IntStream.of(ids).mapToLong(store::newestEventTime).reduce(0, Math::max));
   }
 
   @Override
@@ -63,15 +82,44 @@ public final class ErasureRoutes implements RouteGroup {
 
   private Result.Done erase(Request request) {
     Order order = request.json(Order.class);
+    String type = required(order.entityType(), "entity_type");
+    EntityKey key = required(order.entity(), "entity");
     Command erase =
         Command.Erase.of(
             timeline.catalog().cluster(),
-            required(order.entityType(), "entity_type"),
-            required(order.entity(), "entity"),
-            required(order.reason(), "reason"));
+            type,
+            key,
+            required(order.reason(), "reason"),
+            newestEventOf(type, key));
     Result.Done done = changes.submit(request, erase, Result.Done.class);
     visibility.awaitAll(done.acceptedAt());
     return done;
+  }
+
+  /** A bound on the key's event times. A shard that is down must not hold the erasure up. */
+  private long newestEventOf(String type, EntityKey key) {
+    long now = Futures.await(timeline.barrier());
+    List<TableSchema> tables =
+        timeline.catalog().tables().stream()
+            .map(Table::schema)
+            .filter(table -> table.keyColumns().contains(type))
+            .toList();
+    int[] ids = tables.stream().mapToInt(TableSchema::id).toArray();
+    long allowed =
+        now + tables.stream().mapToLong(table -> Times.of(table.maxFuture())).max().orElse(0);
+    List<CompletableFuture<List<Long>>> answers =
+        tables.stream().anyMatch(table -> table.keyColumns().size() > 1)
+            ? newestEvent.startOnAll(now, ids)
+            : List.of(newestEvent.on(key, now, ids).thenApply(List::of));
+    return Futures.awaitAll(
+            answers.stream()
+                .map(
+                    answer ->
+                        answer.orTimeout(3, TimeUnit.SECONDS).exceptionally(_ -> List.of(allowed)))
+                .toList())
+        .stream()
+        .flatMap(List::stream)
+        .reduce(0L, Math::max);
   }
 
   private Page list(Request request) {
