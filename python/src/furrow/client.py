@@ -21,7 +21,19 @@ from furrow._export import export
 from furrow._http import Connection, path
 from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
 from furrow.errors import FurrowError
-from furrow.results import Erasure, Gap, GateRun, Json, LoadReport, Move, Score, ScoreSet, TrainingSet, Value, parse
+from furrow.results import (
+    Erasure,
+    Gap,
+    GateRun,
+    Json,
+    LoadReport,
+    Move,
+    Score,
+    ScoreSet,
+    TrainingSet,
+    Value,
+    parse,
+)
 
 Time = datetime | str
 Duration = timedelta | str
