@@ -23,7 +23,7 @@ import java.util.stream.*;
 
 /** Plays 400 days of one copy of the harrow shape in one process, with an archive in a folder. */
 public class Year {
-  static final int DAYS = 400;
+  static final int DAYS = Integer.getInteger("days", 400);
   static final long END = Times.parse("2027-03-01T00:00:00Z") + Harrow.END_TIME_OF_DAY;
 
   final Registry registry = new Registry();
@@ -32,7 +32,7 @@ public class Year {
   final Summaries summaries = new Summaries(() -> catalog);
   final Storage storage = new Storage(1 << 30, 2, new Checkpoints(() -> catalog));
   final Evaluator evaluator = new Evaluator(Reader.waiting());
-  final Dataset data = new Dataset(Shape.HARROW, 1, 50, 0, 1, END, new Harrow(DAYS, false, 0));
+  final Dataset data = new Dataset(Shape.HARROW, 1, Integer.getInteger("borrowers", 50), 0, 1, END, new Harrow(DAYS, false, 0));
   final Definitions definitions = new Definitions(data);
   final Random random = new Random(1);
   final Path folder;
@@ -90,6 +90,10 @@ public class Year {
           archived.size(),
           cache.reads());
     }
+    if (Boolean.getBoolean("purge")) {
+      timePurges();
+      return;
+    }
     delayMillis = 20;
     for (long then : List.copyOf(served.keySet()).subList(31, 36)) {
       store.close();
@@ -110,6 +114,44 @@ public class Year {
       twins.add(storage.open(twin, id -> catalog.loadStates(id), Throwable::printStackTrace));
     }
     System.out.printf("# heap of a store, with its dictionaries: %d KB%n", (liveHeap() - before) / 1000 / twins.size());
+  }
+
+  /** The first key has hardly a row, but a text of its own, for which the whole table is searched. */
+  void timePurges() {
+    LocalNeeds needs = new LocalNeeds(catalog, List.of());
+    for (int borrower = 0; borrower < 5; borrower++) {
+      EntityKey key = borrower == 0 ? EntityKey.of("nobody") : data.key(borrower);
+      Removal.Rule rule = new Removal.Rule() {
+        public Predicate<Removal.Row> of(EntityKey entity) { return entity.equals(key) ? _ -> true : null; }
+        public List<HashRange> hashes() { return List.of(new HashRange(key.hash(), key.hash())); }
+      };
+      if (borrower == 0) {
+        TimeRange hour = new TimeRange(END - Times.HOUR, END);
+        int text = data.eventFields().stream().map(Field::type).toList().indexOf(FieldType.STRING);
+        write(catalog.table(Definitions.SOURCE).id(), data.eventFields(), 0,
+            (b, row) -> new Ledger(data, b).deliveries(hour).limit(1).map(event -> event.fill(row.get()).entity(key).setString(text, "rare")));
+      }
+      submit(registry.time() + 1, new Command.Tick(List.of()));
+      Set<FileSet.File> archived = new HashSet<>(store.archived().files());
+      Set<File> local = Set.of(folder.resolve("store").toFile().listFiles());
+      double before = storage.upkeep().cpuSeconds();
+      long read = cache.readBytes();
+      storage.upkeep().run(() -> {
+        store.purge(new PurgeOrder(registry.time(), _ -> rule, table -> needs.of(table, registry.time()), this::secure, () -> {}));
+        return true;
+      });
+      System.out.printf(
+          "# purged %s in %.2f CPU-s: wrote %d MB of local and %d MB of archived files, read %d MB of the archive%n",
+          key, storage.upkeep().cpuSeconds() - before,
+          Stream.of(folder.resolve("store").toFile().listFiles()).filter(file -> !local.contains(file)).mapToLong(File::length).sum() / 1_000_000,
+          store.archived().files().stream().filter(file -> !archived.contains(file)).mapToLong(FileSet.File::bytes).sum() / 1_000_000,
+          (cache.readBytes() - read) / 1_000_000);
+    }
+  }
+
+  boolean secure(Map<FileSet.File, Path> files) {
+    files.forEach((file, path) -> archive.secure(file.sha256(), path));
+    return true;
   }
 
   long liveHeap() throws InterruptedException {
@@ -152,10 +194,7 @@ public class Year {
     }
     LocalNeeds needs = new LocalNeeds(catalog, List.of());
     store.archived().fetch(table -> needs.of(table, closedAt), () -> {});
-    store.archived().shed(table -> needs.of(table, closedAt), files -> {
-      files.forEach((file, path) -> archive.secure(file.sha256(), path));
-      return true;
-    });
+    store.archived().shed(table -> needs.of(table, closedAt), this::secure);
   }
 
   void write(int table, List<Field> fields, long load, BiFunction<Integer, Supplier<Row>, Stream<Row>> rows) {

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.FurrowException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -77,6 +78,16 @@ class FormatOneTest {
     harness.flush();
     harness.store.compact().join();
     assertThat(eventsOfFirstBorrower()).isEqualTo(ROWS - 1);
+  }
+
+  @Test
+  void aPurgeLeavesNoTextOfTheOldFootersDictionary() throws IOException {
+    Removal.Rule first = entity -> entity.equals(EntityKey.of(1)) ? _ -> true : null;
+    var order = new PurgeOrder(harness.tick(1), _ -> first, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
+
+    await().ignoreException(FurrowException.class).untilAsserted(() -> harness.store.purge(order));
+
+    assertThat(PurgeTest.files(folder, "")).doesNotContain("m1000", "m1050").contains("m1099");
   }
 
   private int eventsOfFirstBorrower() {

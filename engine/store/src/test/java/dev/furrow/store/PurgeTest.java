@@ -182,7 +182,7 @@ class PurgeTest {
     return files(folder, "");
   }
 
-  private static String files(Path folder, String suffix) throws IOException {
+  static String files(Path folder, String suffix) throws IOException {
     StringBuilder all = new StringBuilder();
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(file -> file.toString().endsWith(suffix)).toList()) {

@@ -1,7 +1,9 @@
 package dev.furrow.acceptance;
 
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.client.Body;
@@ -281,6 +283,25 @@ class ArchiveTest {
 
   @Test
   @Order(8)
+  void anErasureIsPurgedOnlyOnceNoDrillKeepsTheOldFiles() {
+    CLUSTER.cli().text("erase", "borrower", DORMANT, "--reason", "a letter");
+    post(urls().getFirst(), "/v1/nightly", Map.of()).orThrow();
+    String own = "history/roots/" + client.get("/v1/status").get("cluster").asString();
+    await().atMost(PATIENCE).until(() -> {
+          pass(12 * Times.HOUR);
+          return CLUSTER.nodes().nodes().stream().anyMatch(node -> contentOf(new File(node.log())).contains("another cluster's roots"));
+        });
+    post(urls().getFirst(), "/v1/nightly", Map.of()).orThrow();
+    assertThat(CLUSTER.cli().text("erasures")).doesNotContain("purged");
+
+    S3.keys("history/roots/").stream().filter(key -> !key.startsWith(own)).forEach(S3::delete);
+    post(urls().getFirst(), "/v1/nightly", Map.of()).orThrow();
+
+    assertThat(CLUSTER.cli().text("erasures")).contains("purged");
+    assertReplays(client, urls());
+  }
+
+  @Test @Order(9)
   void aScrubFindsWhatWasLost() {
     assertThat(CLUSTER.cli().json("archive", "scrub").get("files").asInt()).isPositive();
     S3.keys("history/files/").forEach(S3::delete);
@@ -291,7 +312,7 @@ class ArchiveTest {
   }
 
   @Test
-  @Order(9)
+  @Order(10)
   void nothingIsHandedToAPlaceThatIsNotTheArchive() {
     S3.delete("history/furrow-archive");
     assertThat(tended("furrow_archive_failing")).containsOnly(1.0);
@@ -395,11 +416,7 @@ class ArchiveTest {
 
   private static void moveClocks(long time) {
     behind -= time;
-    urls()
-        .forEach(
-            url -> post(url, "/v1/simulation/clock", Map.of("behind_micros", behind)).orThrow());
-    long set = now();
-    await().until(() -> Times.parse(client.get("/v1/status").get("time").asString()) >= set);
+    CLUSTER.setClocksBehind(behind, client);
   }
 
   private static Map<String, Object> replayOf(JsonNode answer) {

@@ -175,7 +175,7 @@ final class Lender implements Leases {
   void releaseLapsed() {
     loans.forEach(
         (id, loan) -> {
-          if (loan.hasLapsed()) {
+          if (loan.hasLapsed(peers.catalog().purges().latest().instant())) {
             loans.remove(id);
             Thread.startVirtualThread(loan::release);
           }

@@ -102,8 +102,8 @@ final class Loan {
     renewedAt = System.nanoTime();
   }
 
-  boolean hasLapsed() {
-    return System.nanoTime() - renewedAt > Lease.TERM.toNanos();
+  /** One that holds up a purge may miss only one renewal. */
+boolean hasLapsed(long purge) { return System.nanoTime() - renewedAt > Lease.TERM.toNanos() / (purged < purge ? 3 : 1);
   }
 
   void release() {

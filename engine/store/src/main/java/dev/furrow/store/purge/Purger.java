@@ -88,7 +88,10 @@ public final class Purger {
     if (order.instant() <= mark.ended() || order.instant() < mark.begun()) {
       return;
     }
-    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
+    if (tables.segments().stream().anyMatch(file -> file.info().format() < SegmentFile.FORMAT)) {
+// Each has a dictionary of its own.
+throw FurrowException.unavailable("files of format 1 are still being rewritten"); }
+jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
     flush();
     for (Table table : tables.all()) {
       int owner = Companion.of(table.id()) == null ? table.id() : Companion.ownerOf(table.id());
@@ -178,10 +181,7 @@ public final class Purger {
 
   /** Whoever had them: a split and an abandoned load leave texts without their rows too. */
   private void forgetUnusedTexts() {
-    if (tables.segments().stream().anyMatch(file -> file.info().format() < SegmentFile.FORMAT)) {
-      // Each has a dictionary of its own.
-      throw FurrowException.unavailable("files of format 1 are still being rewritten");
-    }
+    
     Map<StringDictionary, BitSet> doubted = new HashMap<>();
     applier.changeDictionaries(dictionary -> doubted.put(dictionary, dictionary.doubtAll()));
     flush();

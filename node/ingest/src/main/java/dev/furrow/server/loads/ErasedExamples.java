@@ -1,5 +1,8 @@
 package dev.furrow.server.loads;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.List;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Load;
@@ -36,19 +39,10 @@ public final class ErasedExamples {
    * in the registry's log and the annex, which no purge rewrites.
    */
   public static Set<Long> heldUp(Catalog catalog, Annex annex) {
-    Set<Long> times = new HashSet<>();
-    for (Load load : catalog.loads()) {
-      if (!catalog.cluster().follows(Level.V0_4, load.begunAt())
-          && annex.detailsOf(load).report() instanceof LoadReport report) {
-        report.fields().stream()
-            .flatMap(field -> field.examples().stream())
-            .forEach(
-                example ->
-                    times.add(
-                        catalog.erased(load.tableId()).erasedAt(entityOf(example), Times.NEVER)));
-      }
-    }
-    return times;
+    List<Load> old = catalog.loads().stream().filter(load -> !catalog.cluster().follows(Level.V0_4, load.begunAt())).toList();
+    return annex.detailsOf(old).flatMap(load -> Objects.requireNonNullElse(load.report(), LoadReport.EMPTY).fields().stream()
+        .flatMap(field -> field.examples().stream())
+        .map(example -> catalog.erased(load.tableId()).erasedAt(entityOf(example), Times.NEVER))).collect(Collectors.toSet());
   }
 
   static EntityKey entityOf(LoadReport.Example example) {

@@ -1,5 +1,7 @@
 package dev.furrow.server.node;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import dev.furrow.catalog.AnnexPage;
 import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Sha256;
@@ -57,7 +59,14 @@ public final class Annex {
         : load;
   }
 
-  /** Makes gate results whole for one answer, and reads each page once. */
+  /** The same for many, in no order. It reads each page once. */
+public Stream<Load> detailsOf(List<Load> loads) {
+ Set<Long> ids = loads.stream().map(Load::id).collect(Collectors.toSet());
+ return Stream.concat(loads.stream().filter(load -> load.annex() == null),
+   loads.stream().flatMap(load -> Stream.ofNullable(load.annex())).distinct().flatMap(page -> read(page).loads().stream()).filter(load -> ids.contains(load.id())));
+}
+
+/** Makes gate results whole for one answer, and reads each page once. */
   public UnaryOperator<List<GateResult>> wholeResults() {
     return new Results()::whole;
   }

@@ -1,5 +1,6 @@
 package dev.furrow.server.purge;
 
+import dev.furrow.core.Times;
 import dev.furrow.catalog.Purge;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -39,7 +40,10 @@ public final class NodePurge implements AutoCloseable {
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  /** Where a node stands with a purge. */
+  /** After a backup or a move that has ended. */
+private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
+
+/** Where a node stands with a purge. */
   enum Standing {
     WORKING,
     /** Its last attempt failed, or a copy is being rebuilt or lent. */
@@ -89,8 +93,7 @@ public final class NodePurge implements AutoCloseable {
 
   Standing standing(long instant) {
     boolean isBehind = !behind(instant).isEmpty();
-    if (!isBehind && !shards.arePurged(instant)) {
-      return Standing.HELD_UP;
+    if (!isBehind && !shards.arePurged(instant)) { return timeline.time() - instant < LOANS_LAPSE_WITHIN ? Standing.WORKING : Standing.HELD_UP;
     } else if (!isBehind && logPurged >= instant) {
       return Standing.CLEAN;
     } else if (!isBehind && logReleased < instant) {
