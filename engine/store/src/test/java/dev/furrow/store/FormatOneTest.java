@@ -1,11 +1,11 @@
 package dev.furrow.store;
 
-import dev.furrow.core.FurrowException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
@@ -83,7 +83,9 @@ class FormatOneTest {
   @Test
   void aPurgeLeavesNoTextOfTheOldFootersDictionary() throws IOException {
     Removal.Rule first = entity -> entity.equals(EntityKey.of(1)) ? _ -> true : null;
-    var order = new PurgeOrder(harness.tick(1), _ -> first, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
+    var order =
+        new PurgeOrder(
+            harness.tick(1), _ -> first, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
 
     await().ignoreException(FurrowException.class).untilAsserted(() -> harness.store.purge(order));
 

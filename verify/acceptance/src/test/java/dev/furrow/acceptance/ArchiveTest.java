@@ -1,6 +1,5 @@
 package dev.furrow.acceptance;
 
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -20,6 +19,7 @@ import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.files.Folders;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.testing.S3Server;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -284,13 +284,20 @@ class ArchiveTest {
   @Test
   @Order(8)
   void anErasureIsPurgedOnlyOnceNoDrillKeepsTheOldFiles() {
+    // The restores' holds expire by the real clock.
+    S3.keys("history/backup/holds/").forEach(S3::delete);
     CLUSTER.cli().text("erase", "borrower", DORMANT, "--reason", "a letter");
     post(urls().getFirst(), "/v1/nightly", Map.of()).orThrow();
     String own = "history/roots/" + client.get("/v1/status").get("cluster").asString();
-    await().atMost(PATIENCE).until(() -> {
-          pass(12 * Times.HOUR);
-          return CLUSTER.nodes().nodes().stream().anyMatch(node -> contentOf(new File(node.log())).contains("another cluster's roots"));
-        });
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              pass(12 * Times.HOUR);
+              return CLUSTER.nodes().nodes().stream()
+                  .anyMatch(
+                      node -> contentOf(new File(node.log())).contains("another cluster's roots"));
+            });
     post(urls().getFirst(), "/v1/nightly", Map.of()).orThrow();
     assertThat(CLUSTER.cli().text("erasures")).doesNotContain("purged");
 
@@ -301,7 +308,8 @@ class ArchiveTest {
     assertReplays(client, urls());
   }
 
-  @Test @Order(9)
+  @Test
+  @Order(9)
   void aScrubFindsWhatWasLost() {
     assertThat(CLUSTER.cli().json("archive", "scrub").get("files").asInt()).isPositive();
     S3.keys("history/files/").forEach(S3::delete);

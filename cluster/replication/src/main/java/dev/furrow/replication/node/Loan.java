@@ -103,7 +103,8 @@ final class Loan {
   }
 
   /** One that holds up a purge may miss only one renewal. */
-boolean hasLapsed(long purge) { return System.nanoTime() - renewedAt > Lease.TERM.toNanos() / (purged < purge ? 3 : 1);
+  boolean hasLapsed(long purge) {
+    return System.nanoTime() - renewedAt > Lease.TERM.toNanos() / (purged < purge ? 3 : 1);
   }
 
   void release() {

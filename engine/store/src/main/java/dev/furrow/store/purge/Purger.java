@@ -89,9 +89,10 @@ public final class Purger {
       return;
     }
     if (tables.segments().stream().anyMatch(file -> file.info().format() < SegmentFile.FORMAT)) {
-// Each has a dictionary of its own.
-throw FurrowException.unavailable("files of format 1 are still being rewritten"); }
-jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
+      // Each has a dictionary of its own.
+      throw FurrowException.unavailable("files of format 1 are still being rewritten");
+    }
+    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
     flush();
     for (Table table : tables.all()) {
       int owner = Companion.of(table.id()) == null ? table.id() : Companion.ownerOf(table.id());
@@ -181,7 +182,7 @@ jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
 
   /** Whoever had them: a split and an abandoned load leave texts without their rows too. */
   private void forgetUnusedTexts() {
-    
+
     Map<StringDictionary, BitSet> doubted = new HashMap<>();
     applier.changeDictionaries(dictionary -> doubted.put(dictionary, dictionary.doubtAll()));
     flush();

@@ -27,7 +27,10 @@ final class UnusedTexts {
     this.dictionaries = dictionaries;
   }
 
-  /** Clears the codes that are in use. It reads the archive last, and only while some are left. */
+  /**
+   * Clears the codes that are in use. It reads the archive last, and only while some are left. Most
+   * codes are given out early, so older runs come first.
+   */
   static void narrow(Table table, Map<StringDictionary, BitSet> doubted, Health health) {
     UnusedTexts search = new UnusedTexts(table.dictionaries());
     for (int column = 0; column < table.dictionaries().width(); column++) {
@@ -38,7 +41,7 @@ final class UnusedTexts {
     }
     try (Table.Pinned runs = table.pin(health, Run.class::isInstance)) {
       runs.parts().stream()
-          .sorted(Comparator.comparing(Part::isArchived))
+          .sorted(Comparator.comparing(Part::isArchived).thenComparingLong(Part::minAccepted))
           .takeWhile(_ -> !search.byColumn.isEmpty())
           .forEachOrdered(run -> search.read(run, health));
     }

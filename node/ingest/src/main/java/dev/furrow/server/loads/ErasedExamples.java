@@ -1,8 +1,5 @@
 package dev.furrow.server.loads;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.List;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Load;
@@ -14,8 +11,10 @@ import dev.furrow.core.Times;
 import dev.furrow.server.node.Annex;
 import dev.furrow.store.Removal;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What a purge does about the examples in loads' {@link Reports}. */
 public final class ErasedExamples {
@@ -39,10 +38,22 @@ public final class ErasedExamples {
    * in the registry's log and the annex, which no purge rewrites.
    */
   public static Set<Long> heldUp(Catalog catalog, Annex annex) {
-    List<Load> old = catalog.loads().stream().filter(load -> !catalog.cluster().follows(Level.V0_4, load.begunAt())).toList();
-    return annex.detailsOf(old).flatMap(load -> Objects.requireNonNullElse(load.report(), LoadReport.EMPTY).fields().stream()
-        .flatMap(field -> field.examples().stream())
-        .map(example -> catalog.erased(load.tableId()).erasedAt(entityOf(example), Times.NEVER))).collect(Collectors.toSet());
+    List<Load> old =
+        catalog.loads().stream()
+            .filter(load -> !catalog.cluster().follows(Level.V0_4, load.begunAt()))
+            .toList();
+    return annex
+        .detailsOf(old)
+        .flatMap(
+            load ->
+                Objects.requireNonNullElse(load.report(), LoadReport.EMPTY).fields().stream()
+                    .flatMap(field -> field.examples().stream())
+                    .map(
+                        example ->
+                            catalog
+                                .erased(load.tableId())
+                                .erasedAt(entityOf(example), Times.NEVER)))
+        .collect(Collectors.toSet());
   }
 
   static EntityKey entityOf(LoadReport.Example example) {

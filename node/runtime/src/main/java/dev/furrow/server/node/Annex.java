@@ -1,7 +1,5 @@
 package dev.furrow.server.node;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.furrow.catalog.AnnexPage;
 import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Sha256;
@@ -21,6 +19,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,13 +60,18 @@ public final class Annex {
   }
 
   /** The same for many, in no order. It reads each page once. */
-public Stream<Load> detailsOf(List<Load> loads) {
- Set<Long> ids = loads.stream().map(Load::id).collect(Collectors.toSet());
- return Stream.concat(loads.stream().filter(load -> load.annex() == null),
-   loads.stream().flatMap(load -> Stream.ofNullable(load.annex())).distinct().flatMap(page -> read(page).loads().stream()).filter(load -> ids.contains(load.id())));
-}
+  public Stream<Load> detailsOf(List<Load> loads) {
+    Set<Long> ids = loads.stream().map(Load::id).collect(Collectors.toSet());
+    return Stream.concat(
+        loads.stream().filter(load -> load.annex() == null),
+        loads.stream()
+            .flatMap(load -> Stream.ofNullable(load.annex()))
+            .distinct()
+            .flatMap(page -> read(page).loads().stream())
+            .filter(load -> ids.contains(load.id())));
+  }
 
-/** Makes gate results whole for one answer, and reads each page once. */
+  /** Makes gate results whole for one answer, and reads each page once. */
   public UnaryOperator<List<GateResult>> wholeResults() {
     return new Results()::whole;
   }

@@ -61,8 +61,11 @@ public final class ArchiveSweep implements AutoCloseable {
         || Pruner.keepsAnyFrom(purge.leftNodesAt(), archive, cluster)) {
       return "older restore points and lists of files to be released";
     }
-    List<String> others = Pruner.othersIn(archive, cluster); if (!others.isEmpty()) { return "the restore points of the clusters " + others + " to be deleted"; }
-deleted.increment(
+    List<String> others = Pruner.othersIn(archive, cluster);
+    if (!others.isEmpty()) {
+      return "the restore points of the clusters " + others + " to be deleted";
+    }
+    deleted.increment(
         Collector.collect(archive.objects(), timeline.time(), Math.min(GRACE, Times.of(grace))));
     // What a root names now was purged, so only what none named at the first look may not be.
     Set<String> unneeded = Collector.unneededBy(cluster, archive.objects());
@@ -71,7 +74,7 @@ deleted.increment(
     }
     suspects = unneeded;
     suspectsOf = purge.instant();
-    
+
     if (!suspects.isEmpty()) {
       return "replaced files to be deleted, which another cluster's roots may prevent";
     }

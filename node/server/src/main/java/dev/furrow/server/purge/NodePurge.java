@@ -1,10 +1,10 @@
 package dev.furrow.server.purge;
 
-import dev.furrow.core.Times;
 import dev.furrow.catalog.Purge;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.node.ShardHost;
 import dev.furrow.server.archive.ArchiveKeeper;
@@ -31,19 +31,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings this node's disk up to the catalog's latest purge, unasked: its stores one at a time, and
- * then its write-ahead log. So a node that was away, or is back on an old disk, catches up too.
+ * Brings this node's disk up to the catalog's latest purge, unasked: its stores a few at a time,
+ * and then its write-ahead log. So a node that was away, or is back on an old disk, catches up too.
  */
 public final class NodePurge implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodePurge.class);
+  private static final int CORES_PER_THREAD = 4;
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** After a backup or a move that has ended. */
-private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
+  private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
 
-/** Where a node stands with a purge. */
+  /** Where a node stands with a purge. */
   enum Standing {
     WORKING,
     /** Its last attempt failed, or a copy is being rebuilt or lent. */
@@ -62,8 +63,10 @@ private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
   private final DailyUpkeep daily;
   private final CheckedFile<LogMark> logMark;
   private final ExecutorService pool =
-      Executors.newSingleThreadExecutor(Niceness.yieldingThreads("purge"));
-  private final Executor thread;
+      Executors.newFixedThreadPool(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD),
+          Niceness.yieldingThreads("purge"));
+  private final Executor threads;
   private final Periodic schedule;
   private volatile long logPurged;
   private volatile long logReleased;
@@ -87,13 +90,14 @@ private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
     this.daily = daily;
     logMark = new CheckedFile<>(dataFolder.resolve("wal-purged"), LogMark.class);
     logPurged = logMark.read() instanceof LogMark mark ? mark.instant : 0;
-    thread = upkeep.counting(pool);
+    threads = upkeep.counting(pool);
     schedule = new Periodic("purge-node", PAUSE, this::purgeIfBehind);
   }
 
   Standing standing(long instant) {
     boolean isBehind = !behind(instant).isEmpty();
-    if (!isBehind && !shards.arePurged(instant)) { return timeline.time() - instant < LOANS_LAPSE_WITHIN ? Standing.WORKING : Standing.HELD_UP;
+    if (!isBehind && !shards.arePurged(instant)) {
+      return timeline.time() - instant < LOANS_LAPSE_WITHIN ? Standing.WORKING : Standing.HELD_UP;
     } else if (!isBehind && logPurged >= instant) {
       return Standing.CLEAN;
     } else if (!isBehind && logReleased < instant) {
@@ -120,7 +124,7 @@ private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
       return;
     }
     try {
-      Futures.await(CompletableFuture.runAsync(() -> purge(purge), thread));
+      purge(purge);
       failedAt = 0;
     } catch (RuntimeException e) {
       if (!pool.isShutdown()) {
@@ -159,7 +163,7 @@ private static final long LOANS_LAPSE_WITHIN = 45 * Times.SECOND;
     // One copy's failure does not hold up the others.
     Futures.awaitAll(
         behind.stream()
-            .map(shard -> CompletableFuture.runAsync(() -> purge(shard, purge), Runnable::run))
+            .map(shard -> CompletableFuture.runAsync(() -> purge(shard, purge), threads))
             .toList());
     if (mayDropLog(purge)) {
       dropLogThrough(Futures.await(logEnd));
