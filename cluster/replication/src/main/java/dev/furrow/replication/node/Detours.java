@@ -149,18 +149,20 @@ final class Detours {
     Bytes.Writer check = Peers.body(BALLAST.length).string(last).sized(BALLAST);
     return peers
         .call(first, CHECK, check, CHECK_TIMEOUT.multipliedBy(first.equals(last) ? 1 : 2))
-        .handle((reply, failure) -> failure == null && reply.int8() == 1);
+        .handle((reply, failure) -> failure == null && complainUnless(reply.int8() == 1, last));
   }
 
   private CompletableFuture<Bytes.Writer> onCheck(String last) {
     return (last.equals(peers.self()) ? completedFuture(true) : reaches(last, last))
-        .thenApply(
-            reached -> {
-              if (!reached) {
-                peers.send(last, COMPLAINT, Peers.body(0).toArray());
-              }
-              return Peers.body(0).int8(reached ? 1 : 0);
-            });
+        .thenApply(reached -> Peers.body(0).int8(complainUnless(reached, last) ? 1 : 0));
+  }
+
+  /** The writer and the third node both do, since either's connection may be jammed. */
+  private boolean complainUnless(boolean reached, String node) {
+    if (!reached) {
+      peers.send(node, COMPLAINT, Peers.body(0).toArray());
+    }
+    return reached;
   }
 
   private synchronized Bytes.Writer onComplaint() {

@@ -109,6 +109,22 @@ class BrokenLinkTest {
     }
   }
 
+  /** One large packet is enough to jam a connection, and so to end a member's heartbeats. */
+  @Test
+  void suchALeaderGivesWayIfItAlsoTakesAMemberForDead() throws IOException {
+    String leader = cluster.leader();
+    String heard = CabledCluster.after(leader);
+    Cable inward = cluster.peerCable(leader);
+    inward.cutFrom(CabledCluster.after(heard));
+    inward.hold(bytes -> bytes.length() > 8_000);
+    try {
+      awaitWriteAt(heard, 20_000);
+    } finally {
+      inward.release();
+      inward.mend();
+    }
+  }
+
   /** Last, as the reader fails as a primary too, and then gets none for a while. */
   @Test
   @Order(Integer.MAX_VALUE)
