@@ -19,7 +19,7 @@ definitions change. The other shards must then start from somewhere, with no rec
 The proof takes spare bits of the lane's lineage, so no format changed. `Recipients` has the rules, and the model `ranges` breaks each.
 Without the skip, `KafkaStreamingTest` finds a false gap.
 
-Lag is judged as under `keyed_by_entity`: by the declared fact, until a record refutes it. It is trusted for 2 s more, since every score would otherwise be refused until the readers reach all shards.
+Lag was first judged as under `keyed_by_entity`: by the declared fact, until 2 s after a record refuted it. [The floor](#the-floor) has replaced that, and what the next section says of ranges.
 [The counts](groups.md) show what it gains, together with groups.
 
 ## When trust begins
@@ -48,6 +48,27 @@ A table that is created with `keyed_by_entity` is still taken at its word: that 
 - **A third run of that seed failed on freshness.** After a restart of all nodes, one score lacked the workload's misplaced record, which lay unread in a partition that had yet to catch up.
   That is the price of trusting the declaration, as with `keyed_by_entity`, and the manual now says so. The checker was left as it is. To close it, every shard would have to learn
   the least watermark of all partitions, as through the tick, and one lagging partition would again stop every score.
+
+## The floor
+
+That third run was a wrong answer, so a shard of a ranged topic now goes by the least watermark of all partitions.
+
+| How a shard learns it | Verdict |
+|---|---|
+| Every reader marks every shard now and then | Packets grow with the cluster again. |
+| In the tick, with its history in the catalog | A replay needs each step that lagged by over a second. A stream that is always 3 s behind would grow the catalog without end. |
+| Its own reader marks each of the other lanes | Shards times partitions of marks, and a history for each. |
+| **Readers report to the leader, and each stores the answer in its own shards, as one mark** | Chosen. It raises the least watermark that a store already keeps, so replays, splits and the manifest are as they were. |
+
+A report says that records are stored, which stays true, so the leader needs neither a log nor a fence. The reports share the heartbeats' connection: on the writes', a leader that
+large packets don't reach would have stalled every score. The 2 s of grace and the readers' wait for the declaration went away.
+
+It costs a node at most one call a beat, and a write to each of its shards every third. Packets were not counted again. The median lag in a fault run was 789 ms, against 675 in another run without ranges.
+One shard that takes no writes now makes the whole table lag. A reader could go on checking that shard's partitions without storing them; that was not built.
+
+**`keyed_by_entity` alone is still taken at its word.** It is off by default, and all that it does for lag is to let other partitions go on, which no rule can do without trusting it.
+We wrote [a middle way](../experiments/stream/README.md), which answers for the other partitions but marks them. Feast's lookups refuse a marked value, so one lagging partition would again have
+stopped every entity, for producers that had done nothing wrong. Only the first misplaced record of a topic can be missed, with those that wait unread beside it.
 
 ## One topic for several sources
 

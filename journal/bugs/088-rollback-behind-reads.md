@@ -19,3 +19,5 @@ for at most 10 ms after it has started.
 
 **On a busy machine.** The reproduction's rollback took 5 to 13 s beside 2,000 callers. An engineer (a model) found that it times its probes in the Python process that runs those 2,000 threads. With the callers in four
 other processes, at a load average of 55, seven rollbacks took at most 0.2 s each, while the node refused 29,000 of the callers' requests a second. So the wait was the script's own.
+
+Since GETs [wait for a barrier](../stale-listings.md), the unchanged reproduction was run once, at a load average of 220. Its slowest rollback took 0.5 s.

@@ -47,7 +47,9 @@ final class Fitness {
     // The silent member may be sound, and this node's shards have no majority without it.
     if (roster.hasNoHealthyCopy(group.self().node())
         && group.voters().stream().anyMatch(voter -> roster.isSilent(voter.node()))
-        && group.voters().stream().anyMatch(voter -> roster.isLive(voter.node()) && !roster.hasNoHealthyCopy(voter.node()))) {
+        && group.voters().stream()
+            .anyMatch(
+                voter -> roster.isLive(voter.node()) && !roster.hasNoHealthyCopy(voter.node()))) {
       return "It hears nothing from a member, and none of its own copies takes writes";
     }
     boolean reached =
