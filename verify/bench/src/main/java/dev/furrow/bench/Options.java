@@ -86,6 +86,9 @@ final class Options {
   @Option(names = "--ranged", description = "Give that topic `partitioner: furrow`.")
   boolean ranged;
 
+  @Option(names = "--archive", description = "Found the cluster with an archive, in a folder.")
+  boolean archive;
+
   @Option(names = "--rate", description = "Requests a second, over all drivers. Default: 10,000.")
   double rate = 10_000;
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** A stopped cluster and broker, kept as the set-up left them, for every run to start from. */
 final class Prepared {
-  private static final List<String> PARTS = List.of(Testbed.CLUSTER_FOLDER, Testbed.BROKER_FOLDER);
+  private static final List<String> PARTS = List.of(Testbed.CLUSTER_FOLDER, Testbed.BROKER_FOLDER, Testbed.ARCHIVE_FOLDER);
 
   private final Path dir;
   private final Path kept;
@@ -53,11 +53,12 @@ final class Prepared {
     }
   }
 
-  /** A store never changes a file that it opened with, so its files need not be copied. */
+  /** Neither a store nor an archive changes a file that it has, so those need not be copied. */
   private void restore(Path file, Path name) throws IOException {
     Path copy = dir.resolve(name);
     boolean isFile = Files.isRegularFile(file);
-    if (isFile && name.getNameCount() > 2 && name.getName(2).toString().equals("shards")) {
+    boolean isInStore = name.getNameCount() > 2 && name.getName(2).toString().equals("shards");
+    if (isFile && (isInStore || name.startsWith(Testbed.ARCHIVE_FOLDER))) {
       Files.createLink(copy, file);
     } else {
       Files.copy(file, copy, COPY_ATTRIBUTES);

@@ -1,5 +1,7 @@
 package dev.furrow.bench;
 
+import dev.furrow.core.backup.ArchiveUrl;
+import dev.furrow.core.backup.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.bench.workload.Shape;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Testbed implements AutoCloseable {
   static final String CLUSTER_FOLDER = "cluster";
   static final String BROKER_FOLDER = "kafka";
+  static final String ARCHIVE_FOLDER = "archive";
   static final String NO_CGROUPS =
       "the page cache cannot be limited without the right to make memory cgroups of version 1";
 
@@ -177,7 +180,17 @@ final class Testbed implements AutoCloseable {
         .shards(shards)
         .port(options.port)
         .tls(options.tls())
+        .archive(options.archive ? newArchive() : null)
         .jvmOptions(jvmOptions);
+  }
+
+  private ArchiveSettings newArchive() {
+    try {
+      Path folder = Files.createDirectories(requireNonNull(dir).resolve(ARCHIVE_FOLDER));
+      return new ArchiveSettings(ArchiveUrl.of(folder), ArchiveSettings.USUAL_WINDOW);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void launch(String name) {
