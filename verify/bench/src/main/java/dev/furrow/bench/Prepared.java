@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 
 /** A stopped cluster and broker, kept as the set-up left them, for every run to start from. */
 final class Prepared {
-  private static final List<String> PARTS = List.of(Testbed.CLUSTER_FOLDER, Testbed.BROKER_FOLDER, Testbed.ARCHIVE_FOLDER);
+  private static final List<String> PARTS =
+      List.of(Testbed.CLUSTER_FOLDER, Testbed.BROKER_FOLDER, Testbed.ARCHIVE_FOLDER);
 
   private final Path dir;
   private final Path kept;

@@ -1,7 +1,5 @@
 package dev.furrow.bench;
 
-import dev.furrow.core.backup.ArchiveUrl;
-import dev.furrow.core.backup.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.bench.workload.Shape;
@@ -9,6 +7,8 @@ import dev.furrow.client.ClientConfig;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Topology;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalCluster;
 import dev.furrow.local.LocalNode;
