@@ -137,7 +137,7 @@ public class Year {
       double before = storage.upkeep().cpuSeconds();
       long read = cache.readBytes();
       storage.upkeep().run(() -> {
-        store.purge(new PurgeOrder(registry.time(), _ -> rule, table -> needs.of(table, registry.time()), this::secure, () -> {}));
+        store.purge(new PurgeOrder(registry.time(), _ -> rule, Map.of(), table -> needs.of(table, registry.time()), this::secure, () -> {}));
         return true;
       });
       System.out.printf(

@@ -120,7 +120,10 @@ async function newestRows(query) {
   }
   /** @type {History & {since?: string}} */
   let best = all;
-  let early = Math.min(...all.rows.map((row) => Date.parse(row.event_time)));
+  let early = Math.max(
+    Math.min(...all.rows.map((row) => Date.parse(row.event_time))),
+    ...Object.values(all.retained_from ?? {}).map((time) => Date.parse(time)),
+  );
   let late = Date.parse(query.to ?? all.as_of) + 1;
   while (late - early > 1 && (best.truncated || best.rows.length < MOST_ROWS / 2)) {
     const middle = Math.floor((early + late) / 2);
@@ -144,7 +147,8 @@ async function newestRows(query) {
  * @returns {Promise<Child>}
  */
 async function historyOf(query, show) {
-  const { rows, truncated, withheld, erased_at, as_of, since } = await newestRows(query);
+  const { rows, truncated, withheld, erased_at, retained_from, as_of, since } =
+    await newestRows(query);
   const earlier = () => show({ ...query, as_of, to: since });
   /** @type {DecisionPage} */
   const { decisions, next } = await post("/v1/decisions/search", {
@@ -159,6 +163,12 @@ async function historyOf(query, show) {
   return [
     erased_at && notice("warn", `Its earlier rows and decisions were erased at ${erased_at}.`),
     withheld && notice("warn", "Left out, as your team may not read them:", withheld),
+    retained_from &&
+      notice(
+        "warn",
+        "Older rows have passed their retention:",
+        Object.entries(retained_from).map(([target, time]) => `${target} is kept from ${time}`),
+      ),
     (since || query.to) &&
       notice("warn", [
         `This borrower has too many rows for one page. These are the events${since ? ` from ${since}` : ""}${query.to ? ` before ${query.to}` : ""}. `,

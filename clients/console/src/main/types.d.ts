@@ -277,6 +277,7 @@ export interface History {
   truncated: boolean;
   withheld?: string[];
   erased_at?: string;
+  retained_from?: Record<string, string>;
 }
 export interface Value {
   value: Cell;

@@ -103,6 +103,8 @@ paths:
                   team: {type: string}
                   description: {type: string}
                   retired: {type: boolean}
+                  retention: {type: string}
+                  retained_from: {type: string, format: date-time, description: A read that needs older rows gets 410.}
                   omissible:
                     type: object
                     description: The fields that streamed rows may leave out.

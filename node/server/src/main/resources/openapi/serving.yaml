@@ -140,6 +140,10 @@ paths:
                   truncated: {type: boolean}
                   erased_at: {$ref: '#/components/schemas/Time', description: When the entity was last erased.}
                   withheld: {type: array, items: {type: string}, description: The tables that the token's team may not read.}
+                  retained_from:
+                    type: object
+                    description: By table, the event time before which its retention has ended its rows.
+                    additionalProperties: {type: string, format: date-time}
   /v1/training-sets:
     post:
       operationId: outlineTrainingSet

@@ -23,6 +23,7 @@ import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.tables.UnnamedFields;
@@ -41,6 +42,7 @@ import dev.furrow.core.ViewId;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.rows.Omissible;
 import dev.furrow.core.rows.TableSchema;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -81,6 +83,7 @@ public final class Catalog {
   final Index<Integer, Partitions> partitions;
   final Index<String, TableHistory> tables;
   final Index<Integer, UnnamedFields> unnamed;
+  final Index<Integer, Retention> retentions;
   final LoadList loads;
   final Index<Long, Gap> gaps;
   final Index<ViewId, View> views;
@@ -112,6 +115,7 @@ public final class Catalog {
     partitions = new Index<>();
     tables = new Index<>();
     unnamed = new Index<>();
+    retentions = new Index<>();
     loads = LoadList.EMPTY;
     gaps = new Index<>();
     views = new Index<>();
@@ -144,6 +148,7 @@ public final class Catalog {
     partitions = draft.partitions.finish();
     tables = draft.tables.finish();
     unnamed = draft.unnamed.finish();
+    retentions = draft.retentions.finish();
     this.loads = loads;
     gaps = draft.gaps.finish();
     views = draft.views.finish();
@@ -191,6 +196,7 @@ public final class Catalog {
     tables().forEach(table -> all.add(new Change.PutTable(table)));
     partitions().forEach(assigned -> all.add(new Change.PutPartitions(assigned)));
     unnamed.values().forEach(fields -> all.add(new Change.PutUnnamedFields(fields)));
+    retentions().forEach(retention -> all.add(new Change.PutRetention(retention)));
     views().forEach(view -> all.add(new Change.PutView(view)));
     loads().forEach(load -> all.add(new Change.PutLoad(load)));
     gaps().forEach(gap -> all.add(new Change.PutGap(gap)));
@@ -380,6 +386,33 @@ public final class Catalog {
   /** See {@link TableHistory#loadStates}; empty for Furrow's own tables. */
   public List<LoadState> loadStates(int tableId) {
     return tableId < TableSchema.FIRST_USER_ID ? List.of() : history(tableId).loadStates();
+  }
+
+  /** Of the tables that have ever had one. */
+  public List<Retention> retentions() {
+    return retentions.values();
+  }
+
+  public @Nullable Retention findRetention(int tableId) {
+    return retentions.get(tableId);
+  }
+
+  public @Nullable Duration retentionOf(int tableId) {
+    return retentions.get(tableId) instanceof Retention kept ? kept.period() : null;
+  }
+
+  /** The event time before which a table's rows are gone, or {@link Times#BEGINNING}. */
+  public long horizon(int tableId) {
+    return !retentions().isEmpty() && retentions.get(tableId) instanceof Retention kept
+        ? kept.horizon()
+        : Times.BEGINNING;
+  }
+
+  /** Throws GONE unless a table still has its rows from an event time on. */
+  public void requireRetained(int tableId, long from) {
+    if (from < horizon(tableId)) {
+      Retention.require(table(tableId), from, horizon(tableId));
+    }
   }
 
   /** When a source with a stream was upgraded to release 0.4.0; never for any other table. */

@@ -20,6 +20,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.Splits;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.tables.UnnamedFields;
@@ -68,6 +69,7 @@ final class CatalogDraft {
   final Index.Draft<Integer, Partitions> partitions;
   final Index.Draft<String, TableHistory> tables;
   final Index.Draft<Integer, UnnamedFields> unnamed;
+  final Index.Draft<Integer, Retention> retentions;
   final Index.Draft<Long, Gap> gaps;
   final Index.Draft<ViewId, View> views;
   final Index.Draft<FeatureRef, Feature> features;
@@ -100,6 +102,7 @@ final class CatalogDraft {
     partitions = base.partitions.edit();
     tables = base.tables.edit();
     unnamed = base.unnamed.edit();
+    retentions = base.retentions.edit();
     audit = base.audit;
     purges = base.purges();
     erasures = base.erasures;
@@ -131,6 +134,7 @@ final class CatalogDraft {
       case Change.PutPartitions(var assigned) -> partitions.put(assigned.tableId(), assigned);
       case Change.PutTable(var table) -> changedTables.put(table.id(), table);
       case Change.PutUnnamedFields(var fields) -> unnamed.put(fields.tableId(), fields);
+      case Change.PutRetention(var kept) -> retentions.put(kept.tableId(), kept);
       case Change.PutView(var view) -> put(view);
       case Change.PutLoad(var load) -> changedLoads.put(load.id(), load);
       case Change.PutGap(var gap) -> put(gap);

@@ -21,6 +21,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.Splits;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.View;
@@ -47,6 +48,8 @@ public sealed interface Change {
   record PutTable(Table table) implements Change {}
 
   record PutUnnamedFields(UnnamedFields unnamed) implements Change {}
+
+  record PutRetention(Retention retention) implements Change {}
 
   record PutView(View view) implements Change {}
 

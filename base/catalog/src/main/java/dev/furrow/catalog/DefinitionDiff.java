@@ -147,6 +147,7 @@ public final class DefinitionDiff {
     put("optional", schema.optional());
     put("origin", table.origin() == Times.BEGINNING ? null : Times.format(table.origin()));
     put("max_lag", table.maxLag());
+    put("retention", catalog.retentionOf(table.id()));
     put("feed", table.stream() == null ? "batch" : "stream");
     if (table.stream() instanceof StreamSettings stream) {
       Watermark rule = stream.watermark();

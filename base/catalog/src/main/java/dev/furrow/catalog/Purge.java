@@ -5,21 +5,28 @@ import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One batch of erasures on its way out of all files.
+ * One batch of erased and expired rows on its way out of all files.
  *
  * @param instant names it. It removes no row that was accepted later.
  * @param through it is for the erasures up to this time
  * @param holds those of them that it can't finish
+ * @param horizons by table, the event time before which it removes what a retention has ended
  * @param leftNodesAt since when no node has had their rows, or {@link Times#NEVER}
  */
 public record Purge(
-    @Micros long instant, @Micros long through, List<Hold> holds, @Micros long leftNodesAt) {
-  public static final Purge NONE = new Purge(0, 0, List.of(), 0);
+    @Micros long instant,
+    @Micros long through,
+    List<Hold> holds,
+    Map<Integer, Long> horizons,
+    @Micros long leftNodesAt) {
+  public static final Purge NONE = new Purge(0, 0, List.of(), Map.of(), 0);
 
   /** What some erasures, known by their times, wait for. */
   public record Hold(String waitingFor, Set<Long> erasures) {
@@ -30,6 +37,22 @@ public record Purge(
 
   public Purge {
     holds = List.copyOf(holds);
+    horizons = Collections.unmodifiableMap(new TreeMap<>(horizons));
+  }
+
+  public long horizon(int tableId) {
+    return horizons.getOrDefault(tableId, Times.BEGINNING);
+  }
+
+  /** Whether it is later than another, and removes all that that one does. */
+  boolean succeeds(Purge other) {
+    return instant > other.instant
+        && through >= other.through
+        && other.horizons.keySet().stream().allMatch(id -> horizon(id) >= other.horizon(id));
+  }
+
+  Purge havingLeftNodesAt(long time) {
+    return new Purge(instant, through, holds, horizons, time);
   }
 
   public boolean hasLeftNodes() {

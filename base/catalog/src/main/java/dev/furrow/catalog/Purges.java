@@ -29,16 +29,14 @@ public record Purges(Purge done, List<Purge> open) {
   }
 
   public Purges begin(Purge next) {
-    return next.instant() <= latest().instant() || next.through() < latest().through()
-        ? this
-        : endingWith(next);
+    return next.succeeds(latest()) ? endingWith(next) : this;
   }
 
   public Purges leaveNodes(long instant, long time) {
     Purge last = latest();
     return last.instant() != instant || last.hasLeftNodes()
         ? this
-        : endingWith(new Purge(instant, last.through(), last.holds(), time));
+        : endingWith(last.havingLeftNodesAt(time));
   }
 
   public Purges finish(long instant) {
@@ -51,10 +49,7 @@ public record Purges(Purge done, List<Purge> open) {
   /** A restore may bring back the files from before any that is not done. */
   public Purges restored() {
     Purge last = latest();
-    return open.isEmpty()
-        ? this
-        : new Purges(
-            done, List.of(new Purge(last.instant(), last.through(), last.holds(), Times.NEVER)));
+    return open.isEmpty() ? this : new Purges(done, List.of(last.havingLeftNodesAt(Times.NEVER)));
   }
 
   private Purges endingWith(Purge last) {

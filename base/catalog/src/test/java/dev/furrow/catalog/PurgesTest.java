@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Times;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PurgesTest {
@@ -33,6 +34,6 @@ class PurgesTest {
   }
 
   private static Purge at(long instant) {
-    return new Purge(instant, instant, List.of(), Times.NEVER);
+    return new Purge(instant, instant, List.of(), Map.of(), Times.NEVER);
   }
 }

@@ -73,6 +73,9 @@ final class HistoryCommand extends Subcommand implements Runnable {
       output()
           .note("Left out, as your team may not read them: " + Layout.of(history.get("withheld")));
     }
+    if (history.has("retained_from")) {
+      output().note("Rows are retained from: " + Layout.of(history.get("retained_from")));
+    }
     if (history.path("truncated").asBoolean()) {
       output().note("There are more rows. Narrow them with --from and --to, or raise --limit.");
     }

@@ -65,7 +65,7 @@ final class AnnotationRules {
   }
 
   /** Returns the team that had the source or view before this apply, or that creates it. */
-  private static String requireOwner(Decision decision, Catalog defined, String target) {
+  static String requireOwner(Decision decision, Catalog defined, String target) {
     if (target.contains("@")) {
       ViewId id = ViewId.parse(target);
       String team =

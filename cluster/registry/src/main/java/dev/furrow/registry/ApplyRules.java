@@ -43,6 +43,7 @@ final class ApplyRules {
     }
     plan.requireValid();
     AnnotationRules.define(plan);
+    RetentionRules.define(plan);
     List<String> changes = plan.finish();
     Catalog after = decision.catalog.with(decision.changes());
     if (decision.since(Level.V0_2_LATE)) {

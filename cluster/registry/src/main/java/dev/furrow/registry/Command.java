@@ -445,6 +445,9 @@ public sealed interface Command {
   /** Says that no shard has a posted row of a source that an earlier release created. */
   record ReportNoHttpRows(int tableId) implements Internal {}
 
+  /** Takes each step of a retention that is due. */
+  record MoveHorizons() implements Internal {}
+
   /** A command by which a table's team settles a gap. Repeating one changes nothing. */
   sealed interface OnGap extends Command {
     long id();

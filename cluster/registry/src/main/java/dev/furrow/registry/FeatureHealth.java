@@ -43,6 +43,7 @@ final class FeatureHealth {
   /** Everything that keeps a version from being promoted, with what to do about each. */
   List<String> objections(ModelSpec spec, Map<Integer, Long> watermarks) {
     Set<String> objections = new LinkedHashSet<>(Retirement.objections(catalog, spec.refs()));
+    objections.addAll(RetentionRules.objections(catalog, spec.refs(), time));
     Stream.ofNullable(catalog.restores().problemAt(time)).forEach(objections::add);
     for (Feature feature : catalog.pinned(spec.refs())) {
       Stream.of(

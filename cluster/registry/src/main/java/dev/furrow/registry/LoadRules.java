@@ -235,6 +235,7 @@ final class LoadRules {
       return load.state().revertedAt();
     }
     require(load, load.status() == Load.Status.PUBLISHED, "reverted");
+    RetentionRules.requireRevertible(decision.catalog, load);
     Load reverted = load.reverted(decision.time);
     save(decision, reverted, "revert_load", "", reason);
     GapRules.openBetweenLoads(decision, reverted);

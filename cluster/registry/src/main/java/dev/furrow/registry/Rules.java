@@ -106,6 +106,7 @@ final class Rules {
       case Command.ReportReach report -> PlacementRules.report(decision, report);
       case Command.AssignPartitions assign -> PlacementRules.assign(decision, assign);
       case Command.Apply apply -> ApplyRules.apply(decision, apply);
+      case Command.MoveHorizons _ -> RetentionRules.step(decision);
       case Command.PublishBackfill publish -> ViewRules.publishBackfill(decision, publish);
       case Command.StopView stop -> ViewRules.stop(decision, stop);
       case Command.ResumeView resume -> ViewRules.resume(decision, resume);

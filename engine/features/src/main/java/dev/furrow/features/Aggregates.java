@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.tables.Retention;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Effort;
@@ -88,14 +89,24 @@ final class Aggregates {
       Summary summary =
           mode == Modes.AS_SERVED && !read.wasErased() ? scans.summaries()[index] : null;
       if (modes.count(scan.places(), mode) > 0) {
+        read.catalog().requireRetained(scan.tableId(), stretch.start);
         if (!foldLive(stretch, read, sight)
             && (summary == null || !foldSummary(summary, stretch, read, sight))) {
           foldRows(stretch, read, sight);
         }
         markIncomplete(stretch, read, sight);
+        requireStillStored(stretch, read);
       }
     }
     return metARow;
+  }
+
+  /** The store may have followed a newer horizon than the read's catalog has. */
+  private void requireStillStored(Stretch of, Read read) {
+    long horizon = reader.expiredBefore(read.store(), of.scan.tableId());
+    if (of.start < horizon) {
+      Retention.require(read.catalog().table(of.scan.tableId()), of.start, horizon);
+    }
   }
 
   /** See {@link Fold#isWide}. */

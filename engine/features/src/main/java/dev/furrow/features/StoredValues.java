@@ -21,6 +21,7 @@ record StoredValues(StoreReader reader, Values values, Modes modes) {
   }
 
   private boolean lookUp(Plan.Lookup lookup, Read read, UpgradeRules rules, Sight sight) {
+    read.catalog().requireRetained(lookup.tableId(), read.time());
     Slice found = reader.latest(read.store(), lookup.tableId(), read.entity(), read.time(), sight);
     boolean isInDoubt = rules.doubtsOrder() && reader.isOrderInDoubt();
     boolean isExpired = false;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Json;
@@ -14,6 +15,9 @@ import dev.furrow.core.ViewId;
 import dev.furrow.features.NaiveAggregate.Event;
 import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
+import dev.furrow.store.Cutoff;
+import dev.furrow.store.LocalNeed;
+import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.engine.Reader;
 import java.io.File;
 import java.nio.file.Path;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -307,6 +312,67 @@ class EvaluatorModelTest {
           List.of(new Event(0, Math.min(erasedThrough, shard.now()), 0L, 0, Map.of()));
       assertThat(values.isDegraded(i))
           .isEqualTo(erasedAt != Times.BEGINNING && !ofAll.rows(marker, shard.now()).isEmpty());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void everyReadUnderARetentionEqualsTheModelOrIsGone(int seed, @TempDir Path folder) {
+    random = new Random(5000 + seed);
+    lending = new RandomLending(random).mostlyNarrow();
+    try (Shard opened = new Shard(folder)) {
+      shard = opened;
+      shard.define(RandomLending.SOURCE);
+      addView();
+      write(fresh(2_000, shard.now() - 5 * Times.DAY));
+      Catalog unaware = shard.catalog();
+      long first = shard.now();
+      shard.define(RandomLending.SOURCE + "    retention: 60h\n");
+      int tableId = shard.catalog().table("events").id();
+      for (int step = 0; step < 24; step++) {
+        long from = shard.now();
+        shard.advanceTo(from + random.nextLong(1, 4 * Times.HOUR));
+        shard.submit(new Command.MoveHorizons());
+        write(lively(from));
+        disturb();
+        long horizon = shard.catalog().horizon(tableId);
+        if (step % 4 == 0) {
+          Map<Integer, Cutoff> cutoffs = Map.of(tableId, new Cutoff(horizon, false, 0));
+          shard.store.purge(
+              new PurgeOrder(
+                  shard.now(),
+                  _ -> null,
+                  cutoffs,
+                  _ -> LocalNeed.EVERYTHING,
+                  _ -> false,
+                  shard::summarise));
+          checkRetained(unaware, horizon, first, first);
+        }
+        checkRetained(shard.catalog(), horizon, shard.now(), shard.now());
+        long time = horizon + Times.DAY + random.nextInt(-2, 1);
+        checkRetained(shard.catalog(), horizon, time, random.nextLong(first, shard.now()));
+      }
+    }
+  }
+
+  private void checkRetained(Catalog catalog, long horizon, long time, long asOf) {
+    List<Event> visible = visible(0, asOf);
+    for (int i = 0; i < refs.size() && catalog.findView(refs.get(i).view()) != null; i++) {
+      Plan plan = Plan.compile(catalog, List.of(refs.get(i)));
+      Supplier<Values> read =
+          () ->
+              shard.evaluator.read(
+                  plan, catalog, shard.store, EntityKey.of(0), time, asOf, Inputs.NONE);
+      NaiveAggregate aggregate = aggregates.get(i);
+      long start = time - aggregate.window();
+      start = aggregate.hop() == 0 ? start + 1 : start - start % aggregate.hop();
+      if (publishedAt.get(i) > asOf) {
+        assertThat(read.get().status(0)).isEqualTo(Status.NOT_AVAILABLE);
+      } else if (aggregate.window() == 0 || start < horizon) {
+        assertThatThrownBy(read::get).hasMessageContaining("its retention has ended");
+      } else {
+        aggregate.check(read.get().boxed(0), visible, time);
+      }
     }
   }
 

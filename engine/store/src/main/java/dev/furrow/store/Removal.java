@@ -29,6 +29,11 @@ public interface Removal {
     default long before() {
       return Times.NEVER;
     }
+
+    /** Whether every row of such a file goes, so that it need not be read. */
+    default boolean takesAll(long maxTime, long maxAccepted, long[] loadIds) {
+      return false;
+    }
   }
 
   /** One version of a row. It is valid only during a test. */

@@ -77,7 +77,16 @@ public interface StoreReader {
    */
   EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight);
 
-  /** Whether an entity has a visible event, of any time. */
+  /**
+   * The event time before which this copy may have removed a source's events. Ask it after reading
+   * them.
+   */
+  long expiredBefore(ShardStore store, int tableId);
+
+  /**
+   * Whether an entity has a visible event, of any time, even an expired one. Throws GONE if that
+   * can no longer be told.
+   */
   boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight);
 
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */

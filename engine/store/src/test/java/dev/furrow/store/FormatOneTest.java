@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -85,7 +86,7 @@ class FormatOneTest {
     Removal.Rule first = entity -> entity.equals(EntityKey.of(1)) ? _ -> true : null;
     var order =
         new PurgeOrder(
-            harness.tick(1), _ -> first, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
+            harness.tick(1), _ -> first, Map.of(), _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
 
     await().ignoreException(FurrowException.class).untilAsserted(() -> harness.store.purge(order));
 

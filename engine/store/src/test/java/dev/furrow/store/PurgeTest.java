@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,7 +140,7 @@ class PurgeTest {
 
     assertThatThrownBy(() -> purge(harness.store, _ -> false)).hasMessageContaining("archive");
     harness.restart();
-    assertThat(harness.store.purgeMark()).isEqualTo(new PurgeMark(harness.now, 0));
+    assertThat(harness.store.purgeMark()).isEqualTo(new PurgeMark(harness.now, 0, Map.of()));
     assertThat(harness.store.isPurged(harness.now)).isFalse();
     purge(harness.store, archive);
 
@@ -157,7 +158,7 @@ class PurgeTest {
 
   private void purge(ShardStore store, ArchivedRuns.Custodian custodian) {
     Removal.Rule rule = entity -> entity.equals(ERASED) ? _ -> true : null;
-    store.purge(new PurgeOrder(harness.now, _ -> rule, _ -> need, custodian, () -> {}));
+    store.purge(new PurgeOrder(harness.now, _ -> rule, Map.of(), _ -> need, custodian, () -> {}));
   }
 
   private void write(EntityKey entity, String... texts) {

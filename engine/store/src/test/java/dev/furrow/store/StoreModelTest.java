@@ -1,10 +1,13 @@
 package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.LoadState.Kind;
 import dev.furrow.core.ShardMap;
@@ -52,6 +55,8 @@ class StoreModelTest {
   private ModelChecks checks;
   private boolean hasIds;
   private boolean purges;
+  private boolean expires;
+  private long horizon = Times.BEGINNING;
   private final List<Loss> losses = new ArrayList<>();
   private CacheFiller filler;
   private EntityCache cache;
@@ -114,6 +119,14 @@ class StoreModelTest {
     play(seed, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3})
+  void soDoThoseOfWhatARetentionLeavesUnlessTheyAreGone(long seed) {
+    archive = seed % 2 == 0 ? null : new TestArchive(folder);
+    expires = true;
+    play(seed, false);
+  }
+
   private void play(long seed, boolean isCrowded) {
     random = new SplittableRandom(seed);
     hasIds = seed % 3 != 0;
@@ -142,6 +155,10 @@ class StoreModelTest {
       if (cache != null) {
         harness.tick(Math.max(0, RandomRows.TIMES.to() - harness.now)); // or nothing is filled
       }
+      if (expires) {
+        playWithRetention();
+        return;
+      }
       for (int step = 0; step < STEPS; step++) {
         change();
         if (archive != null && step % 12 == 11) {
@@ -158,6 +175,80 @@ class StoreModelTest {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void playWithRetention() {
+    long removed = 0;
+    for (int step = 0; step < STEPS; step++) {
+      change();
+      if (step % 24 == 23) {
+        removed += expire(RandomRows.TIMES.from() + step * Times.HOUR);
+      }
+      for (int i = 0; i < 8; i++) {
+        try {
+          readRetained(rows.time(RandomRows.TIMES), anySight());
+        } catch (FurrowException e) {
+          assertThat(e.code()).isEqualTo(ErrorCode.GONE);
+        }
+      }
+    }
+    assertThat(removed).isPositive();
+    ShardStore twin = harness.storage.open(folder.resolve("b"), harness.loads, harness.damage::add);
+    harness.replayInto(twin);
+    twin.purge(expiry());
+    assertThat(twin.digest(harness.now)).isEqualTo(harness.store.digest(harness.now));
+    harness.store.scrub();
+    assertThat(harness.damage).isEmpty();
+  }
+
+  /** Returns how many versions went. Only later changes can make a read of the present gone. */
+  private long expire(long before) {
+    if (archive != null) {
+      shedRuns();
+    }
+    boolean isFirst = horizon == Times.BEGINNING;
+    horizon = before;
+    long versions = storedVersions();
+    harness.store.purge(expiry());
+    harness.restart();
+    for (int i = 0; isFirst && i < 20; i++) {
+      readRetained(horizon + i * i * Times.HOUR, harness.sight());
+    }
+    if (hasIds) {
+      TimeRange old = new TimeRange(Times.BEGINNING, horizon);
+      model
+          .entities()
+          .forEach(
+              entity ->
+                  harness.store.history(
+                      TABLE, entity, old, harness.sight(), row -> fail("kept " + row)));
+    }
+    return versions - storedVersions();
+  }
+
+  private PurgeOrder expiry() {
+    Cutoff cutoff = new Cutoff(horizon, !hasIds, Times.BEGINNING);
+    return new PurgeOrder(
+        harness.now, _ -> null, Map.of(TABLE, cutoff), _ -> need, archive, () -> {});
+  }
+
+  private long storedVersions() {
+    List<RowVersion> all = new ArrayList<>();
+    model
+        .entities()
+        .forEach(
+            entity ->
+                harness.store.history(TABLE, entity, TimeRange.ALL, harness.sight(), all::add));
+    return all.size();
+  }
+
+  private void readRetained(long time, Sight sight) {
+    if (hasIds) {
+      checks.events(harness.store, rows.entity(), new TimeRange(horizon, Times.NEVER), sight);
+      checks.presence(harness.store, rows.entity(), sight);
+    } else {
+      checks.latest(harness.store, rows.entity(), time, sight);
     }
   }
 
@@ -190,8 +281,7 @@ class StoreModelTest {
     harness.tick(1 + random.nextLong(20 * Times.MINUTE));
   }
 
-  /** Afterwards, no read of the present may call the archive. */
-  private void moveRuns() {
+  private void shedRuns() {
     harness.tick(random.nextLong(9, 70) * Times.DAY);
     harness.flush();
     harness.store.compact().join();
@@ -209,6 +299,13 @@ class StoreModelTest {
     archived.shed(_ -> need, archive);
     archived.fetch(_ -> need, () -> {});
     assertThat(archived.lacking(TABLE, need)).isZero();
+  }
+
+  /** Afterwards, no read of the present may call the archive. */
+  private void moveRuns() {
+    shedRuns();
+    long from = need.from();
+    long readAt = need.readAt();
     harness.restart();
     archive.whileAway(
         () -> {
@@ -254,7 +351,8 @@ class StoreModelTest {
                             loss.entity.equals(entity)
                                 && loss.times.contains(row.eventTime())
                                 && row.acceptedAt() <= loss.at);
-    store.purge(new PurgeOrder(losses.getLast().at, _ -> rule, _ -> need, archive, () -> {}));
+    store.purge(
+        new PurgeOrder(losses.getLast().at, _ -> rule, Map.of(), _ -> need, archive, () -> {}));
   }
 
   private void beginLoad() {
@@ -288,8 +386,10 @@ class StoreModelTest {
       Sight before = harness.sight();
       LoadComparison forecast = harness.store.compare(TABLE, load.id(), before);
       harness.loads.publish(load.id(), harness.now + 1);
-      checks.comparison(
-          forecast, load, before, Sight.at(harness.now + 1, harness.loads), harness.loads);
+      if (load.range().from() >= horizon) {
+        checks.comparison(
+            forecast, load, before, Sight.at(harness.now + 1, harness.loads), harness.loads);
+      }
     }
     harness.tick(1);
   }

@@ -53,6 +53,7 @@ import dev.furrow.server.jobs.Backfills;
 import dev.furrow.server.jobs.DailyUpkeep;
 import dev.furrow.server.jobs.DiskWatch;
 import dev.furrow.server.jobs.Foresight;
+import dev.furrow.server.jobs.HorizonMover;
 import dev.furrow.server.jobs.Nightly;
 import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.kafka.KafkaIngest;
@@ -374,6 +375,7 @@ final class Node implements AutoCloseable {
                 kafka::relay));
     serve(new FeastPush(timeline, largeBodies, ingest));
     own(new PostSurvey(timeline, calls));
+    own(new HorizonMover(timeline));
     new LagGauges(timeline, shards, metrics);
     Foresight foresight = new Foresight(transport, timeline, shards, daily);
     serve(

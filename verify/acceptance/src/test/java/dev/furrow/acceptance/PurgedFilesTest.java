@@ -1,6 +1,5 @@
 package dev.furrow.acceptance;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -15,15 +14,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalCluster;
-import java.io.ByteArrayInputStream;
-import java.io.File;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -31,8 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -317,35 +306,7 @@ class PurgedFilesTest {
           Base64.getEncoder()
               .encodeToString((text + "-key").substring(shift, shift + 6).getBytes(UTF_8)));
     }
-    return Stream.of(CLUSTER.nodes().dir(), CLUSTER.dir().resolve("archive"))
-        .flatMap(folder -> filesIn(folder.toFile()))
-        .filter(file -> spellings.stream().anyMatch(contentOf(file)::contains))
-        .map(file -> CLUSTER.dir().relativize(file).toString())
-        .toList();
-  }
-
-  /** Folders come and go meanwhile. */
-  private static Stream<Path> filesIn(File place) {
-    return place.listFiles() instanceof File[] inside
-        ? Stream.of(inside).flatMap(PurgedFilesTest::filesIn)
-        : Stream.of(place.toPath()).filter(Files::isRegularFile);
-  }
-
-  /** The archive's cache is a huge sparse file, which fills from its start. */
-  private static String contentOf(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
-      byte[] bytes =
-          file.endsWith("archive-scratch/cache") ? in.readNBytes(16 << 20) : in.readAllBytes();
-      boolean isGzipped =
-          bytes.length > 2 && bytes[0] == 0x1f && bytes[1] == (byte) 0x8b && bytes[2] == 8;
-      return new String(
-          isGzipped ? new GZIPInputStream(new ByteArrayInputStream(bytes)).readAllBytes() : bytes,
-          ISO_8859_1);
-    } catch (NoSuchFileException e) {
-      return "";
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return StoredFiles.withAny(spellings, CLUSTER);
   }
 
   private static long now() {

@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.PolicyDefinition;
 import dev.furrow.catalog.monitors.MonitorDefinition;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param policies written only if there are any, so that earlier releases' requests keep their
  *     fingerprints
- * @param readers of the sources and views that declare them; written likewise, as are the next two
+ * @param readers of the sources and views that declare them; written likewise, as are the next
+ *     three
  * @param descriptions by {@link Annotation#subject}; an empty one removes it
+ * @param retention of the sources and stored views that declare it
  * @param locations file and line by subject: a source's name, {@code source.field}, {@code
  *     view@vN}, {@code view@vN:feature}, {@code gate MODEL} , {@code policy NAME} or {@code monitor
  *     NAME}
@@ -31,6 +34,7 @@ public record Definitions(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> readers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Boolean> retired,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> descriptions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Duration> retention,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOnDefinition oidc,
     Map<String, String> locations) {
   public Definitions {
@@ -43,6 +47,8 @@ public record Definitions(
     retired = retired == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(retired));
     descriptions =
         descriptions == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(descriptions));
+    retention =
+        retention == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(retention));
     locations = Collections.unmodifiableMap(new TreeMap<>(locations));
   }
 
@@ -52,7 +58,8 @@ public record Definitions(
       List<GateDefinition> gates,
       Map<String, String> locations) {
     this(
-        sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), null, locations);
+        sources, views, gates, List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of(), null,
+        locations);
   }
 
   /** Whether a table's definition spells out a setting that has a default. */

@@ -12,12 +12,14 @@ import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.catalog.gates.GateDefinition;
 import dev.furrow.catalog.gates.PolicyDefinition;
 import dev.furrow.catalog.monitors.MonitorDefinition;
+import dev.furrow.catalog.tables.Retention;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.rows.TableSchema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class DefinitionParser {
   private final Map<String, List<String>> readers = new HashMap<>();
   private final Map<String, Boolean> retired = new HashMap<>();
   private final Map<String, String> descriptions = new HashMap<>();
+  private final Map<String, Duration> retention = new HashMap<>();
   private final Map<String, String> locations = new HashMap<>();
   private @Nullable SignOnDefinition oidc;
 
@@ -77,6 +80,7 @@ public final class DefinitionParser {
         parser.readers,
         parser.retired,
         parser.descriptions,
+        parser.retention,
         parser.oidc,
         parser.locations);
   }
@@ -118,7 +122,8 @@ public final class DefinitionParser {
   }
 
   private SourceDefinition source(Element source) {
-    source.allowing(keys(TableParser.keys("id", "fields", "origin", "feed", "max_lag")));
+    source.allowing(
+        keys(TableParser.keys("id", "fields", "origin", "feed", "max_lag", "retention")));
     String name = source.required("name").name();
     declare(name, source);
     declareReaders(name, source);
@@ -163,10 +168,15 @@ public final class DefinitionParser {
   private ViewDefinition view(Element view) {
     Set<String> keys = view.entries().keySet();
     boolean stored = keys.contains("entity") || keys.contains("time");
+    if (keys.contains("retention") && (keys.contains("source") || !stored)) {
+      throw view.error(
+          "this view stores no rows; put `retention` in the source or stored view that it reads");
+    }
     if (keys.contains("source")) {
       view.allowing(keys(List.of("version", "source", "features")));
     } else if (stored) {
-      view.allowing(keys(TableParser.keys("version", "features", "ttl", "feed", "max_lag")));
+      view.allowing(
+          keys(TableParser.keys("version", "features", "ttl", "feed", "max_lag", "retention")));
     } else {
       view.allowing(keys(List.of("version", "features", "source", "entity", "uses", "inputs")));
     }
@@ -245,7 +255,12 @@ public final class DefinitionParser {
   private TableSchema schema(
       Element table, String name, @Nullable String idColumn, Map<String, Element> fields) {
     table.optional("max_future").ifPresent(limit -> declare(name + " max_future", limit));
+    table.optional("retention").ifPresent(period -> retention.put(name, period(period)));
     return TableParser.schema(table, name, idColumn, fields);
+  }
+
+  private static Duration period(Element retention) {
+    return retention.text().equals("forever") ? Retention.FOREVER : retention.positiveDuration();
   }
 
   /** The given keys, and those that every source and view takes. */

@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -436,7 +437,9 @@ class ShardHostTest {
     Removal.Rule all = _ -> _ -> true;
 
     Futures.await(host.awaitReadable(0, instant, PATIENCE))
-        .purge(new PurgeOrder(instant, _ -> all, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
+        .purge(
+            new PurgeOrder(
+                instant, _ -> all, Map.of(), _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
     long end = Futures.await(host.logEnd());
 
     await().atMost(PATIENCE).until(() -> host.dropLogThrough(end));

@@ -7,6 +7,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.Heritage;
@@ -54,6 +55,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -305,6 +307,10 @@ public final class FolderStore implements ShardStore {
     return health;
   }
 
+  long expiredBefore(int tableId) {
+    return tables.get(tableId).expiredBefore();
+  }
+
   boolean hasRows(int tableId) {
     return tables.get(tableId).parts().length > 0;
   }
@@ -449,9 +455,13 @@ public final class FolderStore implements ShardStore {
   public long digest(long at) {
     Sight sight = Sight.at(at, loads);
     requireReadable(at);
+    Map<Integer, Long> horizons = purgeMark().horizons();
     return tables.all().stream()
         .filter(table -> !table.mayDiffer())
-        .mapToLong(table -> new Scans(table, health).digest(sight))
+        .mapToLong(
+            table ->
+                new Scans(table, health)
+                    .digest(horizons.getOrDefault(table.ownerId(), Times.BEGINNING), sight))
         .sum();
   }
 

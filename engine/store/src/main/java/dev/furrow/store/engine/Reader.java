@@ -1,6 +1,7 @@
 package dev.furrow.store.engine;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
@@ -18,6 +19,7 @@ import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.read.ChangeFinder;
 import dev.furrow.store.read.EntityEvents;
 import dev.furrow.store.read.EventFinder;
+import dev.furrow.store.read.Expired;
 import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.OldDeletions;
@@ -291,8 +293,22 @@ public final class Reader implements StoreReader {
 
   @Override
   public boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight) {
-    return events.newestTime(((FolderStore) store).tableAt(tableId, sight), entity, sight)
-        != Times.BEGINNING;
+    Table table = ((FolderStore) store).tableAt(tableId, sight);
+    long newest = events.newestTime(table, entity, sight);
+    if (newest < table.expiredBefore()
+        && latest.expiredOf(table, entity, sight) instanceof Expired gone) {
+      if (sight.acceptedBy() >= gone.knownAt()) {
+        return true;
+      } else if (sight.acceptedBy() < gone.settledAt()) {
+        throw FurrowException.gone("this needs events that their source's retention has ended");
+      }
+    }
+    return newest != Times.BEGINNING;
+  }
+
+  @Override
+  public long expiredBefore(ShardStore store, int tableId) {
+    return ((FolderStore) store).expiredBefore(tableId);
   }
 
   @Override

@@ -122,7 +122,7 @@ public record Manifest(
     spills.forEach(spill -> out.int64(spill.uid()).varint(spill.bytes()));
     segments.forEach(segment -> out.sized(HexFormat.of().parseHex(segment.sha256())));
     writeArchived(out);
-    out.varint(purge.begun()).varint(purge.ended());
+    purge.write(out);
     byte[] body = out.toArray();
     int checksum = Buffer.checksum(body, 0, body.length);
     return new Bytes.Writer().int32(checksum).raw(body, 0, body.length).toArray();
@@ -199,7 +199,7 @@ public record Manifest(
       segments.set(i, segments.get(i).withSha256(HexFormat.of().formatHex(in.sized())));
     }
     List<CarriedRows.Entry> carried = in.remaining() > 0 ? readArchived(in, segments) : List.of();
-    PurgeMark purge = in.remaining() > 0 ? new PurgeMark(in.varint(), in.varint()) : PurgeMark.NONE;
+    PurgeMark purge = in.remaining() > 0 ? PurgeMark.read(in) : PurgeMark.NONE;
     return new Manifest(state, closedAt, segments, dictionaries, flushedAt, spills, carried, purge);
   }
 }

@@ -428,6 +428,36 @@ public final class Segments {
     }
   }
 
+  /** Gives a writer its entities. */
+  public interface Filling {
+    void fill(RunWriter out) throws IOException;
+  }
+
+  /** Replaces the runs of a table that no log feeds, unless there is nothing to write. */
+  public void renew(Table table, List<Run> former, RunWriter.Outline outline, Filling filling)
+      throws IOException {
+    RunWriter writer =
+        new RunWriter(
+            table.id(),
+            table.dictionaries(),
+            outline,
+            fileBytes,
+            uid -> folder.segment(table.id(), uid),
+            health);
+    Run run;
+    try (writer) {
+      filling.fill(writer);
+      if (writer.paths().isEmpty()) {
+        return;
+      }
+      run = openNew(table, writer.finish());
+    } catch (IOException | RuntimeException e) {
+      folder.deleteSegments(writer.paths());
+      throw e;
+    }
+    install(table, former, run);
+  }
+
   /** Commits a run in the place of others. */
   public void install(Table table, List<Run> inputs, Run run) throws IOException {
     try {

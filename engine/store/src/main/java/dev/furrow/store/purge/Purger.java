@@ -3,12 +3,15 @@ package dev.furrow.store.purge;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.store.ArchivedRuns;
+import dev.furrow.store.Cutoff;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.Loads;
 import dev.furrow.store.LocalNeed;
 import dev.furrow.store.PurgeMark;
 import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.Sight;
 import dev.furrow.store.archiving.Archiver;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Downloads;
@@ -61,6 +64,7 @@ public final class Purger {
   private final Compactor compactor;
   private final Health health;
   private final Jobs jobs;
+  private final Loads loads;
   private final Archiver archiver;
   private final SummaryShelf summaries;
   private final LogApplier applier;
@@ -77,6 +81,7 @@ public final class Purger {
     compactor = parts.compactor();
     health = parts.health();
     jobs = parts.jobs();
+    loads = parts.loads();
     this.archiver = archiver;
     this.summaries = summaries;
     this.applier = applier;
@@ -92,10 +97,13 @@ public final class Purger {
       // Each has a dictionary of its own.
       throw FurrowException.unavailable("files of format 1 are still being rewritten");
     }
-    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended())));
+    Map<Integer, Long> horizons = new HashMap<>();
+    order.cutoffs().forEach((tableId, cutoff) -> horizons.put(tableId, cutoff.before()));
+    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended(), horizons)));
     flush();
+    order.cutoffs().forEach((tableId, cutoff) -> expire(tables.get(tableId), cutoff, order));
     for (Table table : tables.all()) {
-      int owner = Companion.of(table.id()) == null ? table.id() : Companion.ownerOf(table.id());
+      int owner = table.ownerId();
       if (owner >= 0 && order.removal().of(owner) instanceof Removal.Rule rule) {
         remove(
             table,
@@ -108,7 +116,21 @@ public final class Purger {
     order.renewSummaries().run();
     jobs.run(dropEarlier);
     forgetUnusedTexts();
-    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), order.instant())));
+    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), order.instant(), horizons)));
+  }
+
+  private void expire(Table table, Cutoff cutoff, PurgeOrder order) {
+    Sight now = Sight.at(order.instant(), loads);
+    jobs.run(
+        () -> new ExpiryWriter(table, cutoff, now, health).commit(tables, segments, compactor));
+    Removal.Rule rule = new ExpiryRule(table, cutoff, now);
+    // Rows first, as one without its note passes for a posted one. Replays need all other notes.
+    for (Table each : List.of(table, table.companion(Companion.RECORDS))) {
+      if (each.parts().length > 0) {
+        Sieve sieve = new Sieve(rule, order.instant(), each.dictionaries(), health);
+        remove(each, sieve, order.needs(), order.custodian());
+      }
+    }
   }
 
   /** Rewrites those of a table's files and carried rows that lose a row, local or archived. */

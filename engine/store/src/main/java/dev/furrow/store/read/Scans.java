@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.Note;
@@ -319,10 +320,18 @@ public final class Scans {
     return new TimeRange(from, to);
   }
 
-  /** A sum of one hash per version, so that neither order nor layout matters. */
-  public long digest(Sight sight) {
-    try (Table.Pinned pinned = table.pin(health, part -> true)) {
-      return digest(pinned.parts(), sight);
+  /** A sum of one hash per version from an event time on, whatever their order and layout. */
+  public long digest(long from, Sight sight) {
+    try (Table.Pinned pinned = table.pin(health, part -> part.maxTime() >= from)) {
+      List<Part> whole = new ArrayList<>();
+      List<Part> cut = new ArrayList<>();
+      pinned.parts().forEach(part -> (part.minTime() < from ? cut : whole).add(part));
+      TimeRange times = new TimeRange(from, Times.NEVER);
+      return digest(whole, sight)
+          + (cut.isEmpty()
+              ? 0
+              : readDigests(
+                  new Table.Pinned(cut), table.hashes(), List.of(HashRange.ALL), times, sight)[0]);
     }
   }
 
@@ -354,14 +363,18 @@ public final class Scans {
 
   /** A part's digest for each of some ranges, which are in order and cover the table's hashes. */
   public long[] digests(Part part, List<HashRange> ranges, Sight sight) {
-    return readDigests(new Table.Pinned(List.of(part)), table.hashes(), ranges, sight);
+    return readDigests(
+        new Table.Pinned(List.of(part)), table.hashes(), ranges, TimeRange.ALL, sight);
   }
 
   /** What the entities with one hash add to a part's digest. */
   public long digest(Part part, long hash, Sight sight) {
     return readDigests(
-        new Table.Pinned(List.of(part)), new HashRange(hash, hash), List.of(HashRange.ALL), sight)[
-        0];
+        new Table.Pinned(List.of(part)),
+        new HashRange(hash, hash),
+        List.of(HashRange.ALL),
+        TimeRange.ALL,
+        sight)[0];
   }
 
   private boolean isWhollyAccepted(Run run, Sight sight) {
@@ -376,17 +389,16 @@ public final class Scans {
   }
 
   private long readDigest(Table.Pinned pinned, Sight sight) {
-    return readDigests(pinned, table.hashes(), List.of(HashRange.ALL), sight)[0];
+    return readDigests(pinned, table.hashes(), List.of(HashRange.ALL), TimeRange.ALL, sight)[0];
   }
 
   private long[] readDigests(
-      Table.Pinned pinned, HashRange hashes, List<HashRange> ranges, Sight sight) {
-    EntityWalk walk =
-        new EntityWalk(pinned.parts(), table.dictionaries(), TimeRange.ALL).within(hashes);
+      Table.Pinned pinned, HashRange hashes, List<HashRange> ranges, TimeRange times, Sight sight) {
+    EntityWalk walk = new EntityWalk(pinned.parts(), table.dictionaries(), times).within(hashes);
     if (hashes.first() == hashes.last()) {
       walk.skipTowards(hashes.first());
     }
-    Versions versions = versions(walk.blocks(), pinned, sight, TimeRange.ALL);
+    Versions versions = versions(walk.blocks(), pinned, sight, times);
     long[] sums = new long[ranges.size()];
     for (int range = 0; walk.next(); ) {
       while (ranges.get(range).endsBefore(walk.hash())) {

@@ -1,11 +1,13 @@
 package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Note;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
+import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ public final class ValueFinder {
   private final StampedDeletions stamped;
   private final NoteFinder notes;
   private final StepFinder steps;
+  private final BlockSet expired;
+  private List<Note> noted = List.of();
   private boolean hasMetDeletion;
   private boolean hasHadDeletion;
   private boolean isInDoubt;
@@ -36,6 +40,7 @@ public final class ValueFinder {
     stamped = new StampedDeletions(residentOnly);
     notes = new NoteFinder(residentOnly);
     steps = new StepFinder(residentOnly);
+    expired = new BlockSet(residentOnly, null);
   }
 
   /** See {@link LatestFinder#stayWith}. */
@@ -43,9 +48,43 @@ public final class ValueFinder {
     latest.stayWith(entity);
   }
 
-  /** As {@link LatestFinder#find}. */
+  /** As {@link LatestFinder#find}. Throws GONE if a retention may have taken that row. */
   public @Nullable Slice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
+    Slice row = findAmongKept(table, entity, eventTime, sight, onLongWork);
+    if (hasMissedExpired(row, table, entity, sight)) {
+      throw FurrowException.gone("this needs a row that its view's retention has ended");
+    }
+    return row;
+  }
+
+  /** Whether what {@link #findAmongKept} has just given could be other with all rows. */
+  public boolean hasMissedExpired(@Nullable Slice row, Table table, EntityKey entity, Sight sight) {
+    long horizon = table.expiredBefore();
+    if (horizon == Times.BEGINNING) {
+      return false;
+    }
+    long time = row == null ? Times.BEGINNING : row.block().time(row.from());
+    return (time < horizon || hasMetDeletion)
+        && expiredOf(table, entity, sight) instanceof Expired gone
+        && (!gone.spares(time, noted, table, sight)
+            || (hasMetDeletion && !noted.stream().allMatch(gone::precedes)));
+  }
+
+  public @Nullable Expired expiredOf(Table table, EntityKey entity, Sight sight) {
+    Expired found = Expired.find(table, entity, sight, expired);
+    var _ = expired.release();
+    return found;
+  }
+
+  /** The deletions that the last search saw, but for those of earlier releases. */
+  public List<Note> deletions() {
+    return noted;
+  }
+
+  public @Nullable Slice findAmongKept(
+      Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
+    noted = List.of();
     hasMetDeletion = false;
     hasHadDeletion = false;
     isInDoubt = false;
@@ -60,6 +99,7 @@ public final class ValueFinder {
       return top;
     }
     Search search = new Search(table, entity, eventTime, sight, onLongWork);
+    noted = search.deletions;
     hasHadDeletion = oldNulls != null || !search.deletions.isEmpty();
     if (oldNulls == null && (search.deletions.isEmpty() || search.leavesStanding(top))) {
       return top;

@@ -1,5 +1,6 @@
 package dev.furrow.store.segment;
 
+import dev.furrow.core.LoadState;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
@@ -50,18 +51,44 @@ public final class RunWriter implements AutoCloseable {
       long fileBytes,
       LongFunction<Path> pathOfUid,
       Health health) {
+    this(tableId, dictionaries, Outline.of(parts), fileBytes, pathOfUid, health);
+  }
+
+  public RunWriter(
+      int tableId,
+      Dictionaries dictionaries,
+      Outline outline,
+      long fileBytes,
+      LongFunction<Path> pathOfUid,
+      Health health) {
     this.tableId = tableId;
     this.dictionaries = dictionaries;
     this.fileBytes = fileBytes;
     this.pathOfUid = pathOfUid;
     this.health = health;
-    width = Part.widest(parts);
-    rows = parts.stream().mapToLong(Part::rows).sum();
-    accepted =
-        parts.stream()
-            .map(part -> new Bounds(part.minAccepted(), part.maxAccepted()))
-            .reduce(Bounds::union)
-            .orElseThrow();
+    width = outline.width();
+    rows = outline.rows();
+    accepted = outline.accepted();
+  }
+
+  /** What is known of a run before it is written. */
+  public record Outline(int width, long rows, Bounds accepted) {
+    static Outline of(List<? extends Part> parts) {
+      return new Outline(
+          Part.widest(parts),
+          parts.stream().mapToLong(Part::rows).sum(),
+          parts.stream()
+              .map(part -> new Bounds(part.minAccepted(), part.maxAccepted()))
+              .reduce(Bounds::union)
+              .orElseThrow());
+    }
+  }
+
+  /** Adds an entity whose streamed rows make one block. */
+  public void addEntity(long hash, Buffer key, Rows all) throws IOException {
+    beginEntity(hash);
+    addBlock(all, 0, all.size(), LoadState.STREAMED, 0);
+    endEntity(key);
   }
 
   /**

@@ -45,7 +45,15 @@ public final class Sieve {
     this.health = health;
   }
 
+  public boolean catchesAll(SegmentFile file) {
+    return file.maxAccepted() <= acceptedBy
+        && rule.takesAll(file.maxTime(), file.maxAccepted(), file.loadIds());
+  }
+
   public boolean catchesAny(SegmentFile file) {
+    if (catchesAll(file)) {
+      return true;
+    }
     HashRange own = new HashRange(file.info().hashes().min(), file.info().hashes().max());
     return file.minAccepted() <= acceptedBy
         && file.minTime() < rule.before()
@@ -79,6 +87,9 @@ public final class Sieve {
   /** Writes what stays of a file, and says whether anything does. */
   public boolean copy(SegmentFile file, RunWriter writer) throws IOException {
     losers.clear();
+    if (catchesAll(file)) {
+      return false;
+    }
     boolean hasRows = false;
     for (EntityWalk walk = new EntityWalk(List.of(file), dictionaries, TimeRange.ALL);
         walk.next(); ) {

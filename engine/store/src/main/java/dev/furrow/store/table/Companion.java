@@ -16,7 +16,9 @@ public enum Companion {
   /** That of a change feed's events. */
   CHANGES,
   /** The times from and to which a change feed has moved its events. */
-  MOVED;
+  MOVED,
+  /** One row for each entity, of what this copy has given up to a retention. No log has them. */
+  EXPIRED;
 
   private static final Companion[] ALL = values();
 

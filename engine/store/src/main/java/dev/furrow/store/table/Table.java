@@ -89,9 +89,17 @@ public final class Table {
     return erased.apply(Companion.of(id) == null ? id : Companion.ownerOf(id));
   }
 
-  /** A copy that has dropped an abandoned load notes none of its rows as moved. */
+  /**
+   * A copy that has dropped an abandoned load notes none of its rows as moved. One that missed a
+   * purge notes other rows as expired.
+   */
   public boolean mayDiffer() {
-    return Companion.of(id) == Companion.MOVED;
+    return Companion.of(id) == Companion.MOVED || Companion.of(id) == Companion.EXPIRED;
+  }
+
+  /** That of the table on whose rows it keeps notes, or else its own. */
+  public int ownerId() {
+    return Companion.of(id) == null ? id : Companion.ownerOf(id);
   }
 
   /** No other table has it, in any store of this process. */
@@ -113,6 +121,12 @@ public final class Table {
     return companions.containsKey(kind);
   }
 
+  /** The event time from which no retention has taken a row here. */
+  public long expiredBefore() {
+    Part[] notes = companion(Companion.EXPIRED).parts();
+    return notes.length == 0 ? Times.BEGINNING : notes[0].maxTime() + 1;
+  }
+
   Collection<Table> companions() {
     return companions.values();
   }
@@ -123,7 +137,9 @@ public final class Table {
     more.putAll(companions);
     more.put(kind, companion);
     companions = more;
-    hasOnlyLoads = false;
+    if (kind != Companion.EXPIRED) {
+      hasOnlyLoads = false;
+    }
   }
 
   public Dictionaries dictionaries() {

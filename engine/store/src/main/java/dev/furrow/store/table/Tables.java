@@ -40,8 +40,12 @@ public final class Tables {
     return table == null ? Table.EMPTY : table;
   }
 
-  /** For the writer only. */
   public Table getOrCreate(int id) {
+    Table table = get(id);
+    return table == Table.EMPTY ? create(id) : table;
+  }
+
+  private synchronized Table create(int id) {
     Table table = get(id);
     if (table == Table.EMPTY && Companion.of(id) instanceof Companion kind) {
       table = new Table(id, loadCaches.apply(id), erased, hashes);

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What a purge does about the examples in loads' {@link Reports}. */
@@ -26,10 +27,11 @@ public final class ErasedExamples {
         return null;
       }
       ErasedRows erased = catalog.erased(load.tableId());
-      return row ->
-          row.value(0) instanceof String json
-              && erased.erasedAt(entityOf(Reports.exampleIn(json)), purge.through())
-                  >= load.begunAt();
+      Predicate<LoadReport.Example> goes =
+          example ->
+              example.eventTime() < purge.horizon(load.tableId())
+                  || erased.erasedAt(entityOf(example), purge.through()) >= load.begunAt();
+      return row -> row.value(0) instanceof String json && goes.test(Reports.exampleIn(json));
     };
   }
 

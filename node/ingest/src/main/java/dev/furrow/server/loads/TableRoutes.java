@@ -23,6 +23,7 @@ import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Watermarks;
 import dev.furrow.timeline.Timeline;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -43,6 +44,8 @@ public final class TableRoutes implements RouteGroup {
       String team,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String description,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retired,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration retention,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String retainedFrom,
       Omissible omissible,
       List<String> problems,
       Coverage coverage,
@@ -93,11 +96,14 @@ public final class TableRoutes implements RouteGroup {
     boolean known = watermark != Times.BEGINNING;
     Coverage coverage = history.coverage(time);
     long start = Math.min(coverage.start(), history.losses(time).refused().start());
+    long horizon = catalog.horizon(table.id());
     return new Described(
         table.schema(),
         table.team(),
         catalog.description(table.name()),
         catalog.isRetired(table.name()),
+        catalog.retentionOf(table.id()),
+        horizon == Times.BEGINNING ? null : Times.format(horizon),
         catalog.omissible(table),
         UnseenField.of(catalog, table).stream().map(UnseenField::problem).toList(),
         coverage,

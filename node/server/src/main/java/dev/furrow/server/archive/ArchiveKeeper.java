@@ -13,6 +13,7 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ArchivedRuns;
+import dev.furrow.store.Cutoff;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
@@ -202,9 +203,15 @@ public final class ArchiveKeeper implements AutoCloseable {
 
   /** Purges a copy. None of its runs leaves for the archive meanwhile. */
   public void purge(
-      int shard, ShardStore store, long instant, Removal removal, Runnable renewSummaries) {
+      int shard,
+      ShardStore store,
+      long instant,
+      Removal removal,
+      Map<Integer, Cutoff> cutoffs,
+      Runnable renewSummaries) {
     if (!(node.find() instanceof Archive archive)) {
-      store.purge(new PurgeOrder(instant, removal, pins.of(store), _ -> false, renewSummaries));
+      store.purge(
+          new PurgeOrder(instant, removal, cutoffs, pins.of(store), _ -> false, renewSummaries));
       return;
     }
     Custody custody = custodyOf(archive, shard, store);
@@ -212,7 +219,8 @@ public final class ArchiveKeeper implements AutoCloseable {
         files -> node.findLabelled() != null && custody.takesAtOnce(files);
     custody.turn.lock();
     try {
-      store.purge(new PurgeOrder(instant, removal, pins.of(store), custodian, renewSummaries));
+      store.purge(
+          new PurgeOrder(instant, removal, cutoffs, pins.of(store), custodian, renewSummaries));
     } finally {
       custody.turn.unlock();
     }

@@ -178,6 +178,7 @@ public final class NodePurge implements AutoCloseable {
         store,
         purge.instant(),
         new Removals(timeline.catalog(), purge, store),
+        Cutoffs.of(purge, timeline.catalog()),
         () -> Futures.await(daily.tend(shard, store, DailyUpkeep.Urgency.NOW)));
   }
 

@@ -76,10 +76,13 @@ public final class PurgeCoordinator implements AutoCloseable {
     schedule = new Periodic("purge", PAUSE, this::stepIfLeader);
   }
 
-  /** Purges every erasure so far, and returns once no node can get any further with that. */
+  /**
+   * Purges all that is erased or expired, and returns once no node can get any further with that.
+   */
   public void purgeNow() {
     long now = Futures.await(timeline.barrier());
-    if (!Removals.unfinishedBy(purges().latest(), now, timeline.catalog()).isEmpty()) {
+    if (!Removals.unfinishedBy(purges().latest(), now, timeline.catalog()).isEmpty()
+        || haveHorizonsMoved()) {
       submit(new Command.BeginPurge(survey(now)));
     }
     while (leaveNodes()) {
@@ -97,7 +100,10 @@ public final class PurgeCoordinator implements AutoCloseable {
     var _ = leaveNodes();
     long now = timeline.time();
     Purge latest = purges().latest();
-    if (ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR) {
+    if (ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR
+        || (latest.hasLeftNodes()
+            && now - latest.instant() >= GATHERS_FOR
+            && haveHorizonsMoved())) {
       submit(new Command.BeginPurge(survey(now)));
     } else if (!latest.holds().isEmpty()
         && latest.hasLeftNodes()
@@ -108,6 +114,10 @@ public final class PurgeCoordinator implements AutoCloseable {
       sweptAt = now;
       var _ = leaveArchive(window(timeline.catalog()));
     }
+  }
+
+  private boolean haveHorizonsMoved() {
+    return !Cutoffs.dueIn(timeline.catalog()).equals(purges().latest().horizons());
   }
 
   /** What has taken long is looked at seldom. */

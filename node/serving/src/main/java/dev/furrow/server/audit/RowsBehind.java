@@ -115,6 +115,7 @@ record RowsBehind(
     boolean stored = table.kind() != Table.Kind.SOURCE;
     long end = catalog.history(table.id()).at(then).windowEnd(time);
     TimeRange span = new TimeRange(firstInstant(catalog, order.refs(), table, end), time + 1);
+    catalog.requireRetained(table.id(), stored ? time : span.from());
     // An explanation has two lists for each table.
     long maxBytes = History.MAX_BYTES / 2 / Math.max(4, order.tables());
     Tail seen = new Tail(table, limit, maxBytes);

@@ -1,6 +1,8 @@
 package dev.furrow.server.scoresets;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ScoreSet;
+import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.EntityKey;
@@ -20,6 +22,7 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
@@ -95,15 +98,33 @@ public final class TableKeys {
             ShardCalls.Pace.BACKGROUND,
             Order.class,
             EntityKey[].class,
-            (_, store, order) ->
-                store
-                    .keys(
-                        order.tableId(),
-                        new TimeRange(Times.BEGINNING, order.eventTime() + 1),
-                        Sight.at(order.asOf(), timeline.catalog()::loadStates),
-                        order.leastHash(),
-                        order.limit())
-                    .toArray(EntityKey[]::new));
+            (_, store, order) -> find(store, order));
+  }
+
+  private EntityKey[] find(ShardStore store, Order order) {
+    Catalog catalog = timeline.catalog();
+    return store
+        .keys(
+            order.tableId(),
+            new TimeRange(firstCounted(catalog, order), order.eventTime() + 1),
+            Sight.at(order.asOf(), catalog::loadStates),
+            order.leastHash(),
+            order.limit())
+        .toArray(EntityKey[]::new);
+  }
+
+  /** A source loses keys whenever its horizon moves. A view keeps a row of each. */
+  private static long firstCounted(Catalog catalog, Order order) {
+    Table table = catalog.table(order.tableId());
+    catalog.requireRetained(table.id(), order.eventTime());
+    if (table.kind() != Table.Kind.SOURCE
+        || !(catalog.findRetention(table.id()) instanceof Retention kept)) {
+      return Times.BEGINNING;
+    }
+    if (order.asOf() < kept.steppedAt()) {
+      catalog.requireRetained(table.id(), Times.BEGINNING);
+    }
+    return kept.horizon();
   }
 
   /** Throws BAD_INPUT unless a key of the table is all that a request needs. */

@@ -35,6 +35,8 @@ import dev.furrow.store.Sight;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.ByteArrayBuilder;
@@ -221,6 +223,27 @@ public final class History implements RouteGroup {
     return catalog.tables();
   }
 
+  /** A query that names no start gets all that is retained. */
+  private static long firstShown(Query query, Catalog catalog, Table table, Standings standings) {
+    if (query.from() != Times.BEGINNING) {
+      catalog.requireRetained(table.id(), query.from());
+      return query.from();
+    }
+    catalog.requireRetained(table.id(), query.to() - 1);
+    long served = standings.served() instanceof RowVersion row ? row.eventTime() : Times.NEVER;
+    return Math.min(catalog.horizon(table.id()), served);
+  }
+
+  private static void writeHorizons(JsonGenerator out, Catalog catalog, List<Table> tables) {
+    Map<String, String> horizons = new TreeMap<>();
+    tables.stream()
+        .filter(table -> catalog.horizon(table.id()) != Times.BEGINNING)
+        .forEach(table -> horizons.put(table.name(), Times.format(catalog.horizon(table.id()))));
+    if (!horizons.isEmpty()) {
+      out.writePOJOProperty("retained_from", horizons);
+    }
+  }
+
   private byte[] answer(ShardStore store, byte[] body, Ticket ticket, boolean mayBeHeavy) {
     Order order = Json.read(body, Order.class);
     Query query = order.query();
@@ -245,10 +268,11 @@ public final class History implements RouteGroup {
       for (Table table : tables) {
         Sight sight = Sight.at(asOf, catalog::loadStates);
         Standings standings = Standings.of(store, table, query.entity(), asOf, sight);
+        long from = firstShown(query, catalog, table, standings);
         store.history(
             table.id(),
             query.entity(),
-            new TimeRange(query.from(), query.to()),
+            new TimeRange(from, query.to()),
             sight,
             row -> {
               ticket.check();
@@ -261,6 +285,7 @@ public final class History implements RouteGroup {
       if (erasedAt != Times.BEGINNING) {
         out.writeStringProperty("erased_at", Times.format(erasedAt));
       }
+      writeHorizons(out, catalog, tables);
       if (!withheld.isEmpty()) {
         out.writePOJOProperty("withheld", withheld);
       }

@@ -1,0 +1,65 @@
+package dev.furrow.store.purge;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
+import dev.furrow.store.Cutoff;
+import dev.furrow.store.Removal;
+import dev.furrow.store.Sight;
+import dev.furrow.store.read.Expired;
+import dev.furrow.store.read.ValueFinder;
+import dev.furrow.store.table.LoadIndex;
+import dev.furrow.store.table.Table;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a {@link Cutoff} removes, once an {@link ExpiryWriter} has noted them. */
+final class ExpiryRule implements Removal.Rule {
+  private final Table table;
+  private final Cutoff cutoff;
+  private final Sight now;
+  private final LoadIndex loads;
+  private final ValueFinder notes = new ValueFinder(false);
+
+  ExpiryRule(Table table, Cutoff cutoff, Sight now) {
+    this.table = table;
+    this.cutoff = cutoff;
+    this.now = now;
+    loads = table.loads(now.loads());
+  }
+
+  @Override
+  public @Nullable Predicate<Removal.Row> of(EntityKey entity) {
+    // What a split has left of the sibling's is never read here.
+    if (!cutoff.keepsLatest() || !table.hashes().contains(entity.hash())) {
+      return row -> row.eventTime() < cutoff.before() && visibleFrom(row) <= now.acceptedBy();
+    }
+    return notes.expiredOf(table, entity, now) instanceof Expired expired
+        ? row -> expired.covers(row.eventTime(), visibleFrom(row))
+        : null;
+  }
+
+  private long visibleFrom(Removal.Row row) {
+    return visibleFrom(row.loadId(), row.acceptedAt());
+  }
+
+  private long visibleFrom(long loadId, long acceptedAt) {
+    if (loadId == LoadState.STREAMED) {
+      return acceptedAt;
+    }
+    return loads.find(loadId) instanceof LoadState load ? load.publishedAt() : Times.NEVER;
+  }
+
+  @Override
+  public long before() {
+    return cutoff.before();
+  }
+
+  @Override
+  public boolean takesAll(long maxTime, long maxAccepted, long[] loadIds) {
+    return !cutoff.keepsLatest()
+        && maxTime < cutoff.before()
+        && Arrays.stream(loadIds).allMatch(id -> visibleFrom(id, maxAccepted) <= now.acceptedBy());
+  }
+}

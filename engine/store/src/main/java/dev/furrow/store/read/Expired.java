@@ -1,0 +1,100 @@
+package dev.furrow.store.read;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
+import dev.furrow.store.Note;
+import dev.furrow.store.Sight;
+import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.block.BlockView;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.Dictionaries;
+import dev.furrow.store.block.Part;
+import dev.furrow.store.block.Rows;
+import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entity's row in {@link Companion#EXPIRED}. It is durable before any row that it speaks of is
+ * removed, so a read that looks at it last knows whether it has missed one.
+ *
+ * @param from the event time of the oldest row that may be gone
+ * @param before none from this event time on is gone
+ * @param settledAt all those were accepted, or published, by this time
+ * @param knownAt for a source, when one of them became visible; {@link Times#NEVER} if none did
+ */
+public record Expired(long from, long before, long settledAt, long knownAt) {
+  public static final int WIDTH = Columns.FIRST_FIELD + 3;
+
+  static @Nullable Expired find(Table table, EntityKey entity, Sight sight, BlockSet scratch) {
+    scratch.reset(Dictionaries.NONE, Times.BEGINNING, Times.NEVER);
+    for (Part part : table.companion(Companion.EXPIRED).parts()) {
+      part.find(entity, scratch);
+    }
+    return scratch.size() == 0 ? null : of(scratch.get(0), table, entity, sight);
+  }
+
+  /** Null if an erasure has taken all the rows that it speaks of. */
+  public static @Nullable Expired of(BlockView block, Table table, EntityKey entity, Sight sight) {
+    Columns row = block.columns();
+    Expired expired =
+        new Expired(
+            row.cell(Columns.FIRST_FIELD, 0),
+            block.maxTime + 1,
+            row.cell(Columns.FIRST_FIELD + 1, 0),
+            row.cell(Columns.FIRST_FIELD + 2, 0));
+    long erasedAt = table.erased().erasedAt(entity, sight.acceptedBy());
+    return ErasedRows.covers(erasedAt, block.maxTime, expired.settledAt) ? null : expired;
+  }
+
+  /** Whether one version of a row may go. */
+  public boolean covers(long eventTime, long acceptedAt) {
+    return eventTime < before && acceptedAt <= settledAt;
+  }
+
+  /** Makes this the buffer's only row. */
+  public Rows into(Rows rows) {
+    long[] fields = {from, settledAt, knownAt};
+    rows.reset(WIDTH, Dictionaries.NONE);
+    int row = rows.claim(1, 0);
+    for (int column = 0; column < WIDTH; column++) {
+      rows.setCell(
+          column, row, column < Columns.FIRST_FIELD ? 0 : fields[column - Columns.FIRST_FIELD]);
+    }
+    rows.setCell(Columns.TIME, row, before - 1);
+    rows.setCell(Columns.ACCEPTED, row, settledAt);
+    long absent = 1L << Columns.AVAILABLE | 1L << Columns.ID_LOW;
+    rows.setCell(WIDTH, row, ((1L << WIDTH) - 1) & ~absent);
+    return rows;
+  }
+
+  /**
+   * Whether a view's read gives the same without the rows that may be gone.
+   *
+   * @param found the event time of its row, or {@link Times#BEGINNING} if it found none
+   * @param deletions those that it saw
+   */
+  public boolean spares(long found, List<Note> deletions, Table table, Sight sight) {
+    TimeRange unknown = new TimeRange(Math.max(from, found), before);
+    return found >= before
+        || deletions.stream().anyMatch(this::isTakenBy)
+        || table.loads(sight.loads()).owners(unknown, sight.acceptedBy()).stream()
+            .filter(load -> load.publishedAt() > settledAt)
+            .anyMatch(load -> load.range().from() <= unknown.from() && load.range().to() >= before);
+  }
+
+  private boolean isTakenBy(Note deletion) {
+    return precedes(deletion)
+        && (deletion.provenance().kind() == Provenance.Kind.ENTITY_DELETED
+            || deletion.time() >= before - 1);
+  }
+
+  /** Whether all those rows came before a deletion, in both orders. */
+  public boolean precedes(Note deletion) {
+    return settledAt < Math.min(deletion.provenance().writtenAt(), deletion.acceptedAt());
+  }
+}
