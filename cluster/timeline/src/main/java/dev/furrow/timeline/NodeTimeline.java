@@ -421,7 +421,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
         .orTimeout(BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             _ -> {
-              throw FurrowException.unavailable("this node can't reach the registry; try another");
+              throw FurrowException.unavailable("this node is not in touch with the registry; try another");
             });
   }
 
