@@ -421,7 +421,8 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
         .orTimeout(BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             _ -> {
-              throw FurrowException.unavailable("this node is not in touch with the registry; try another");
+              throw FurrowException.unavailable(
+                  "this node is not in touch with the registry; try another");
             });
   }
 

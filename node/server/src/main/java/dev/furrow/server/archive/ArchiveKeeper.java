@@ -117,6 +117,11 @@ public final class ArchiveKeeper implements AutoCloseable {
   private final Map<Integer, Custody> custodies = new ConcurrentHashMap<>();
   private final Pass fetching;
   private final Pass shedding;
+
+  /** An operator waits for these, and a pass that sheds a backlog may take hours. */
+  private final ExecutorService scrubbing =
+      Executors.newFixedThreadPool(STORES_AT_ONCE, Niceness.yieldingThreads("archive-scrub"));
+
   private volatile long archivedBytes;
   private volatile long lackingBytes;
 
@@ -252,7 +257,7 @@ public final class ArchiveKeeper implements AutoCloseable {
 
   /** Reads all of a copy's archived files. */
   CompletableFuture<Scrubbed> scrub(int shard, ShardStore store) {
-    return CompletableFuture.supplyAsync(() -> scrubNow(shard, store), shedding.threads);
+    return CompletableFuture.supplyAsync(() -> scrubNow(shard, store), scrubbing);
   }
 
   private Scrubbed scrubNow(int shard, ShardStore store) {
@@ -314,5 +319,6 @@ public final class ArchiveKeeper implements AutoCloseable {
   public void close() {
     fetching.close();
     shedding.close();
+    scrubbing.shutdown();
   }
 }
