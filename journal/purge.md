@@ -37,6 +37,8 @@ A text may arrive during the scan. Clearing each entry's "seen again" bit sends 
 
 - Each node dropped its log as soon as its own stores were purged. A node that was down then had to copy whole stores, and that lease kept the log from the next purge for two minutes. Logs now go only when every node is ready.
 - A finished backup's loans held a purge up for two minutes. Those from before a purge now lapse in 40 s.
+- A check under faults found no erasure purged three minutes after the last fault. A former primary kept its log for the archive for five minutes, and a killed upload's draft stayed in a folder archive for a day.
+  The state was true, but late. Both now go promptly.
 - I had the point writer start afresh when a purge left the nodes. It gained nothing, since a chapter is pruned by its nominal end, and was removed.
 
 ## Cost

@@ -5,6 +5,7 @@ import static dev.furrow.archive.Archive.FILES;
 import static dev.furrow.archive.Archive.ROOTS;
 import static java.util.stream.Collectors.toSet;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,7 +54,7 @@ public final class Collector {
             objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
           }
         });
-    objects.discardUnfinished();
+    objects.discardUnfinished(Duration.ofDays(1));
     return deleted;
   }
 

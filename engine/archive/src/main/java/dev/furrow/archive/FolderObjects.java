@@ -16,13 +16,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -169,12 +169,12 @@ final class FolderObjects implements ObjectStore {
   }
 
   @Override
-  public void discardUnfinished() {
-    long dayAgo = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(1);
+  public void discardUnfinished(Duration idle) {
+    long cutoff = System.currentTimeMillis() - idle.toMillis();
     list(
         UNFINISHED + "/",
         draft -> {
-          if (root.resolve(draft.key()).toFile().lastModified() < dayAgo) {
+          if (root.resolve(draft.key()).toFile().lastModified() < cutoff) {
             var _ = root.resolve(draft.key()).toFile().delete();
           }
         });

@@ -4,6 +4,7 @@ import dev.furrow.core.backup.ArchiveUrl;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,8 +48,8 @@ public interface ObjectStore extends AutoCloseable {
   /** Does nothing if there is no such object. */
   void delete(String key);
 
-  /** Deletes what puts that crashed long ago have left behind. */
-  default void discardUnfinished() {}
+  /** Deletes what puts have left untouched for so long. One that is still under way then fails. */
+  default void discardUnfinished(Duration idle) {}
 
   default byte @Nullable [] get(String key) {
     return read(key, 0, TO_THE_END, InputStream::readAllBytes);

@@ -14,8 +14,13 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.local.KafkaBroker;
 import dev.furrow.local.LocalCluster;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -144,7 +149,7 @@ class PurgedFilesTest {
 
   @Test
   @Order(3)
-  void withAnArchiveItIsPurgedUnaskedOnceTheRestoreWindowHasPassed() {
+  void withAnArchiveItIsPurgedUnaskedOnceTheRestoreWindowHasPassed() throws IOException {
     CLUSTER.cli().text("archive", "set", "file://" + CLUSTER.dir().resolve("archive"));
     plant();
     String then = Times.format(now());
@@ -161,6 +166,9 @@ class PurgedFilesTest {
     assertThat(filesWith("cleq7x").toString()).contains("archive/files/", "archive-scratch/cache");
     plant();
     await().atMost(PATIENCE).until(() -> filesWith("cleq7x").toString().contains("backup/logs/"));
+    Path deadUpload =
+        Files.writeString(CLUSTER.dir().resolve("archive/.unfinished/dead"), "cleq7x");
+    Files.setLastModifiedTime(deadUpload, FileTime.from(Instant.now().minusSeconds(60)));
     erase("cleq7x");
     long erasedAt = now();
 

@@ -175,7 +175,7 @@ final class Lender implements Leases {
   void releaseLapsed() {
     loans.forEach(
         (id, loan) -> {
-          if (loan.hasLapsed(peers.catalog().purges().latest().instant())) {
+          if (loan.hasLapsed(peers.catalog().purges().latest())) {
             loans.remove(id);
             Thread.startVirtualThread(loan::release);
           }

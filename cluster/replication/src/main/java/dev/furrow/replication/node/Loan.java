@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.catalog.Purge;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.FileTrees;
@@ -102,9 +103,10 @@ final class Loan {
     renewedAt = System.nanoTime();
   }
 
-  /** One that holds up a purge may miss only one renewal. */
-  boolean hasLapsed(long purge) {
-    return System.nanoTime() - renewedAt > Lease.TERM.toNanos() / (purged < purge ? 3 : 1);
+  /** One that may hold up a purge may miss only one renewal. */
+  boolean hasLapsed(Purge purge) {
+    return System.nanoTime() - renewedAt
+        > Lease.TERM.toNanos() / (purged < purge.instant() || !purge.hasLeftNodes() ? 3 : 1);
   }
 
   void release() {

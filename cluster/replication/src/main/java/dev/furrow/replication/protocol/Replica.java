@@ -246,7 +246,9 @@ final class Replica {
    * what it lacks.
    */
   LongStream lentRecords() {
-    long unshipped = accepted == null ? Long.MAX_VALUE : tap.keptAfter(accepted.time());
+    // Only the primary ships, and a former one would hold up a purge for minutes.
+    long unshipped =
+        accepted == null || leadership == null ? Long.MAX_VALUE : tap.keptAfter(accepted.time());
     return log.recordsAfter(Math.min(unshipped, environment.store(shard).lent()));
   }
 

@@ -369,6 +369,20 @@ class ShardHostTest {
     assertThat(acceptedAfter(start, second, 1 << 20).reachesBack()).isFalse();
   }
 
+  @Test
+  void aFormerPrimaryKeepsNoLogForTheArchive() throws IOException {
+    cluster.found(1, 2, "a", "b");
+    write("a", 10);
+    var _ = acceptedAfter(AcceptedLog.NO_POSITION, Times.NEVER, 1);
+    write("a", 10);
+    long end = Futures.await(cluster.host("a").logEnd());
+    await().during(Duration.ofSeconds(1)).until(() -> !cluster.host("a").dropLogThrough(end));
+
+    cluster.makePrimary(0, "b");
+
+    await().atMost(PATIENCE).until(() -> cluster.host("a").dropLogThrough(end));
+  }
+
   private AcceptedLog acceptedAfter(long position, long time, long maxBytes) {
     return Futures.await(cluster.host("a").acceptedAfter(0, position, time, maxBytes))
         .orElseThrow();

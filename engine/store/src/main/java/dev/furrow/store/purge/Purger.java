@@ -138,7 +138,9 @@ public final class Purger {
       Table table, Sieve sieve, IntFunction<LocalNeed> needs, ArchivedRuns.Custodian custodian) {
     Set<SegmentFile> clean = new HashSet<>();
     // A merge may move rows into a new run meanwhile, but never puts any into a clean file.
-    for (List<Run> runs; !(runs = runsBeyond(clean, table)).isEmpty(); ) {
+    for (List<Run> runs = runsBeyond(clean, table);
+        !runs.isEmpty();
+        runs = runsBeyond(clean, table)) {
       for (Run run : runs) {
         if (!isClean(table, run, sieve, clean, custodian)) {
           break;

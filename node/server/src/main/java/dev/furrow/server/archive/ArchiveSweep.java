@@ -23,6 +23,7 @@ public final class ArchiveSweep implements AutoCloseable {
   /** For a long read or backup, and for a node that comes back on an older disk. */
   private static final long GRACE = 8 * Rounds.LENGTH;
 
+  private static final Duration DEAD_UPLOAD = Duration.ofSeconds(30);
   private static final long COLLECTS_EVERY = 4 * Rounds.LENGTH;
 
   private final Timeline timeline;
@@ -67,6 +68,7 @@ public final class ArchiveSweep implements AutoCloseable {
     }
     deleted.increment(
         Collector.collect(archive.objects(), timeline.time(), Math.min(GRACE, Times.of(grace))));
+    archive.objects().discardUnfinished(DEAD_UPLOAD);
     // What a root names now was purged, so only what none named at the first look may not be.
     Set<String> unneeded = Collector.unneededBy(cluster, archive.objects());
     if (suspectsOf == purge.instant()) {

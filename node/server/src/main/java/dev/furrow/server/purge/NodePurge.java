@@ -127,10 +127,14 @@ public final class NodePurge implements AutoCloseable {
       purge(purge);
       failedAt = 0;
     } catch (RuntimeException e) {
-      if (!pool.isShutdown()) {
+      boolean isOnlyTheLog = behind(purge.instant()).isEmpty();
+      if (!pool.isShutdown() && !(hasFailed && isOnlyTheLog)) {
         LOG.warn("The purge is held up, and will be tried again: {}", e.toString());
       }
-      rest = hasFailed ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : PAUSE;
+      rest =
+          hasFailed && !isOnlyTheLog
+              ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST))
+              : PAUSE;
       restsUntilNanos = System.nanoTime() + rest.toNanos();
       failedAt = purge.instant();
     }
