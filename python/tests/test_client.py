@@ -10,6 +10,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 import xgboost
+from conftest import Node
 from sklearn.ensemble import RandomForestRegressor
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
@@ -275,3 +276,15 @@ def test_a_canary_takes_some_keys_and_a_withdrawal_all(client: furrow.Client, ro
     assert client.withdraw("tried", alias="champion").previous == 2
     with pytest.raises(furrow.FurrowError, match="withdrawn"):
         client.score("tried", 1)
+
+
+def test_a_token_may_end_as_a_file_does(node: Node) -> None:
+    with furrow.Client(node.url, node.token + "\r\n") as client:
+        assert client.get("/v1/whoami")["name"] == "admin"
+
+
+@pytest.mark.parametrize("spoilt", ["{}\nsecond line", "\ufeff{}", "Bearer {}"])
+def test_no_error_quotes_a_token(node: Node, spoilt: str) -> None:
+    with pytest.raises(ValueError, match="no token has") as refusal:
+        furrow.Client(node.url, spoilt.format(node.token))
+    assert node.token not in repr(refusal.value)

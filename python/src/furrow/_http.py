@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import ssl
 import threading
 import time
@@ -86,6 +87,10 @@ class _PerProcess:
 
 class Connection:
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None) -> None:
+        token = token.strip()
+        if not re.fullmatch("[!-~]+", token):
+            # httpx's own error would quote the secret.
+            raise ValueError("the token has a space or a character that no token has")
         self._open = partial(_PerProcess, urls, token, ssl.create_default_context(cafile=ca_file))
         self._process = self._open()
 
