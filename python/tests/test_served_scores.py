@@ -89,6 +89,21 @@ def test_a_value_at_an_edge_falls_in_the_librarys_class(client: furrow.Client, c
     assert_served_as_its_own(client, model, SAMPLE.assign(debt=SAMPLE["debt"] + 0.1))
 
 
+@pytest.mark.parametrize("nulls", ["some", "all"])
+@pytest.mark.parametrize(
+    "last",
+    [LogisticRegression(), DecisionTreeClassifier(random_state=1), XGBClassifier(n_estimators=3)],
+    ids=["linear", "tree", "boosted"],
+)
+def test_an_imputer_may_add_and_drop_columns(client: furrow.Client, last: Any, nulls: str) -> None:
+    sample = SAMPLE.assign(debt=np.where(LABELS | (nulls == "all"), np.nan, SAMPLE["months"] % 7))
+    rows = pd.DataFrame({"months": [4, np.nan, 9], "debt": [np.nan, 3, 5]}, index=[910, 911, 912])
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+    model = make_pipeline(SimpleImputer(add_indicator=True), StandardScaler(), last)
+
+    assert_served_as_its_own(client, model, sample, rows)
+
+
 def test_a_fraction_among_categories_is_read_as_the_library_reads_it(client: furrow.Client) -> None:
     sample = SAMPLE.assign(debt=7.0 + LABELS)
     rows = pd.DataFrame({"months": 0.0, "debt": [7.5, 8.5]}, index=[900, 901])

@@ -61,7 +61,7 @@ def encode_targets(scope: Any, operator: Any, container: Any) -> None:
     columns = [column for column, known in enumerate(encoder.categories_) for _ in known]
     categories = np.concatenate(encoder.categories_).astype(float)
     owners = np.eye(len(encoder.categories_))[columns]
-    graph = _Graph(scope, operator, container)
+    graph = Graph(scope, operator, container)
     values = graph.columns(columns)
     nulls = graph.node("And", graph.node("IsNaN", values), graph.node("IsNaN", graph.constant(categories)))
     found = graph.node("Or", graph.node("Equal", values, graph.constant(categories)), nulls)
@@ -81,7 +81,7 @@ def _mark(scope: Any, operator: Any, container: Any, ranges: list[Any], weights:
     """Gives a 1 or a 0 for each (column, low, high), by whether low <= value < high, times `weights`."""
     from onnx import TensorProto
 
-    graph = _Graph(scope, operator, container)
+    graph = Graph(scope, operator, container)
     columns, lows, highs = zip(*ranges, strict=True)
     values = graph.columns(columns)
     within = graph.node(
@@ -94,7 +94,7 @@ def _mark(scope: Any, operator: Any, container: Any, ranges: list[Any], weights:
 
 
 @dataclass(frozen=True)
-class _Graph:
+class Graph:
     """Adds one transformer's nodes, which compute in doubles."""
 
     scope: Any

@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd
 
 from furrow._cuts import converters, encode_targets, shape_targets
+from furrow._imputers import impute, shape_imputed
 from furrow._joins import OPSETS, calibrated, chained
 from furrow._nulls import refuse_nulls, route_nulls, try_nulls
 from furrow._parts import (
@@ -27,7 +28,6 @@ from furrow._precision import (
     compare_in_doubles,
     computes_before_trees,
     histogram_splits,
-    impute_doubles,
     lightgbm_splits,
     refuse_fractions,
     truncate_categories,
@@ -170,14 +170,14 @@ def _convert(model: Any, width: int, row_type: type) -> Any:
     from sklearn.preprocessing import TargetEncoder
 
     doubles = row_type is np.float64
-    for_doubles = {SimpleImputer: impute_doubles, TargetEncoder: encode_targets}
+    for_doubles = {TargetEncoder: encode_targets} if doubles else {}
     return convert_sklearn(
         by_position(model),
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
         options={"zipmap": False} if hasattr(model, "predict_proba") else None,
         target_opset=dict(OPSETS),
-        custom_conversion_functions=converters() | (for_doubles if doubles else {}),
-        custom_shape_calculators={TargetEncoder: shape_targets},
+        custom_conversion_functions=converters() | {SimpleImputer: impute} | for_doubles,
+        custom_shape_calculators={TargetEncoder: shape_targets, SimpleImputer: shape_imputed},
     )
 
 

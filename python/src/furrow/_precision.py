@@ -40,23 +40,6 @@ def computes_before_trees(graph: Any) -> bool:
     return any(node.input[0] in computed for node in ensembles(graph))
 
 
-def impute_doubles(scope: Any, operator: Any, container: Any) -> None:
-    """A converter of SimpleImputer for skl2onnx, whose own gives an operator that takes no doubles."""
-    from onnx import TensorProto
-    from skl2onnx.operator_converters.common import concatenate_variables
-
-    imputer = operator.raw_operator
-    row = concatenate_variables(scope, operator.inputs, container)
-    fills, marker, missing = (scope.get_unique_variable_name(name) for name in ("fills", "marker", "missing"))
-    container.add_initializer(fills, TensorProto.DOUBLE, imputer.statistics_.shape, imputer.statistics_)
-    if np.isnan(imputer.missing_values):
-        container.add_node("IsNaN", [row], [missing], op_version=13)
-    else:
-        container.add_initializer(marker, TensorProto.DOUBLE, [], [imputer.missing_values])
-        container.add_node("Equal", [row, marker], [missing], op_version=13)
-    container.add_node("Where", [missing, fills, row], operator.output_full_names, op_version=9)
-
-
 def compare_in_doubles(graph: Any, splits: Iterable[Split]) -> None:
     """Gives the ensemble a row of doubles, and the thresholds that its converter has rounded."""
     from onnx import TensorProto, helper, numpy_helper
