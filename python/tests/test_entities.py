@@ -8,7 +8,7 @@ import pytest
 from xgboost import XGBClassifier
 
 import furrow
-from furrow.client import Feature
+from furrow._manifest import Feature
 
 FEATURES: dict[str, Feature] = {
     "size": "outlets@v1:size",
@@ -49,3 +49,23 @@ def test_a_model_of_several_entities_scores_as_it_was_trained(client: furrow.Cli
     for card in (3, 7, 30):
         answer = client.score("several", card, entities={"outlet": labels["outlet"][card]})
         assert answer.score == pytest.approx(model.predict_proba(rows)[card, 1], abs=1e-5)
+
+
+def test_one_manifest_with_categories_trains_and_registers(client: furrow.Client) -> None:
+    view = {"name": "trades", "version": 1, "team": "risk", "entity": "outlet", "time": "at"}
+    stream = {"feed": "stream", "watermark": "caught_up", "complete_from": datetime(2020, 1, 1, tzinfo=UTC)}
+    client.apply({"views": [view | stream | {"features": {"sector": "string", "tills": "long"}}]})
+    outlets = pd.DataFrame({"outlet": range(5), "sector": ["food", "5411", "Food", None, "café"], "tills": 1})
+    written = client.ingest("trades@v1", outlets.assign(at=datetime.now(UTC) - timedelta(days=1)))
+    labels = outlets[["outlet"]].assign(event_time=written)
+    features: dict[str, Feature] = {"kind": {"ref": "trades@v1:sector", "categories": ["café", "food", 5411]}}
+
+    trained = client.training_set(labels, features)
+    assert trained.table["kind"].to_pylist() == [1, 2, None, None, 0]
+    rows = trained.to_pandas()
+    model = XGBClassifier(n_estimators=1).fit(rows[["kind"]], [0, 1, 0, 1, 0])
+    version = client.register("sectors", model, team="risk", features=features, sample=rows)
+    assert client.training_set(labels, model="sectors", version=version).table == trained.table
+
+    with pytest.raises(ValueError, match="tills is no string"):
+        client.training_set(labels, {"tills": {"ref": "trades@v1:tills", "categories": [1]}})

@@ -22,8 +22,9 @@ Table: TypeAlias = pd.DataFrame | pa.Table
 _BARE = uuid.uuid4().hex
 
 
-def dumps(value: object) -> bytes:
-    text = json.dumps(value, default=_spell, allow_nan=False, separators=(",", ":"))
+def dumps(value: object, indent: int | None = None) -> bytes:
+    separators = None if indent else (",", ":")
+    text = json.dumps(value, default=_spell, allow_nan=False, indent=indent, separators=separators)
     return text.replace(f'"{_BARE}', "").replace(f'{_BARE}"', "").encode()
 
 

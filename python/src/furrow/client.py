@@ -1,5 +1,4 @@
 import base64
-import json
 import os
 import time
 import warnings
@@ -20,6 +19,7 @@ from furrow._encoding import Table, dumps, nested, pieces, records, require_colu
 from furrow._export import export
 from furrow._http import Connection, path
 from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
+from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
 from furrow.errors import FurrowError
 from furrow.results import (
     Erasure,
@@ -38,10 +38,6 @@ from furrow.results import (
 Time = datetime | str
 Duration = timedelta | str
 Entities = Mapping[str, int | str | None]
-Feature = str | Json
-"""A feature version, or a manifest's entry: `ref` with any of `via`, `ago` and `categories`."""
-Features = Mapping[str, Feature] | Sequence[str]
-"""Feature versions such as "spend@v1:total_30d": by column name, or else named by themselves."""
 
 _CELLS_PER_REQUEST = 100_000
 _PIECES_IN_FLIGHT = 4
@@ -254,7 +250,7 @@ class Client:
         """
         order: Json = {"model": model, "version": version, "snapshot": snapshot}
         if features is not None:
-            order["features"] = [f"{name}={_spelled(one)}" for name, one in _by_name(features).items()]
+            order["features"] = [f"{name}={spelled(one)}" for name, one in by_name(features).items()]
         if definitions is not None:
             order["definitions"] = _definition_files(definitions)
         outline = self.post(path("training-sets"), order)
@@ -276,7 +272,7 @@ class Client:
         for start, piece in pieces(keys, size, "Training set"):
             with _rows_from(start):
                 parts.append(evaluate(piece))
-        added = pa.concat_tables(parts or [evaluate([])])
+        added = with_categories(pa.concat_tables(parts or [evaluate([])]), features or {})
         whole = pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
         return TrainingSet(whole, names, datetime.fromisoformat(outline["snapshot"]))
 
@@ -366,13 +362,13 @@ class Client:
         library's own. A null that the library does not score is refused in serving too.
         `reasons` has a `baseline`, `codes` and `adverse`, as in a model file.
         """
-        manifest = _by_name(features)
+        manifest = by_name(features)
         exported = export(model, list(manifest))
         onnx, verified, with_nulls = exported.checked_on(sample[list(manifest)])
         spec = {
             "name": name,
             "team": team,
-            "features": [_entry(column, feature) for column, feature in manifest.items()],
+            "features": [manifest_entry(column, feature) for column, feature in manifest.items()],
             "subject": subject,
             "model": {"kind": "onnx", "file": "model.onnx", **exported.selection},
             "tolerate_lag": tolerate_lag,
@@ -604,24 +600,6 @@ def _types(fields: list[Json]) -> dict[str, str]:
     return {field["name"]: field["type"] for field in fields}
 
 
-def _entry(column: str, feature: Feature) -> str | Json:
-    if isinstance(feature, str):
-        return feature if column == feature else {"name": column, "ref": feature}
-    return {**feature, "name": column}
-
-
-def _spelled(feature: Feature) -> str:
-    if isinstance(feature, str):
-        return feature
-    if others := feature.keys() - {"ref", "via", "ago"}:
-        raise ValueError(f"only a manifest takes {sorted(others)}; a training set takes ref, via and ago")
-    return " ".join([feature["ref"], *(f"{key} {feature[key]}" for key in ("via", "ago") if key in feature)])
-
-
-def _by_name(features: Features) -> dict[str, Feature]:
-    return dict(features) if isinstance(features, Mapping) else {ref: ref for ref in features}
-
-
 def _visible_files(folder: Path) -> list[Path]:
     """As the command line finds them: without an editor's checkpoints, or what was set aside."""
     return [
@@ -634,7 +612,7 @@ def _visible_files(folder: Path) -> list[Path]:
 
 def _definition_files(given: os.PathLike[str] | str | Json) -> list[dict[str, Any]]:
     if isinstance(given, dict):
-        return [{"name": "definitions.json", "text": json.dumps(given, indent=1)}]
+        return [{"name": "definitions.json", "text": dumps(given, indent=1).decode()}]
     place = Path(given)
     files = (
         [file for file in _visible_files(place) if file.suffix.lower() in {".yaml", ".yml", ".json"}]
