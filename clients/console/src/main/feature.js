@@ -76,6 +76,7 @@ function details(live, feature) {
       null,
       facts([
         ["Value", code(feature.formula)],
+        ...namesIn(feature),
         ["Entity", code(entity)],
         ["Defined", time(feature.state.defined_at)],
         ["Published", feature.state.published_at ? time(feature.state.published_at) : "Not yet"],
@@ -91,6 +92,18 @@ function details(live, feature) {
       (lists) => gapsCard(lists.flatMap(({ gaps }) => gaps)),
     ),
   ];
+}
+
+/**
+ * What the names in an expression stand for, since the lineage shows no `via` or `ago`.
+ * @param {Feature} feature
+ * @returns {[string, Node][]}
+ */
+function namesIn({ view: { definition }, formula }) {
+  const words = formula.split(/\W/);
+  return Object.entries((definition.kind === "derived" && definition.uses) || {})
+    .filter(([name]) => words.includes(name))
+    .map(([name, ref]) => ["With", code(`${name} = ${ref}`)]);
 }
 
 /** @param {Shortfall[]} shortfalls */

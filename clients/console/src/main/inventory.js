@@ -90,8 +90,14 @@ function formulas(view) {
 }
 
 /** @param {Aggregate} aggregate */
-function describe({ agg, of = "", where, window = "all time", hop }) {
-  return [`${agg}(${of}) over ${window}`, hop && `every ${hop}`, where && `where ${where}`]
+function describe({ agg, of = "", where, window = "all time", hop, newest, p }) {
+  return [
+    `${agg}(${of}${p === undefined ? "" : `, ${p}`})`,
+    newest && `of the newest ${newest}`,
+    `over ${window}`,
+    hop && `every ${hop}`,
+    where && `where ${where}`,
+  ]
     .filter(Boolean)
     .join(" ");
 }

@@ -79,12 +79,14 @@ export interface Aggregate {
   where?: string;
   window?: string;
   hop?: string;
+  newest?: number;
+  p?: number;
 }
 
 export type ViewDefinition = { id: string; team: string } & (
   | { kind: "aggregated"; features: Aggregate[] }
   | { kind: "stored"; schema: { fields: Field[] }; ttl?: string }
-  | { kind: "derived"; features: { name: string; expr: string }[] }
+  | { kind: "derived"; uses?: Record<string, string>; features: { name: string; expr: string }[] }
 );
 
 export interface View {

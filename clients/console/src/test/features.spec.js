@@ -55,6 +55,7 @@ test("lineage leads from the source through a derived feature to the model", asy
     "credit_risk",
   ]);
   await expect(card(page, "Lineage").locator(".edge")).toHaveCount(3);
+  await expect(card(page, "Definition")).toContainText(" = spend@v1:total_30d");
   await expect(row(page, "account_events")).toContainText(/platform.*HTTP stream.*\d m?s/);
   await card(page, "Lineage").getByRole("link", { name: "credit_risk" }).press("Enter");
   await expect(card(page, "Gate report for v1")).toBeVisible();
@@ -102,4 +103,15 @@ test("an open page follows a stream that stops, and keeps the reader's place", a
   await api("/v1/views/beating@v1/heartbeat", { time: daysAgo(0) });
   await expect(row(page, "beating")).toContainText(/\d s behind/);
   await expect(page.getByLabel("Search")).toBeFocused();
+});
+
+test("a formula has its percentile and its limit of events", async ({ page }) => {
+  const features = { least: { agg: "percentile", p: 0, of: "amount", newest: 3, window: "7d" } };
+  await apply({
+    views: [{ name: "usual", version: 1, team: "cards", source: "account_events", features }],
+  });
+  await open(page, "features/usual@v1:least");
+  await expect(card(page, "Definition")).toContainText(
+    "percentile(amount, 0) of the newest 3 over 7d",
+  );
 });
