@@ -21,8 +21,6 @@ final class Advice {
         };
     return switch (known.code()) {
       case UNAUTHENTICATED -> add(known, "Set FURROW_TOKEN to a token of this cluster.");
-      case FORBIDDEN ->
-          add(known, "An administrator can make a token: furrow tokens create --help");
       case STALE -> add(known, "See what lags with: furrow status");
       case OUTCOME_UNKNOWN -> add(known, "It may have taken effect; check before you repeat it.");
       default -> known;

@@ -163,7 +163,7 @@ final class AliasRules {
       Decision.failFor(
           ErrorCode.REFUSED,
           summary,
-          List.of("there is no earlier version to return to (promote a good one instead)"));
+          List.of("there is no earlier version to return to (promote a good one instead, or `furrow withdraw` the alias)"));
     }
     int target = command.to() == null ? steps.getFirst() : command.to();
 

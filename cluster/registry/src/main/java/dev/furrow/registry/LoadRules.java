@@ -198,7 +198,7 @@ final class LoadRules {
       objections.add(
           String.format(
               Locale.ROOT,
-              "it would remove %d rows, %.2f%% of the range, over the limit of %.2f%% (check that the files are complete, or raise --max-removed)",
+              "it would remove %d of the rows, %.2f%% of the range, over the limit of %.2f%% (check that the files are complete, or raise --max-removed)",
               report.removed(),
               100 * report.removedShare(),
               100 * command.maxRemoved()));
