@@ -163,7 +163,8 @@ final class AliasRules {
       Decision.failFor(
           ErrorCode.REFUSED,
           summary,
-          List.of("there is no earlier version to return to (promote a good one instead, or `furrow withdraw` the alias)"));
+          List.of(
+              "there is no earlier version to return to (promote a good one instead, or `furrow withdraw` the alias)"));
     }
     int target = command.to() == null ? steps.getFirst() : command.to();
 

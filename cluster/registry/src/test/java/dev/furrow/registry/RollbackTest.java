@@ -41,7 +41,8 @@ class RollbackTest {
   void eachRollbackStepsFurtherBack() {
     promoteVersions(3);
     assertThat(List.of(rollBack(null), rollBack(null))).containsExactly(2, 1);
-    assertThat(cluster.refused(rollingBack(null, true)).message()).contains("no earlier version", "furrow withdraw");
+    assertThat(cluster.refused(rollingBack(null, true)).message())
+        .contains("no earlier version", "furrow withdraw");
   }
 
   @Test

@@ -148,7 +148,9 @@ class ReasonsTest extends ModelFixture {
             cli.text("tokens", "create", "ads", "--team", "ads", "--roles", "reader,scorer")
                 .strip());
     assertThat(cli.text("score", "discreet", 1, "--reasons", 1, "--durable")).contains("FEW");
-    assertThat(ads.refusal("score", "discreet", 1, "--reasons", 1)).contains("may not read").doesNotContain("tokens create");
+    assertThat(ads.refusal("score", "discreet", 1, "--reasons", 1))
+        .contains("may not read")
+        .doesNotContain("tokens create");
     assertThat(cli.json("decisions", "--model", "discreet").toString()).contains("FEW");
     assertThat(ads.json("decisions", "--model", "discreet").toString())
         .contains("answered")
