@@ -91,7 +91,7 @@ public final class Backups {
     }
     newest =
         new Backup(
-            new RestoreOptions(dir.toString(), null, null, null),
+            new RestoreOptions(dir.toString(), null, null, "a drill"),
             Times.parse(Json.MAPPER.readTree(answer).required("as_of").asString()));
     return true;
   }
