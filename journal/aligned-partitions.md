@@ -66,6 +66,10 @@ large packets don't reach would have stalled every score. The 2 s of grace and t
 It costs a node at most one call a beat, and a write to each of its shards every third. Packets were not counted again. The median lag in a fault run was 789 ms, against 675 in another run without ranges.
 One shard that takes no writes now makes the whole table lag. A reader could go on checking that shard's partitions without storing them; that was not built.
 
+**The three refusals.** Their record is gone, so we froze nodes 20 times (seed 12). No score was refused, and the lag stayed under 2.9 s but once. That once, at 3.6 s, was the same coincidence: the leader froze as the
+topic was distrusted. A reader of all shards first widens them, and that write went to the frozen primary. Its failure counted as the reader's, which rested half a second and connected again. It is now repeated at once.
+The gain was not measured, and why the earlier run reached 5.5 s is not known.
+
 **`keyed_by_entity` alone is still taken at its word.** It is off by default, and all that it does for lag is to let other partitions go on, which no rule can do without trusting it.
 We wrote [a middle way](../experiments/stream/README.md), which answers for the other partitions but marks them. Feast's lookups refuse a marked value, so one lagging partition would again have
 stopped every entity, for producers that had done nothing wrong. Only the first misplaced record of a topic can be missed, with those that wait unread beside it.

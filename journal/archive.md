@@ -113,6 +113,15 @@ One of three runs with `--archive` passed. All had seed 11, three nodes, and rou
 | The same, at a load average of 150 | No wrong answer and no lost write, but 333 findings of availability and 3 of recovery. After the sixth fault, an old disk, the node was still warming up two minutes later. Its thread yields, and it scans the last day, which at that pace is thousands of archived files. |
 | The first six of those kinds, on cores of its own | Passed |
 
+Seed 51, with nine faults and four nodes, restarts nodes one by one ten times, so it runs for months of rounds. Its tiny loads count as large, and a node came to have 13,000 files. Neither run below had a wrong answer.
+
+| Run | Findings | Changes |
+|---|---|---|
+| Cut off at 20 minutes, and checked afterwards | Promotions were refused for three minutes, with "1 MB to go". A node was still warming up after two. Nightly runs did not answer. | A promotion waits for one fetch of each copy, and not for an instant at which none lacks anything. The warm-up's search has a deadline. Carrying, where the archive's threads were in nearly every sample, tries one run before all. The checker spent 56% of its four minutes in sorting the history again. |
+| With those, 12 minutes | The last scrub did not succeed in two minutes. No node logged a lost file. | It no longer queues behind the pass that sheds. |
+
+The changes were not tried apart.
+
 ## What erasure needs
 
 Settled before the format was fixed. None of it needs another format.

@@ -11,6 +11,7 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
+import dev.furrow.replication.SupersededException;
 import dev.furrow.server.ingest.RegistryContact;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -86,6 +87,15 @@ final class FeedOpener {
 
   /** Stores a {@link Widening}. Waits, and throws unless every shard has it. */
   void widen(int tableId, Topic topic) {
+    try {
+      storeWidening(tableId, topic);
+    } catch (SupersededException _) {
+      // Readers start just as primaries fail, and to start again would add half a second of lag.
+      storeWidening(tableId, topic);
+    }
+  }
+
+  private void storeWidening(int tableId, Topic topic) {
     RegistryContact.require(timeline);
     long time = timeline.time();
     ShardMap map = timeline.shardMap();
