@@ -43,6 +43,9 @@ What a copy keeps before the horizon depends on which purges it ran, so the audi
 
 One difference remains by rule: an event counts towards `unknown_entity` as it stood when it was purged, whatever loads come and go over it later.
 
+A review found two more. A purge noted an erased key as dormant if the horizon had passed its erasure, so the key stayed in a file for ever; erased rows now get no note.
+And the search for whether an entity is known stopped at the first table whose answer was gone; it now tries the others first.
+
 ## Removing the bytes
 
 Retention rides on the [purge](../docs/internals/purge.md) of erasures, which already reaches summaries, dictionaries, logs and the archive. A source's file that is wholly

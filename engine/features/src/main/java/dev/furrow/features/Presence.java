@@ -3,12 +3,15 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Looks for any visible row of an entity, whatever its event time. */
 record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight sight) {
@@ -16,18 +19,38 @@ record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight si
   boolean inAnyTable(Plan plan, Catalog catalog) {
     int[] own =
         IntStream.concat(IntStream.of(plan.storedTableIds), IntStream.of(plan.sourceIds)).toArray();
-    if ((own.length == 0 && !plan.hasParts())
-        || IntStream.of(own).mapToObj(catalog::table).anyMatch(this::in)) {
+    if (own.length == 0 && !plan.hasParts()) {
       return true;
     }
     List<Table> all =
         catalog.tables().stream()
             .filter(table -> table.schema().entityColumn().equals(plan.subject()))
             .toList();
+    Stream<Table> others =
+        all.stream().filter(table -> IntStream.of(own).noneMatch(id -> id == table.id()));
     return all.isEmpty()
-        || all.stream()
-            .filter(table -> IntStream.of(own).noneMatch(id -> id == table.id()))
-            .anyMatch(this::in);
+        || inAny(Stream.concat(IntStream.of(own).mapToObj(catalog::table), others).toList());
+  }
+
+  /** A table whose answer is gone matters only if no other has the entity. */
+  private boolean inAny(List<Table> tables) {
+    FurrowException gone = null;
+    for (Table table : tables) {
+      try {
+        if (in(table)) {
+          return true;
+        }
+      } catch (FurrowException e) {
+        if (e.code() != ErrorCode.GONE) {
+          throw e;
+        }
+        gone = e;
+      }
+    }
+    if (gone != null) {
+      throw gone;
+    }
+    return false;
   }
 
   private boolean in(Table table) {

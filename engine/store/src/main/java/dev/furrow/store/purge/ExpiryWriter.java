@@ -1,6 +1,7 @@
 package dev.furrow.store.purge;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -99,7 +100,9 @@ final class ExpiryWriter {
         BlockView block = walk.blocks().get(i);
         if (block.segment() instanceof Segment file && file.tableId() != table.id()) {
           former = Expired.of(block, table, entity, now);
-        } else if (block.minTime < cutoff.before() && acceptedAt(block) != Times.NEVER) {
+        } else if (block.minTime < cutoff.before()
+            && acceptedAt(block) != Times.NEVER
+            && !isErased(block, entity)) {
           blocks.add(block);
         }
       }
@@ -109,6 +112,16 @@ final class ExpiryWriter {
         out.addEntity(walk.hash(), walk.key(), next.into(row));
       }
     }
+  }
+
+  /** Whether all its old rows are. A note of those would keep the key for ever. */
+  private boolean isErased(BlockView block, EntityKey entity) {
+    long erasedAt = table.erased().erasedAt(entity, now.acceptedBy());
+    return erasedAt != Times.BEGINNING
+        && ErasedRows.covers(
+            erasedAt,
+            Math.min(block.maxTime, cutoff.before() - 1),
+            lastAccepted(block, cutoff.before()));
   }
 
   /** The last time for any of its rows. */
