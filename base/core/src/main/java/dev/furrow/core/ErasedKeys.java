@@ -35,6 +35,8 @@ public final class ErasedKeys {
   }
 
   /**
+   * These keys and the added ones.
+   *
    * @param saltOfAll see {@link Erasure#digestOf}
    */
   public ErasedKeys plus(long saltOfAll, List<Erasure> added) {

@@ -213,7 +213,7 @@ class StoreModelTest {
     harness.store.purge(expiry());
     harness.restart();
     for (int i = 0; isFirst && i < 20; i++) {
-      readRetained(horizon + i * i * Times.HOUR, harness.sight());
+      readRetained(horizon + Times.HOUR * i * i, harness.sight());
     }
     if (hasIds) {
       TimeRange old = new TimeRange(Times.BEGINNING, horizon);

@@ -2,6 +2,7 @@ package dev.furrow.server.serving;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
@@ -39,6 +40,9 @@ class CallKeepingTest {
             Timeline.class.getClassLoader(),
             new Class<?>[] {Timeline.class},
             (_, method, _) -> {
+              if (method.getName().equals("catalog")) {
+                return Catalog.EMPTY;
+              }
               if (!method.getName().equals("time")) {
                 return null;
               }
