@@ -101,7 +101,7 @@ Each of a shard's copies takes some of a set's rows, so all three fetch the same
 
 With the archive cut off from before they started, those nodes ran the main job at 500 requests/s for 90 s, with no miss and no read of it. The benchmark's check of the answers had not ended 75 s later, when the trial was stopped.
 
-Not measured: the main job with an archive against without, and a training set's memory, which the number of calls under way bounds.
+The main job with an archive against without was [measured later](third-round.md#with-an-archive). Not measured: a training set's memory, which the number of calls under way bounds.
 
 ## Fault runs
 
