@@ -46,6 +46,10 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [aligned-partitions](aligned-partitions.md) | Partitions that follow shards |
 | | [certificates](certificates.md) | Rotating and supplying certificates |
 | | [upgrades](upgrades.md) | Levels, and a registry that logs rulings in place of commands |
+| | [stale-listings](stale-listings.md) | Listings on a node that is cut off |
+| | [erasure](erasure.md) | What an erasure is |
+| | [purge](purge.md) | Purging erased keys |
+| | [retention](retention.md) | Retention |
 | Interfaces | [serving-path](serving-path.md) | Reaching a shard, ONNX Runtime's version, and other protocols |
 | | [score-encoding](score-encoding.md) | CBOR, and what really made answers cheaper |
 | | [overload](overload.md) | Refusing work before it queues |
@@ -103,8 +107,12 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [slowest-requests](slowest-requests.md) | The slowest requests |
 | | [second-round](second-round.md) | What a second round on cost gained |
 | | [disk-stalls](disk-stalls.md) | Whose writes stall the scores |
+| | [third-round](third-round.md) | A third round on cost |
+| | [separate-machines](separate-machines.md) | On separate machines |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [ci](ci.md) | Running the tests side by side |
+| | [manual](manual.md) | The manual |
+| | [trial-of-0.4.0](trial-of-0.4.0.md) | Trying 0.4.0 as a new user |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
 | | [flaky-bench-on-two-cores](flaky-bench-on-two-cores.md), [flaky-training-equals-serving](flaky-training-equals-serving.md), [flaky-lost-nodes](flaky-lost-nodes.md), [short-mix-on-two-cores](short-mix-on-two-cores.md) | The tests that failed on two cores |
 | | [large-cluster](large-cluster.md) | Three hundred nodes |
@@ -327,6 +335,7 @@ and the rest were found by testers, which were models.
 | [622](bugs/622-catalog-growth.md) | The catalog filled up on day 308 |
 | [623](bugs/623-silent-topics.md) | Silent topics took five cores |
 | [624](bugs/624-full-cluster.md) | Empty nodes could not rescue a full cluster |
+| [625](bugs/625-deaf-leader.md) | Writes stopped while the leader got no large packets |
 | [631](bugs/631-wrong-token-gets-503.md) | A healthy cluster answered a wrong token with 503 |
 | [632](bugs/632-slow-score-blames-copies.md) | A slow score said that writes were lost |
 | [637](bugs/637-open-metrics-and-zones.md) | `/metrics` named models to anyone, and the Kubernetes manifest set no zones |
