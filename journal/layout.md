@@ -48,5 +48,5 @@ We also moved `CallKeeping` and `CallSharing` to `promotion` at first. That woul
 ## Left
 
 - `placement` depends on `consensus` for one record, `Voter`, and `runtime` on `features` for one constant.
-- `Decision` is still both a logged score and a command being decided, and "gate" both a model's checks and a member's recovery.
+- "Gate" is still both a model's checks and, in `RecoveryGate` and its helpers, a member's wait before it votes.
 - `ShardStore` and `Evaluator` are whole, and there is no `archive`.

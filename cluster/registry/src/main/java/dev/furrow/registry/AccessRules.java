@@ -24,13 +24,13 @@ final class AccessRules {
 
   private AccessRules() {}
 
-  static void admit(Decision decision, Command command) {
-    Actor actor = decision.actor;
+  static void admit(Deliberation deliberation, Command command) {
+    Actor actor = deliberation.actor;
     if (!(command instanceof Command.Tick
         || command instanceof Command.CreateCluster
         || command instanceof Command.RestorePart
         || command instanceof Command.RestoreCluster)) {
-      decision.catalog.cluster();
+      deliberation.catalog.cluster();
     }
     if (actor.equals(Actor.CLUSTER)) {
       return;
@@ -40,20 +40,20 @@ final class AccessRules {
     }
     // The node that took the request may not have heard of a revocation yet.
     if (actor.identity() instanceof Identity identity) {
-      if (!SignOn.actorOf(identity, decision.catalog, decision.time).equals(actor)) {
+      if (!SignOn.actorOf(identity, deliberation.catalog, deliberation.time).equals(actor)) {
         throw actor.forbidden("has had its rights changed since it sent this; send it again");
       }
       return;
     }
-    Token token = decision.catalog.findToken(actor.name());
-    if (token == null || !token.worksAt(decision.time) || !token.actor().equals(actor)) {
+    Token token = deliberation.catalog.findToken(actor.name());
+    if (token == null || !token.worksAt(deliberation.time) || !token.actor().equals(actor)) {
       throw new FurrowException(
           ErrorCode.UNAUTHENTICATED, "token " + actor.name() + " is expired, revoked or unknown");
     }
   }
 
-  static Result create(Decision decision, Command.CreateToken command) {
-    decision.actor.require(Role.ADMINISTRATOR);
+  static Result create(Deliberation deliberation, Command.CreateToken command) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
     if (command.roles().isEmpty()) {
       throw FurrowException.badInput(
           "a token needs at least one of the roles " + keys(List.of(Role.values())));
@@ -63,19 +63,20 @@ final class AccessRules {
             Names.require(command.name()),
             Names.require(command.team()),
             Set.copyOf(command.roles()));
-    if (decision.catalog.findToken(holder.name()) != null) {
+    if (deliberation.catalog.findToken(holder.name()) != null) {
       throw FurrowException.refused(
           "the token name %s is taken; names are never reused, so that the audit log stays unambiguous"
               .formatted(holder.name()));
     }
-    if (decision.catalog.tokens().stream().anyMatch(token -> token.hash().equals(command.hash()))) {
+    if (deliberation.catalog.tokens().stream()
+        .anyMatch(token -> token.hash().equals(command.hash()))) {
       throw FurrowException.refused("another token has the same secret");
     }
-    issue(decision, holder, command.hash(), expiry(decision, command.expires()));
-    return decision.done();
+    issue(deliberation, holder, command.hash(), expiry(deliberation, command.expires()));
+    return deliberation.done();
   }
 
-  private static long expiry(Decision decision, @Nullable Duration life) {
+  private static long expiry(Deliberation deliberation, @Nullable Duration life) {
     if (life == null) {
       return Times.NEVER;
     }
@@ -84,28 +85,29 @@ final class AccessRules {
           "expires must be over zero and at most %s; leave it out for a token that lasts"
               .formatted(Durations.format(LONGEST_LIFE)));
     }
-    return decision.time + Times.of(life);
+    return deliberation.time + Times.of(life);
   }
 
-  static void issue(Decision decision, Actor holder, String hash) {
-    issue(decision, holder, hash, Times.NEVER);
+  static void issue(Deliberation deliberation, Actor holder, String hash) {
+    issue(deliberation, holder, hash, Times.NEVER);
   }
 
-  private static void issue(Decision decision, Actor holder, String hash, long expiresAt) {
+  private static void issue(Deliberation deliberation, Actor holder, String hash, long expiresAt) {
     Token token =
-        new Token(holder, hash, decision.actor.name(), decision.time, Times.NEVER, expiresAt);
-    decision.change(new Change.PutToken(token));
+        new Token(
+            holder, hash, deliberation.actor.name(), deliberation.time, Times.NEVER, expiresAt);
+    deliberation.change(new Change.PutToken(token));
     String until = token.expires() ? ", until " + Times.format(expiresAt) : "";
-    decision.audit(
+    deliberation.audit(
         "create_token",
         holder.name(),
         "team %s, roles %s%s".formatted(holder.team(), keys(holder.roles()), until),
         null);
   }
 
-  static Result revoke(Decision decision, Command.RevokeToken command) {
-    decision.actor.require(Role.ADMINISTRATOR);
-    Token token = decision.catalog.findToken(command.name());
+  static Result revoke(Deliberation deliberation, Command.RevokeToken command) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    Token token = deliberation.catalog.findToken(command.name());
     if (token == null) {
       throw FurrowException.notFound("there is no token %.140s".formatted(command.name()));
     }
@@ -113,8 +115,8 @@ final class AccessRules {
       return new Result.Done(token.revokedAt());
     }
     boolean administratorRemains =
-        decision.catalog.tokens().stream()
-            .filter(other -> !decision.catalog.restores().doubts(other) && !other.expires())
+        deliberation.catalog.tokens().stream()
+            .filter(other -> !deliberation.catalog.restores().doubts(other) && !other.expires())
             .anyMatch(
                 other -> other.active() && other.actor().administrator() && !other.equals(token));
     if (!administratorRemains) {
@@ -122,14 +124,14 @@ final class AccessRules {
           token.name()
               + " is the last administrator's token; create another first, which does not expire");
     }
-    decision.change(new Change.PutToken(token.revoked(decision.time)));
-    decision.audit("revoke_token", token.name(), "", command.reason());
-    return decision.done();
+    deliberation.change(new Change.PutToken(token.revoked(deliberation.time)));
+    deliberation.audit("revoke_token", token.name(), "", command.reason());
+    return deliberation.done();
   }
 
-  static Result note(Decision decision, Command.Note note) {
-    decision.audit(note.action(), note.subject(), note.detail(), note.reason());
-    return decision.done();
+  static Result note(Deliberation deliberation, Command.Note note) {
+    deliberation.audit(note.action(), note.subject(), note.detail(), note.reason());
+    return deliberation.done();
   }
 
   static String keys(Collection<Role> roles) {

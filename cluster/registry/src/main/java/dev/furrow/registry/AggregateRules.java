@@ -58,7 +58,7 @@ final class AggregateRules {
 
   /** Whether it is one is checked where it is compiled. */
   private boolean mayBeExpression(String of, TableSchema schema) {
-    return plan.decision.since(Level.V0_4)
+    return plan.deliberation.since(Level.V0_4)
         && (ExpressionNames.in(of).noneMatch(of::equals)
             || of.equals(EVENT_TIME)
             || of.equals(schema.timeColumn()));

@@ -25,24 +25,24 @@ final class AliasRules {
 
   private AliasRules() {}
 
-  static Result promote(Decision decision, Command.Promote command) {
-    Model model = ModelRules.owned(decision, command.model());
+  static Result promote(Deliberation deliberation, Command.Promote command) {
+    Model model = ModelRules.owned(deliberation, command.model());
     ModelVersion version = model.version(command.version());
     Alias alias = model.alias(Names.require(command.alias()));
     int holder = alias.version();
     Canary canary = CanaryRules.askedBy(command);
     if (canary != null
         && (canary.share() == 0 || alias.wouldLower(canary.version(), canary.share()))) {
-      return CanaryRules.lower(decision, alias, command, canary);
+      return CanaryRules.lower(deliberation, alias, command, canary);
     }
     GateVerdict verdict =
-        GateVerdict.of(decision.catalog, version, decision.time, decision.level());
+        GateVerdict.of(deliberation.catalog, version, deliberation.time, deliberation.level());
 
     List<String> objections = new ArrayList<>(unexpectedHolder(command.expect(), holder));
     objections.addAll(verdict.objections());
     objections.addAll(
-        Restrictions.on(decision.catalog, version.spec().refs()).objectionsTo(model.team()));
-    FeatureHealth health = new FeatureHealth(decision.catalog, decision.time);
+        Restrictions.on(deliberation.catalog, version.spec().refs()).objectionsTo(model.team()));
+    FeatureHealth health = new FeatureHealth(deliberation.catalog, deliberation.time);
     List<String> unfit = new ArrayList<>(health.objections(version.spec(), command.watermarks()));
     unfit.addAll(unloadedArtifact(version, command.artifact()));
     objections.addAll(unfit);
@@ -50,7 +50,11 @@ final class AliasRules {
     List<String> refusals =
         new ArrayList<>(
             EntityTypeChange.refusals(
-                decision.catalog, model, command.alias(), version.version(), decision.level()));
+                deliberation.catalog,
+                model,
+                command.alias(),
+                version.version(),
+                deliberation.level()));
     if (canary != null) {
       objections.addAll(CanaryRules.objections(alias, canary));
       if (!refusals.isEmpty()) {
@@ -64,7 +68,7 @@ final class AliasRules {
     if (unfit.isEmpty()) {
       objections.addAll(unaccepted(refusals, command));
     }
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.REFUSED,
         "%s version %d was not promoted".formatted(model.name(), version.version()),
         objections);
@@ -73,15 +77,15 @@ final class AliasRules {
       List<AliasMove.Approval> approvals =
           verdict.passed().stream().map(AliasMove.Approval::of).toList();
       move(
-          decision,
+          deliberation,
           new AliasMove(
               model.name(),
               command.alias(),
               canary == null ? AliasMove.Kind.PROMOTE : AliasMove.Kind.CANARY,
               canary == null ? version.version() : holder,
               holder,
-              decision.time,
-              decision.actor.name(),
+              deliberation.time,
+              deliberation.actor.name(),
               command.reason(),
               !refusals.isEmpty(),
               approvals,
@@ -105,16 +109,16 @@ final class AliasRules {
               .formatted(holder == version.version() ? "leaves" : "ends", other.describe()));
     }
     warnings.addAll(health.degradations(version.spec().refs()));
-    if (decision.since(Level.V0_2_LATE)) {
-      warnings.addAll(earlierFailures(model, version, decision.time));
+    if (deliberation.since(Level.V0_2_LATE)) {
+      warnings.addAll(earlierFailures(model, version, deliberation.time));
     }
-    if (decision.since(Level.V0_3)) {
+    if (deliberation.since(Level.V0_3)) {
       warnings.addAll(verdict.ownersWord(model));
     }
     return new Result.Moved(
         version.version(),
         holder == Alias.NONE ? null : holder,
-        decision.time,
+        deliberation.time,
         List.of(),
         warnings,
         canary == null ? null : canary.share());
@@ -147,20 +151,20 @@ final class AliasRules {
     return shown;
   }
 
-  static Result rollback(Decision decision, Command.Rollback command) {
-    Model model = ModelRules.owned(decision, command.model());
+  static Result rollback(Deliberation deliberation, Command.Rollback command) {
+    Model model = ModelRules.owned(deliberation, command.model());
     Alias alias = model.alias(Names.require(command.alias()));
     String summary = "alias %s of %s was not rolled back".formatted(command.alias(), model.name());
     if (alias.canary() instanceof Canary canary) {
-      return CanaryRules.rollback(decision, alias, canary, command, summary);
+      return CanaryRules.rollback(deliberation, alias, canary, command, summary);
     }
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.REFUSED, summary, unexpectedHolder(command.expect(), alias.version()));
-    List<Integer> steps = RollbackTargets.of(alias, decision);
+    List<Integer> steps = RollbackTargets.of(alias, deliberation);
     if (command.to() != null) {
-      Decision.failFor(ErrorCode.REFUSED, summary, unfitTarget(alias, command.to()));
+      Deliberation.failFor(ErrorCode.REFUSED, summary, unfitTarget(alias, command.to()));
     } else if (steps.isEmpty()) {
-      Decision.failFor(
+      Deliberation.failFor(
           ErrorCode.REFUSED,
           summary,
           List.of(
@@ -170,13 +174,13 @@ final class AliasRules {
 
     RollbackReadiness readiness =
         RollbackReadiness.of(
-            decision.catalog,
+            deliberation.catalog,
             model,
             command.alias(),
             target,
-            decision.time,
-            decision.level(),
-            RollbackReadiness.Force.of(command, decision.actor));
+            deliberation.time,
+            deliberation.level(),
+            RollbackReadiness.Force.of(command, deliberation.actor));
     List<String> risks = new ArrayList<>(readiness.missingFeeds());
     risks.addAll(readiness.refusals());
     // A preview has no check yet: it is how the server learns which artifact to have loaded.
@@ -194,22 +198,22 @@ final class AliasRules {
       }
     }
     if (!command.force()) {
-      Decision.failFor(
+      Deliberation.failFor(
           ErrorCode.REFUSED,
           summary + ", since version " + target + " would refuse requests (--force overrides this)",
           risks);
     }
 
     move(
-        decision,
+        deliberation,
         new AliasMove(
             model.name(),
             command.alias(),
             AliasMove.Kind.ROLLBACK,
             target,
             alias.version(),
-            decision.time,
-            decision.actor.name(),
+            deliberation.time,
+            deliberation.actor.name(),
             command.reason(),
             !risks.isEmpty(),
             List.of(),
@@ -217,46 +221,53 @@ final class AliasRules {
         risks.isEmpty() ? "" : ", forced");
     for (ViewId view : readiness.resumes()) {
       ViewRules.resume(
-          decision,
-          decision.catalog.view(view),
+          deliberation,
+          deliberation.catalog.view(view),
           "by the rollback of " + model.name(),
           command.reason());
     }
     warnings.addAll(0, risks);
     return new Result.Moved(
-        target, alias.version(), decision.time, readiness.resumes(), warnings, null);
+        target, alias.version(), deliberation.time, readiness.resumes(), warnings, null);
   }
 
-  static Result withdraw(Decision decision, Command.Withdraw command) {
-    Model model = ModelRules.owned(decision, command.model());
+  static Result withdraw(Deliberation deliberation, Command.Withdraw command) {
+    Model model = ModelRules.owned(deliberation, command.model());
     Alias alias = model.alias(Names.require(command.alias()));
     if (alias.moves().isEmpty()) {
       throw FurrowException.notFound(
           "no version of %s has held the alias %s".formatted(model.name(), command.alias()));
     }
     int holder = alias.version();
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.REFUSED,
         "alias %s of %s was not withdrawn".formatted(command.alias(), model.name()),
         unexpectedHolder(command.expect(), holder));
     if (holder == Alias.NONE) {
-      return new Result.Moved(Alias.NONE, null, decision.time, List.of(), List.of(), null);
+      return new Result.Moved(Alias.NONE, null, deliberation.time, List.of(), List.of(), null);
     }
     move(
-        decision,
-        after(decision, alias, AliasMove.Kind.WITHDRAW, Alias.NONE, holder, command.reason(), null),
+        deliberation,
+        after(
+            deliberation,
+            alias,
+            AliasMove.Kind.WITHDRAW,
+            Alias.NONE,
+            holder,
+            command.reason(),
+            null),
         "");
     List<String> warnings =
         fitTargets(alias).isEmpty()
             ? List.of()
             : List.of(
                 "its earlier holders too can then return only through the gate, and not by a rollback");
-    return new Result.Moved(Alias.NONE, holder, decision.time, List.of(), warnings, null);
+    return new Result.Moved(Alias.NONE, holder, deliberation.time, List.of(), warnings, null);
   }
 
   /** The next move of an alias, which needed neither the gate nor force. */
   static AliasMove after(
-      Decision decision,
+      Deliberation deliberation,
       Alias alias,
       AliasMove.Kind kind,
       int version,
@@ -270,8 +281,8 @@ final class AliasRules {
         kind,
         version,
         previous,
-        decision.time,
-        decision.actor.name(),
+        deliberation.time,
+        deliberation.actor.name(),
         reason,
         false,
         List.of(),
@@ -339,9 +350,9 @@ final class AliasRules {
                 .formatted(String.join(", ", check.missingOn())));
   }
 
-  static void move(Decision decision, AliasMove move, String remark) {
-    decision.change(new Change.AddAliasMove(move));
-    decision.audit(
+  static void move(Deliberation deliberation, AliasMove move, String remark) {
+    deliberation.change(new Change.AddAliasMove(move));
+    deliberation.audit(
         switch (move.kind()) {
           case PROMOTE, CANARY -> "promote";
           case ROLLBACK, END_CANARY -> "rollback";

@@ -26,9 +26,9 @@ final class AnnotationRules {
     if (subjects.isEmpty()) {
       return;
     }
-    Decision decision = plan.decision;
-    Catalog before = decision.catalog;
-    Catalog defined = decision.soFar();
+    Deliberation deliberation = plan.deliberation;
+    Catalog before = deliberation.catalog;
+    Catalog defined = deliberation.soFar();
     List<Annotation> turned = new ArrayList<>();
     Map<String, List<String>> described = new TreeMap<>();
     for (String subject : subjects) {
@@ -41,8 +41,8 @@ final class AnnotationRules {
       }
       String target = subject.split(":", 2)[0];
       Annotation annotation =
-          new Annotation(subject, requireOwner(decision, defined, target), text, retired);
-      decision.change(new Change.PutAnnotation(annotation));
+          new Annotation(subject, requireOwner(deliberation, defined, target), text, retired);
+      deliberation.change(new Change.PutAnnotation(annotation));
       if (isRetold) {
         described.computeIfAbsent(target, _ -> new ArrayList<>()).add(subject);
       }
@@ -59,26 +59,27 @@ final class AnnotationRules {
                     all.size() == 1
                         ? "description of " + all.getFirst() + " changed"
                         : all.size() + " descriptions changed")));
-    Decision next = new Decision(defined, decision.time, decision.actor, decision.level());
+    Deliberation next =
+        new Deliberation(defined, deliberation.time, deliberation.actor, deliberation.level());
     Retirement.carryOut(next, turned);
-    next.changes().forEach(decision::change);
+    next.changes().forEach(deliberation::change);
   }
 
   /** Returns the team that had the source or view before this apply, or that creates it. */
-  static String requireOwner(Decision decision, Catalog defined, String target) {
+  static String requireOwner(Deliberation deliberation, Catalog defined, String target) {
     if (target.contains("@")) {
       ViewId id = ViewId.parse(target);
       String team =
-          Objects.requireNonNullElse(decision.catalog.findView(id), defined.view(id))
+          Objects.requireNonNullElse(deliberation.catalog.findView(id), defined.view(id))
               .definition()
               .team();
-      ViewRules.requireOwner(decision.actor, team, id);
+      ViewRules.requireOwner(deliberation.actor, team, id);
       return team;
     }
     String team =
-        Objects.requireNonNullElse(decision.catalog.findTable(target), defined.table(target))
+        Objects.requireNonNullElse(deliberation.catalog.findTable(target), defined.table(target))
             .team();
-    decision.actor.require(Role.WRITER, team, target);
+    deliberation.actor.require(Role.WRITER, team, target);
     return team;
   }
 }

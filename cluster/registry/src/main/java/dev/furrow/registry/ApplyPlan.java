@@ -8,15 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What one apply changes, in words, and what is wrong with it. */
 final class ApplyPlan {
-  final Decision decision;
+  final Deliberation deliberation;
   final Definitions definitions;
   private final @Nullable String reason;
   private final List<String> changes = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
   private ErrorCode code = ErrorCode.BAD_INPUT;
 
-  ApplyPlan(Decision decision, Definitions definitions, @Nullable String reason) {
-    this.decision = decision;
+  ApplyPlan(Deliberation deliberation, Definitions definitions, @Nullable String reason) {
+    this.deliberation = deliberation;
     this.definitions = definitions;
     this.reason = reason;
   }
@@ -25,7 +25,7 @@ final class ApplyPlan {
     if (!edits.isEmpty()) {
       String detail = String.join("; ", edits);
       changes.add(subject + ": " + detail);
-      decision.audit("apply", subject, detail, reason);
+      deliberation.audit("apply", subject, detail, reason);
     }
   }
 
@@ -57,7 +57,7 @@ final class ApplyPlan {
   }
 
   void requireValid() {
-    Decision.failFor(code, "nothing was applied", problems);
+    Deliberation.failFor(code, "nothing was applied", problems);
   }
 
   List<String> finish() {

@@ -20,22 +20,22 @@ import java.util.stream.Stream;
 final class ApplyRules {
   private ApplyRules() {}
 
-  static Result apply(Decision decision, Command.Apply command) {
+  static Result apply(Deliberation deliberation, Command.Apply command) {
     Definitions definitions = command.definitions();
-    ApplyPlan plan = new ApplyPlan(decision, definitions, command.reason());
+    ApplyPlan plan = new ApplyPlan(deliberation, definitions, command.reason());
     TableChanges tables = new TableChanges(plan, command.newestEvents());
     definitions.sources().forEach(tables::define);
     new ViewChanges(plan, tables).defineAll();
     ReaderRules.define(plan);
-    Forbiddance names = new Forbiddance(decision.catalog);
+    Forbiddance names = new Forbiddance(deliberation.catalog);
     for (GateDefinition gate : definitions.gates()) {
-      String change = GateRules.define(decision, gate, names);
+      String change = GateRules.define(deliberation, gate, names);
       plan.record("gate " + gate.model(), change == null ? List.of() : List.of(change));
     }
     for (PolicyDefinition policy : definitions.policies()) {
       plan.record(
           "policy " + policy.name(),
-          Stream.ofNullable(GateRules.define(decision, policy)).toList());
+          Stream.ofNullable(GateRules.define(deliberation, policy)).toList());
     }
     definitions.monitors().forEach(monitor -> MonitorRules.define(plan, monitor));
     if (definitions.oidc() != null) {
@@ -45,24 +45,25 @@ final class ApplyRules {
     AnnotationRules.define(plan);
     RetentionRules.define(plan);
     List<String> changes = plan.finish();
-    Catalog after = decision.catalog.with(decision.changes());
-    if (decision.since(Level.V0_2_LATE)) {
-      requireKnownNames(decision, definitions, after);
+    Catalog after = deliberation.catalog.with(deliberation.changes());
+    if (deliberation.since(Level.V0_2_LATE)) {
+      requireKnownNames(deliberation, definitions, after);
     }
-    ReaderRules.check(decision, after);
-    Retirement.check(decision, after);
+    ReaderRules.check(deliberation, after);
+    Retirement.check(deliberation, after);
     List<ViewId> backfilling =
         definitions.views().stream()
             .map(ViewDefinition::id)
             .filter(id -> after.view(id).backfilling())
             .toList();
-    return new Result.Applied(decision.time, changes, backfilling);
+    return new Result.Applied(deliberation.time, changes, backfilling);
   }
 
   /** Only of the gates and policies that change, since a folder may hold other teams' files. */
-  private static void requireKnownNames(Decision decision, Definitions definitions, Catalog after) {
+  private static void requireKnownNames(
+      Deliberation deliberation, Definitions definitions, Catalog after) {
     Map<String, List<Check>> changed = new LinkedHashMap<>();
-    for (Change change : decision.changes()) {
+    for (Change change : deliberation.changes()) {
       if (change instanceof Change.PutGate(var gate)) {
         changed.put("gate " + gate.definition().model(), gate.definition().checks());
       } else if (change instanceof Change.PutPolicy(var policy)) {
@@ -77,6 +78,6 @@ final class ApplyRules {
             problems.add(definitions.locate(subject, Forbiddance.matchesNothing(name)));
           }
         });
-    Decision.failFor(ErrorCode.BAD_INPUT, "nothing was applied", problems);
+    Deliberation.failFor(ErrorCode.BAD_INPUT, "nothing was applied", problems);
   }
 }

@@ -10,26 +10,26 @@ import dev.furrow.core.backup.ArchiveSettings;
 final class ArchiveRules {
   private ArchiveRules() {}
 
-  static Result set(Decision decision, ArchiveSettings settings) {
-    decision.actor.require(Role.ADMINISTRATOR);
-    ArchiveSettings former = decision.catalog.archive();
+  static Result set(Deliberation deliberation, ArchiveSettings settings) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    ArchiveSettings former = deliberation.catalog.archive();
     if (former != null && !former.url().equals(settings.url())) {
       throw FurrowException.refused(
           "the archive is at %s, and may have the only copy of old history, so its URL stays"
               .formatted(former.url()));
     }
     if (!settings.equals(former)) {
-      record(decision, settings);
+      record(deliberation, settings);
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static void record(Decision decision, ArchiveSettings settings) {
-    decision.change(new Change.PutArchive(settings));
+  static void record(Deliberation deliberation, ArchiveSettings settings) {
+    deliberation.change(new Change.PutArchive(settings));
     String detail =
         settings.restoreWindow() == null
             ? "no restore points"
             : "restore window " + Durations.format(settings.restoreWindow());
-    decision.audit("set_archive", settings.url(), detail, null);
+    deliberation.audit("set_archive", settings.url(), detail, null);
   }
 }

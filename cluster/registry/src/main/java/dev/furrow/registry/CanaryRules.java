@@ -40,21 +40,22 @@ final class CanaryRules {
     return List.of();
   }
 
-  static Result lower(Decision decision, Alias alias, Command.Promote command, Canary asked) {
+  static Result lower(
+      Deliberation deliberation, Alias alias, Command.Promote command, Canary asked) {
     String summary =
         "the share of %s version %d was not lowered".formatted(command.model(), asked.version());
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.REFUSED, summary, AliasRules.unexpectedHolder(command.expect(), alias.version()));
     if (!alias.wouldLower(asked.version(), asked.share())) {
       throw FurrowException.refused(summary + ": it is no canary of " + command.alias());
     }
     if (asked.share() == 0) {
-      return end(decision, alias, command.reason(), List.of());
+      return end(deliberation, alias, command.reason(), List.of());
     }
     AliasRules.move(
-        decision,
+        deliberation,
         AliasRules.after(
-            decision,
+            deliberation,
             alias,
             AliasMove.Kind.CANARY,
             alias.version(),
@@ -63,39 +64,50 @@ final class CanaryRules {
             asked),
         "");
     return new Result.Moved(
-        asked.version(), alias.version(), decision.time, List.of(), List.of(), asked.share());
+        asked.version(), alias.version(), deliberation.time, List.of(), List.of(), asked.share());
   }
 
   /** A caller may expect the candidate, so that a second run can't roll the holder back too. */
   static Result rollback(
-      Decision decision, Alias alias, Canary canary, Command.Rollback command, String summary) {
+      Deliberation deliberation,
+      Alias alias,
+      Canary canary,
+      Command.Rollback command,
+      String summary) {
     if (!Objects.equals(command.expect(), canary.version())) {
-      Decision.failFor(
+      Deliberation.failFor(
           ErrorCode.REFUSED,
           summary,
           AliasRules.unexpectedHolder(command.expect(), alias.version()));
     }
     if (command.to() != null && command.to() != alias.version()) {
-      Decision.failFor(
+      Deliberation.failFor(
           ErrorCode.REFUSED,
           summary,
           List.of("it has a canary, which a rollback without --to must end first"));
     }
     return end(
-        decision,
+        deliberation,
         alias,
         command.reason(),
         List.of("this only ends the canary, " + canary.describe()));
   }
 
   private static Result end(
-      Decision decision, Alias alias, @Nullable String reason, List<String> warnings) {
+      Deliberation deliberation, Alias alias, @Nullable String reason, List<String> warnings) {
     int candidate = Objects.requireNonNull(alias.canary()).version();
     AliasRules.move(
-        decision,
+        deliberation,
         AliasRules.after(
-            decision, alias, AliasMove.Kind.END_CANARY, alias.version(), candidate, reason, null),
+            deliberation,
+            alias,
+            AliasMove.Kind.END_CANARY,
+            alias.version(),
+            candidate,
+            reason,
+            null),
         ", ending the canary");
-    return new Result.Moved(alias.version(), candidate, decision.time, List.of(), warnings, null);
+    return new Result.Moved(
+        alias.version(), candidate, deliberation.time, List.of(), warnings, null);
   }
 }

@@ -25,30 +25,30 @@ public final class ErasureRules {
 
   private ErasureRules() {}
 
-  static Result erase(Decision decision, Command.Erase command) {
-    decision.actor.require(Role.ADMINISTRATOR);
-    if (!decision.since(Level.V0_4)) {
+  static Result erase(Deliberation deliberation, Command.Erase command) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    if (!deliberation.since(Level.V0_4)) {
       throw FurrowException.refused(
           "nothing can be erased during an upgrade; run `furrow upgrade finish` first");
     }
     if (command.reason().isBlank()) {
       throw FurrowException.badInput("an erasure needs a reason");
     }
-    Set<String> types = entityTypes(decision.catalog);
+    Set<String> types = entityTypes(deliberation.catalog);
     if (!types.contains(command.entityType())) {
       // It is not repeated, in case the caller has swapped the type and the key.
       throw FurrowException.notFound("there is no such entity type; there are " + types);
     }
-    decision.change(
+    deliberation.change(
         new Change.AddErasure(
             new Erasure(
                 command.entityType(),
                 command.place(),
                 command.digest(),
-                decision.time,
-                Math.max(command.newestEvent(), decision.time) - decision.time)));
-    decision.audit(ACTION, SUBJECT, command.entityType(), command.reason());
-    return decision.done();
+                deliberation.time,
+                Math.max(command.newestEvent(), deliberation.time) - deliberation.time)));
+    deliberation.audit(ACTION, SUBJECT, command.entityType(), command.reason());
+    return deliberation.done();
   }
 
   /** The audit log is kept for ever. */
@@ -59,12 +59,12 @@ public final class ErasureRules {
             "(?<!\\p{Alnum})" + Pattern.quote(key.text()) + "(?!\\p{Alnum})", "(the key)");
   }
 
-  static Result movePurges(Decision decision, UnaryOperator<Purges> step) {
-    Purges next = step.apply(decision.catalog.purges());
-    if (!next.equals(decision.catalog.purges())) {
-      decision.change(new Change.PutPurges(next));
+  static Result movePurges(Deliberation deliberation, UnaryOperator<Purges> step) {
+    Purges next = step.apply(deliberation.catalog.purges());
+    if (!next.equals(deliberation.catalog.purges())) {
+      deliberation.change(new Change.PutPurges(next));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   /** A model's subject has decisions, even if it has no table. */

@@ -24,46 +24,46 @@ import org.jspecify.annotations.Nullable;
 final class FieldRules {
   private FieldRules() {}
 
-  static void noteNewFields(Decision decision, @Nullable Table before, Table table) {
+  static void noteNewFields(Deliberation deliberation, @Nullable Table before, Table table) {
     int known = before == null ? 0 : before.schema().fields().size();
     List<Integer> added = IntStream.range(known, table.schema().fields().size()).boxed().toList();
     save(
-        decision,
+        deliberation,
         before == null
             ? UnnamedFields.beforeAnyRow(table.id(), added)
-            : decision.catalog.unnamedFields(table.id()).plus(added));
+            : deliberation.catalog.unnamedFields(table.id()).plus(added));
   }
 
-  static Result report(Decision decision, Command.ReportNamedFields command) {
-    UnnamedFields known = decision.catalog.unnamedFields(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportNamedFields command) {
+    UnnamedFields known = deliberation.catalog.unnamedFields(command.tableId());
     save(
-        decision,
+        deliberation,
         command.loadId() == LoadState.STREAMED
             ? known.minus(command.fields())
             : known
                 .stagedBy(command.loadId(), command.fields())
-                .keepingLoads(id -> decision.catalog.load(id).pending()));
-    return decision.done();
+                .keepingLoads(id -> deliberation.catalog.load(id).pending()));
+    return deliberation.done();
   }
 
-  static void notePublished(Decision decision, Load load) {
-    UnnamedFields known = decision.catalog.unnamedFields(load.tableId());
+  static void notePublished(Deliberation deliberation, Load load) {
+    UnnamedFields known = deliberation.catalog.unnamedFields(load.tableId());
     if (known.staged().get(load.id()) instanceof List<Integer> named) {
-      save(decision, known.minus(named).keepingLoads(id -> id != load.id()));
+      save(deliberation, known.minus(named).keepingLoads(id -> id != load.id()));
     }
   }
 
   /** Declares what release 0.3.0 had learnt, so that the rows that it took plainly still pass. */
-  static void migrate(Decision decision) {
-    for (Table table : decision.catalog.tables()) {
+  static void migrate(Deliberation deliberation) {
+    for (Table table : deliberation.catalog.tables()) {
       if (table.stream() instanceof StreamSettings stream) {
-        migrate(decision, table, stream);
+        migrate(deliberation, table, stream);
       }
     }
   }
 
-  private static void migrate(Decision decision, Table table, StreamSettings stream) {
-    Catalog catalog = decision.catalog;
+  private static void migrate(Deliberation deliberation, Table table, StreamSettings stream) {
+    Catalog catalog = deliberation.catalog;
     TableHistory history = catalog.history(table.id());
     UsualFields learnt = catalog.usualFields(table.id());
     boolean sawRows = !learnt.fields().isEmpty() || !learnt.lacked().isEmpty();
@@ -96,14 +96,14 @@ final class FieldRules {
             table.schema().withOptional(optional.isEmpty() ? null : optional),
             stream.presuming(filled));
     if (!next.equals(table)) {
-      decision.change(new Change.PutTable(next));
+      deliberation.change(new Change.PutTable(next));
     }
     if (!filled.isEmpty()) {
-      decision.audit(
+      deliberation.audit(
           "upgrade", table.name(), "optional gains " + ApplyPlan.list("field", filled), null);
     }
     save(
-        decision,
+        deliberation,
         sawRows
             ? UnnamedFields.none(table.id()).plus(unnamed)
             : UnnamedFields.beforeAnyRow(table.id(), unnamed));
@@ -134,9 +134,9 @@ final class FieldRules {
             && stream.optional().contains(field));
   }
 
-  private static void save(Decision decision, UnnamedFields next) {
-    if (!next.equals(decision.catalog.unnamedFields(next.tableId()))) {
-      decision.change(new Change.PutUnnamedFields(next));
+  private static void save(Deliberation deliberation, UnnamedFields next) {
+    if (!next.equals(deliberation.catalog.unnamedFields(next.tableId()))) {
+      deliberation.change(new Change.PutUnnamedFields(next));
     }
   }
 }

@@ -27,8 +27,8 @@ final class GapRules {
 
   private GapRules() {}
 
-  static Result open(Decision decision, Command.OpenGap command) {
-    Table table = decision.catalog.table(command.tableId());
+  static Result open(Deliberation deliberation, Command.OpenGap command) {
+    Table table = deliberation.catalog.table(command.tableId());
     StreamSettings stream = table.stream();
     if (stream == null) {
       throw FurrowException.badInput(table.name() + " has no stream to have a gap in");
@@ -36,21 +36,21 @@ final class GapRules {
     // The stream never claimed to have anything earlier.
     long from = Math.max(command.range().from(), Math.max(stream.completeFrom(), table.origin()));
     long to = command.range().to();
-    long lostAfter = Math.min(command.lostAfter(), decision.time - 1);
-    Gap known = decision.catalog.history(table.id()).findGap(command.key());
+    long lostAfter = Math.min(command.lostAfter(), deliberation.time - 1);
+    Gap known = deliberation.catalog.history(table.id()).findGap(command.key());
     if (known != null) {
       TimeRange before = known.latest().range();
       long end = to == Times.NEVER ? before.to() : Math.max(before.to(), to);
       resize(
-          decision,
+          deliberation,
           known,
           new TimeRange(Math.min(before.from(), from), end),
           Math.min(known.latest().lostAfter(), lostAfter),
           command.detail());
     } else if (from < to && !isForOptionalField(table, command.key())) {
       add(
-          decision,
-          nextId(decision),
+          deliberation,
+          nextId(deliberation),
           table,
           command.key(),
           command.cause(),
@@ -58,15 +58,15 @@ final class GapRules {
           lostAfter,
           command.detail());
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static long nextId(Decision decision) {
-    return decision.catalog.cluster().numberAfter(decision.catalog.lastGapId());
+  static long nextId(Deliberation deliberation) {
+    return deliberation.catalog.cluster().numberAfter(deliberation.catalog.lastGapId());
   }
 
   static void add(
-      Decision decision,
+      Deliberation deliberation,
       long id,
       Table table,
       String key,
@@ -77,12 +77,12 @@ final class GapRules {
     Gap.Acceptance acceptance =
         Gap.isDoubt(cause, key)
             ? new Gap.Acceptance(
-                decision.time, range, Actor.CLUSTER.name(), "its rows may be right")
+                deliberation.time, range, Actor.CLUSTER.name(), "its rows may be right")
             : null;
     Gap.Version first =
-        new Gap.Version(decision.time, range, lostAfter, shortened(detail), acceptance);
+        new Gap.Version(deliberation.time, range, lostAfter, shortened(detail), acceptance);
     save(
-        decision,
+        deliberation,
         new Gap(id, table.id(), key, cause, List.of(first), Times.NEVER),
         "open_gap",
         null);
@@ -92,21 +92,21 @@ final class GapRules {
    * Earlier releases put no marks for their rejects, and the catalog can't tell which tables have
    * any. So each table with a topic is in doubt until a node has marked them and closed this gap.
    */
-  static void openForOldRejects(Decision decision) {
-    long id = nextId(decision);
-    for (Table table : decision.catalog.tables()) {
+  static void openForOldRejects(Deliberation deliberation) {
+    long id = nextId(deliberation);
+    for (Table table : deliberation.catalog.tables()) {
       if (table.kafka() != null) {
-        long start = decision.catalog.history(table.id()).start(decision.time);
+        long start = deliberation.catalog.history(table.id()).start(deliberation.time);
         TimeRange range = new TimeRange(Math.min(start, table.createdAt()), Times.NEVER);
         String detail = "see: furrow rejects " + table.name();
         add(
-            decision,
+            deliberation,
             id++,
             table,
             Gap.UPGRADE_KEY,
             Gap.Cause.UPGRADE,
             range,
-            decision.time - 1,
+            deliberation.time - 1,
             detail);
       }
     }
@@ -116,21 +116,21 @@ final class GapRules {
    * Earlier releases took a change feed's updates without {@code fixed_entity}. The line shows that
    * the table has such a feed, which may only just have been mended to keep it.
    */
-  static void openForOldMoves(Decision decision, Table before, Table table) {
-    long upgradedAt = decision.catalog.cluster().levels().beganAt(Level.V0_4);
-    TableHistory history = decision.catalog.history(table.id());
+  static void openForOldMoves(Deliberation deliberation, Table before, Table table) {
+    long upgradedAt = deliberation.catalog.cluster().levels().beganAt(Level.V0_4);
+    TableHistory history = deliberation.catalog.history(table.id());
     String key = Gap.Cause.MOVED.code();
     if (before.createdAt() < upgradedAt && history.findGap(key) == null) {
       add(
-          decision,
-          decision.catalog.cluster().numberAfter(decision.soFar().lastGapId()),
+          deliberation,
+          deliberation.catalog.cluster().numberAfter(deliberation.soFar().lastGapId()),
           table,
           key,
           Gap.Cause.MOVED,
           new TimeRange(
-              Math.min(history.start(decision.time), table.createdAt()),
+              Math.min(history.start(deliberation.time), table.createdAt()),
               upgradedAt + Times.of(before.greatestMaxFuture())),
-          decision.time - 1,
+          deliberation.time - 1,
           "found with `fixed_entity: true`");
     }
   }
@@ -139,34 +139,41 @@ final class GapRules {
    * Records the holes that a batch table's loads leave once this one is published or reverted. A
    * day that has no rows looks like one that was lost, so they start accepted and stop no score.
    */
-  static void openBetweenLoads(Decision decision, Load changed) {
-    TableHistory history = decision.catalog.history(changed.tableId());
+  static void openBetweenLoads(Deliberation deliberation, Load changed) {
+    TableHistory history = deliberation.catalog.history(changed.tableId());
     Table table = history.table();
     if (table.stream() != null
         || !changed.state().ownsRange()
-        || !decision.since(Level.V0_2_LATE)) {
+        || !deliberation.since(Level.V0_2_LATE)) {
       return;
     }
     Coverage known = history.with(List.of(changed)).standing();
     // In training, imported rows count from long before they were published.
     boolean isOld = changed.state().kind() == LoadState.Kind.IMPORT;
-    openHoles(decision, history, known, nextId(decision), isOld, "found with load " + changed.id());
+    openHoles(
+        deliberation,
+        history,
+        known,
+        nextId(deliberation),
+        isOld,
+        "found with load " + changed.id());
   }
 
   /** The same for the holes that a source's stream had covered, as it is declared batch. */
-  static void openWhereStreamEnds(Decision decision, Table source) {
-    TableHistory history = decision.catalog.history(source.id());
+  static void openWhereStreamEnds(Deliberation deliberation, Table source) {
+    TableHistory history = deliberation.catalog.history(source.id());
     // One apply may declare several.
-    long id = decision.catalog.cluster().numberAfter(decision.soFar().lastGapId());
-    Coverage loaded = history.at(decision.time).loaded();
-    openHoles(decision, history, loaded, id, source.awaitsFirstPost(), "found with `feed: batch`");
+    long id = deliberation.catalog.cluster().numberAfter(deliberation.soFar().lastGapId());
+    Coverage loaded = history.at(deliberation.time).loaded();
+    openHoles(
+        deliberation, history, loaded, id, source.awaitsFirstPost(), "found with `feed: batch`");
   }
 
   /**
    * @param isOld whether earlier instants lacked a hole's rows too
    */
   private static void openHoles(
-      Decision decision,
+      Deliberation deliberation,
       TableHistory history,
       Coverage loaded,
       long firstId,
@@ -179,10 +186,11 @@ final class GapRules {
     }
     long id = firstId;
     for (TimeRange hole : known.gaps(span).reversed().stream().limit(MAX_NEW_HOLES).toList()) {
-      long lostAfter = isOld ? hole.to() : decision.time - 1;
+      long lostAfter = isOld ? hole.to() : deliberation.time - 1;
       Gap.Acceptance acceptance =
-          new Gap.Acceptance(decision.time, hole, Actor.CLUSTER.name(), "it may have had no rows");
-      Gap.Version first = new Gap.Version(decision.time, hole, lostAfter, detail, acceptance);
+          new Gap.Acceptance(
+              deliberation.time, hole, Actor.CLUSTER.name(), "it may have had no rows");
+      Gap.Version first = new Gap.Version(deliberation.time, hole, lostAfter, detail, acceptance);
       Gap gap =
           new Gap(
               id++,
@@ -191,28 +199,28 @@ final class GapRules {
               Gap.Cause.UNLOADED,
               List.of(first),
               Times.NEVER);
-      save(decision, gap, "open_gap", null);
+      save(deliberation, gap, "open_gap", null);
     }
   }
 
-  static Result report(Decision decision, Command.ReportSparseField command) {
-    Table table = decision.catalog.table(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportSparseField command) {
+    Table table = deliberation.catalog.table(command.tableId());
     if (table.stream() instanceof StreamSettings stream
         && !mayLack(table, stream, command.field())) {
       Table next = table.withStream(stream.withSparse(command.field()));
-      decision.change(new Change.PutTable(next));
-      closeForOptionalFields(decision, next);
+      deliberation.change(new Change.PutTable(next));
+      closeForOptionalFields(deliberation, next);
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   /** Where a field is optional, the rows that lack it are right. */
-  static void closeForOptionalFields(Decision decision, Table table) {
-    for (Gap gap : decision.catalog.history(table.id()).gaps()) {
+  static void closeForOptionalFields(Deliberation deliberation, Table table) {
+    for (Gap gap : deliberation.catalog.history(table.id()).gaps()) {
       if (gap.cause() == Gap.Cause.DROPPED
           && !gap.closed()
           && isForOptionalField(table, gap.key())) {
-        save(decision, gap.closed(decision.time), "close_gap", "its field is optional");
+        save(deliberation, gap.closed(deliberation.time), "close_gap", "its field is optional");
       }
     }
   }
@@ -232,25 +240,25 @@ final class GapRules {
     return FieldRules.isCalledOptional(table, field) || stream.sparse().contains(field);
   }
 
-  static Result end(Decision decision, Command.EndGap command) {
-    Gap gap = decision.catalog.history(command.tableId()).findGap(command.key());
+  static Result end(Deliberation deliberation, Command.EndGap command) {
+    Gap gap = deliberation.catalog.history(command.tableId()).findGap(command.key());
     if (gap != null) {
       TimeRange before = gap.latest().range();
       long least = before.to() == Times.NEVER ? before.from() + 1 : before.to();
       if (command.to() != Times.NEVER) {
         resize(
-            decision,
+            deliberation,
             gap,
             new TimeRange(before.from(), Math.max(least, command.to())),
             gap.latest().lostAfter(),
             command.detail());
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   private static void resize(
-      Decision decision, Gap gap, TimeRange range, long lostAfter, String detail) {
+      Deliberation deliberation, Gap gap, TimeRange range, long lostAfter, String detail) {
     Gap.Version latest = gap.latest();
     if (!gap.closed() && (!range.equals(latest.range()) || lostAfter < latest.lostAfter())) {
       Gap.Acceptance acceptance = latest.acceptance();
@@ -259,44 +267,45 @@ final class GapRules {
             new Gap.Acceptance(acceptance.at(), range, acceptance.author(), acceptance.reason());
       }
       Gap.Version next =
-          new Gap.Version(decision.time, range, lostAfter, shortened(detail), acceptance);
-      save(decision, gap.with(next), "resize_gap", null);
+          new Gap.Version(deliberation.time, range, lostAfter, shortened(detail), acceptance);
+      save(deliberation, gap.with(next), "resize_gap", null);
     }
   }
 
-  static Result settle(Decision decision, Command.OnGap command) {
-    Gap gap = decision.catalog.gap(command.id());
-    Table table = decision.catalog.table(gap.tableId());
-    decision.actor.require(Role.WRITER, table.team(), table.name());
+  static Result settle(Deliberation deliberation, Command.OnGap command) {
+    Gap gap = deliberation.catalog.gap(command.id());
+    Table table = deliberation.catalog.table(gap.tableId());
+    deliberation.actor.require(Role.WRITER, table.team(), table.name());
     String reason = command.reason();
     if (reason.isBlank()) {
       throw FurrowException.badInput("give a reason, for the audit log");
     }
-    if (gap.cause() == Gap.Cause.UPGRADE && !decision.actor.equals(Actor.CLUSTER)) {
+    if (gap.cause() == Gap.Cause.UPGRADE && !deliberation.actor.equals(Actor.CLUSTER)) {
       throw FurrowException.refused(
           "gap %d closes by itself, once the rejects of %s are marked or discarded"
               .formatted(gap.id(), table.name()));
     }
     Gap.Version latest = gap.latest();
     switch (command) {
-      case Command.CloseGap close -> close(decision, gap, close);
+      case Command.CloseGap close -> close(deliberation, gap, close);
       case Command.AcceptGap _ -> {
         if (!latest.accepted().equals(latest.range())) {
           Gap.Acceptance acceptance =
-              new Gap.Acceptance(decision.time, latest.range(), decision.actor.name(), reason);
-          save(decision, with(decision, gap, acceptance), "accept_gap", reason);
+              new Gap.Acceptance(
+                  deliberation.time, latest.range(), deliberation.actor.name(), reason);
+          save(deliberation, with(deliberation, gap, acceptance), "accept_gap", reason);
         }
       }
       case Command.ReopenGap _ -> {
         if (latest.acceptance() != null) {
-          save(decision, with(decision, gap, null), "reopen_gap", reason);
+          save(deliberation, with(deliberation, gap, null), "reopen_gap", reason);
         }
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  private static void close(Decision decision, Gap gap, Command.CloseGap command) {
+  private static void close(Deliberation deliberation, Gap gap, Command.CloseGap command) {
     if (gap.closed()) {
       return;
     }
@@ -311,14 +320,14 @@ final class GapRules {
           "gap %d has changed, and now runs from %s; send those rows too"
               .formatted(gap.id(), range));
     }
-    save(decision, gap.closed(decision.time), "close_gap", command.reason());
+    save(deliberation, gap.closed(deliberation.time), "close_gap", command.reason());
   }
 
-  private static Gap with(Decision decision, Gap gap, Gap.@Nullable Acceptance acceptance) {
+  private static Gap with(Deliberation deliberation, Gap gap, Gap.@Nullable Acceptance acceptance) {
     Gap.Version latest = gap.latest();
     return gap.with(
         new Gap.Version(
-            decision.time, latest.range(), latest.lostAfter(), latest.detail(), acceptance));
+            deliberation.time, latest.range(), latest.lostAfter(), latest.detail(), acceptance));
   }
 
   /** A long detail is no reason to leave a loss unrecorded. */
@@ -326,11 +335,12 @@ final class GapRules {
     return detail.substring(0, Math.min(detail.length(), MAX_DETAIL));
   }
 
-  private static void save(Decision decision, Gap gap, String action, @Nullable String reason) {
-    decision.change(new Change.PutGap(gap));
-    decision.audit(
+  private static void save(
+      Deliberation deliberation, Gap gap, String action, @Nullable String reason) {
+    deliberation.change(new Change.PutGap(gap));
+    deliberation.audit(
         action,
-        decision.catalog.table(gap.tableId()).name(),
+        deliberation.catalog.table(gap.tableId()).name(),
         "gap %d (%s) from %s: %s"
             .formatted(gap.id(), gap.cause().code(), gap.latest().range(), gap.latest().detail()),
         reason);

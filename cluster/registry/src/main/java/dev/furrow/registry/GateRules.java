@@ -31,33 +31,34 @@ final class GateRules {
   private GateRules() {}
 
   /** Replaces a model's gate, and says what changed; null if nothing did. */
-  static @Nullable String define(Decision decision, GateDefinition declared, Forbiddance names) {
-    Gate before = decision.catalog.findGate(declared.model());
+  static @Nullable String define(
+      Deliberation deliberation, GateDefinition declared, Forbiddance names) {
+    Gate before = deliberation.catalog.findGate(declared.model());
     String subject = "the gate of " + declared.model();
     if (before == null) {
-      Model model = decision.catalog.findModel(declared.model());
-      decision.actor.require(
+      Model model = deliberation.catalog.findModel(declared.model());
+      deliberation.actor.require(
           Role.MODEL_OWNER, model == null ? declared.team() : model.team(), subject);
-      decision.change(new Change.PutGate(new Gate(declared, 1, decision.time, null)));
+      deliberation.change(new Change.PutGate(new Gate(declared, 1, deliberation.time, null)));
       return "created with the checks " + names(declared.checks());
     }
     GateDefinition old = before.definition();
     if (old.equals(declared)) {
       return null;
     }
-    decision.actor.require(Role.MODEL_OWNER, old.team(), subject);
+    deliberation.actor.require(Role.MODEL_OWNER, old.team(), subject);
     if (old.ofTeam(declared.team()).equals(declared)) {
-      decision.change(
-          new Change.PutGate(new Gate(declared, before.version(), decision.time, null)));
+      deliberation.change(
+          new Change.PutGate(new Gate(declared, before.version(), deliberation.time, null)));
       return "team changed to " + declared.team();
     }
-    List<String> weakenings = weakenings(decision, old, declared, names);
-    if (!decision.actor.administrator()) {
-      Decision.failFor(
+    List<String> weakenings = weakenings(deliberation, old, declared, names);
+    if (!deliberation.actor.administrator()) {
+      Deliberation.failFor(
           ErrorCode.FORBIDDEN, "only an administrator can weaken " + subject, weakenings);
     }
     int version = before.version() + 1;
-    decision.change(new Change.PutGate(new Gate(declared, version, decision.time, null)));
+    deliberation.change(new Change.PutGate(new Gate(declared, version, deliberation.time, null)));
     return "version %d of team %s with the checks %s, which voids earlier results%s"
         .formatted(
             version,
@@ -67,14 +68,15 @@ final class GateRules {
   }
 
   /** The same for a policy. */
-  static @Nullable String define(Decision decision, PolicyDefinition declared) {
-    Policy before = decision.catalog.findPolicy(declared.name());
+  static @Nullable String define(Deliberation deliberation, PolicyDefinition declared) {
+    Policy before = deliberation.catalog.findPolicy(declared.name());
     if (before != null && before.definition().equals(declared)) {
       return null;
     }
-    decision.actor.require(Role.ADMINISTRATOR);
-    Policy policy = new Policy(declared, before == null ? 1 : before.version() + 1, decision.time);
-    decision.change(new Change.PutPolicy(policy));
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    Policy policy =
+        new Policy(declared, before == null ? 1 : before.version() + 1, deliberation.time);
+    deliberation.change(new Change.PutPolicy(policy));
     if (!policy.inForce()) {
       return "retired";
     }
@@ -85,19 +87,19 @@ final class GateRules {
   }
 
   private static List<String> weakenings(
-      Decision decision, GateDefinition old, GateDefinition declared, Forbiddance names) {
+      Deliberation deliberation, GateDefinition old, GateDefinition declared, Forbiddance names) {
     List<String> weakenings = new ArrayList<>();
     for (Check check : old.checks()) {
       Check next = declared.check(check.name());
-      if (check instanceof Check.Forbidden forbidden && decision.since(Level.V0_2_LATE)) {
+      if (check instanceof Check.Forbidden forbidden && deliberation.since(Level.V0_2_LATE)) {
         // Correcting a name that forbade nothing weakens nothing.
         check = new Check.Forbidden(forbidden.features().stream().filter(names::isKnown).toList());
       }
       if (next == null || !next.atLeastAsStrictAs(check)) {
         weakenings.add(check.name() + (next == null ? " is dropped" : " is loosened"));
-      } else if (decision.since(Level.V0_3)
+      } else if (deliberation.since(Level.V0_3)
           && !next.equals(check)
-          && isKeptForItsOwner(decision.catalog, old, next)) {
+          && isKeptForItsOwner(deliberation.catalog, old, next)) {
         weakenings.add("other teams can no longer record " + check.name());
       }
     }
@@ -124,11 +126,11 @@ final class GateRules {
   }
 
   /** One word counts for the model's gate and for each policy that takes it from this actor. */
-  static Result record(Decision decision, Command.RecordResult command) {
-    decision.actor.require(Role.APPROVER);
-    Model model = decision.catalog.model(command.model());
+  static Result record(Deliberation deliberation, Command.RecordResult command) {
+    deliberation.actor.require(Role.APPROVER);
+    Model model = deliberation.catalog.model(command.model());
     ModelVersion version = model.version(command.version());
-    List<Gate> gates = gatesOf(decision.catalog, model);
+    List<Gate> gates = gatesOf(deliberation.catalog, model);
     var finding =
         new Command.RecordGateRun.Finding(
             command.check(),
@@ -143,22 +145,23 @@ final class GateRules {
     List<FurrowException> refusals = new ArrayList<>();
     for (Gate gate : gates) {
       if (gate.definition().check(command.check()) instanceof Check check) {
-        if (refusalToRecord(decision, model, version, check) instanceof FurrowException refusal) {
+        if (refusalToRecord(deliberation, model, version, check)
+            instanceof FurrowException refusal) {
           refusals.add(refusal);
         } else {
-          results.addAll(save(decision, gate, version, champion, List.of(finding)));
+          results.addAll(save(deliberation, gate, version, champion, List.of(finding)));
         }
       }
     }
     if (results.isEmpty()) {
       throw refusals.isEmpty() ? noSuchCheck(gates, command.check()) : refusals.getFirst();
     }
-    return new Result.Recorded(decision.time, results);
+    return new Result.Recorded(deliberation.time, results);
   }
 
   private static @Nullable FurrowException refusalToRecord(
-      Decision decision, Model model, ModelVersion version, Check named) {
-    Actor actor = decision.actor;
+      Deliberation deliberation, Model model, ModelVersion version, Check named) {
+    Actor actor = deliberation.actor;
     if (!(named instanceof Check.Recorded check)) {
       return FurrowException.refused(
           "the cluster runs the check %s itself, so it can't be recorded by hand; use `furrow gate run %s %d`"
@@ -171,7 +174,7 @@ final class GateRules {
     }
     // An administrator could drop a plain check from the gate anyway; a named team's is a review.
     boolean author =
-        decision.since(Level.V0_2_LATE)
+        deliberation.since(Level.V0_2_LATE)
             ? new GateHistory(model).isAuthor(actor.name(), version.version())
             : actor.name().equals(version.author());
     if (author && (check.by() != null || !actor.administrator())) {
@@ -182,28 +185,28 @@ final class GateRules {
     return null;
   }
 
-  static Result record(Decision decision, Command.RecordGateRun run) {
+  static Result record(Deliberation deliberation, Command.RecordGateRun run) {
     Model model =
-        decision.actor.has(Role.APPROVER)
-            ? decision.catalog.model(run.model())
-            : ModelRules.owned(decision, run.model());
-    Gate own = gatesOf(decision.catalog, model).getFirst();
-    List<Gate> gates = GateRunners.gatesFor(decision.catalog, model, decision.actor);
+        deliberation.actor.has(Role.APPROVER)
+            ? deliberation.catalog.model(run.model())
+            : ModelRules.owned(deliberation, run.model());
+    Gate own = gatesOf(deliberation.catalog, model).getFirst();
+    List<Gate> gates = GateRunners.gatesFor(deliberation.catalog, model, deliberation.actor);
     ModelVersion version = model.version(run.version());
     if (own.version() != run.gateVersion()) {
       throw changedMeanwhile("the gate");
     }
     List<GateResult> results =
-        new ArrayList<>(saveMeasured(decision, own, version, run.champion(), run.findings()));
+        new ArrayList<>(saveMeasured(deliberation, own, version, run.champion(), run.findings()));
     for (Command.RecordGateRun.OfPolicy part : run.policies()) {
       Gate gate =
           gates.stream()
               .filter(one -> part.name().equals(one.policy()) && part.version() == one.version())
               .findAny()
               .orElseThrow(() -> changedMeanwhile("policy " + part.name()));
-      results.addAll(saveMeasured(decision, gate, version, run.champion(), part.findings()));
+      results.addAll(saveMeasured(deliberation, gate, version, run.champion(), part.findings()));
     }
-    return new Result.Recorded(decision.time, results);
+    return new Result.Recorded(deliberation.time, results);
   }
 
   private static FurrowException changedMeanwhile(String subject) {
@@ -211,7 +214,7 @@ final class GateRules {
   }
 
   private static List<GateResult> saveMeasured(
-      Decision decision,
+      Deliberation deliberation,
       Gate gate,
       ModelVersion version,
       int champion,
@@ -221,20 +224,20 @@ final class GateRules {
         throw FurrowException.refused(finding.check() + " is recorded by a person, not measured");
       }
     }
-    return save(decision, gate, version, champion, findings);
+    return save(deliberation, gate, version, champion, findings);
   }
 
   private static List<GateResult> save(
-      Decision decision,
+      Deliberation deliberation,
       Gate gate,
       ModelVersion version,
       int champion,
       List<Command.RecordGateRun.Finding> findings) {
     String model = version.spec().name();
-    long expiresAt = decision.time + Times.of(gate.definition().resultsValidFor());
+    long expiresAt = deliberation.time + Times.of(gate.definition().resultsValidFor());
     List<GateResult> results = new ArrayList<>();
     for (Command.RecordGateRun.Finding finding : findings) {
-      Decision.requireAtMost(MAX_EVIDENCE, finding.evidence(), "evidence");
+      Deliberation.requireAtMost(MAX_EVIDENCE, finding.evidence(), "evidence");
       Check check = checkOf(gate, finding.check());
       GateResult result =
           new GateResult(
@@ -246,20 +249,20 @@ final class GateRules {
               gate.version(),
               champion,
               finding.passed(),
-              decision.actor.name(),
-              decision.actor.team(),
+              deliberation.actor.name(),
+              deliberation.actor.team(),
               finding.evidence(),
               finding.metrics(),
               finding.charts(),
-              check instanceof Check.Measured && decision.since(Level.V0_2_LATE) ? check : null,
+              check instanceof Check.Measured && deliberation.since(Level.V0_2_LATE) ? check : null,
               finding.holdout(),
               finding.callers(),
-              decision.time,
+              deliberation.time,
               expiresAt,
               /* annex= */ null);
       results.add(result);
-      decision.change(new Change.AddGateResult(result));
-      decision.audit(
+      deliberation.change(new Change.AddGateResult(result));
+      deliberation.audit(
           "record_gate_result",
           model,
           "version %d %s %s"

@@ -11,38 +11,38 @@ import java.util.List;
 final class LevelRules {
   private LevelRules() {}
 
-  static Result report(Decision decision, Command.ReportLevels report) {
-    for (NodeRecord node : decision.catalog.nodes()) {
+  static Result report(Deliberation deliberation, Command.ReportLevels report) {
+    for (NodeRecord node : deliberation.catalog.nodes()) {
       if (report.newest().get(node.name()) instanceof Integer newest
           && newest != node.newestLevel()) {
-        decision.change(new Change.PutNode(node.withNewestLevel(newest)));
+        deliberation.change(new Change.PutNode(node.withNewestLevel(newest)));
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result raise(Decision decision, Command.RaiseLevel command) {
-    decision.actor.require(Role.ADMINISTRATOR);
-    int former = decision.catalog.cluster().level().number();
+  static Result raise(Deliberation deliberation, Command.RaiseLevel command) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    int former = deliberation.catalog.cluster().level().number();
     if (command.level() <= former) {
-      return decision.done();
+      return deliberation.done();
     }
     List<String> behind =
-        decision.catalog.nodes().stream()
+        deliberation.catalog.nodes().stream()
             .filter(node -> node.newestLevel() < command.level())
             .map(node -> node.name() + " has yet to run the new release")
             .toList();
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.REFUSED,
         "level %d needs every node; upgrade these, or drain and remove them"
             .formatted(command.level()),
         behind);
-    Migrations.raise(decision, Level.of(command.level()));
-    decision.audit(
+    Migrations.raise(deliberation, Level.of(command.level()));
+    deliberation.audit(
         "raise_level",
-        decision.catalog.cluster().id(),
+        deliberation.catalog.cluster().id(),
         "from %d to %d".formatted(former, command.level()),
         null);
-    return decision.done();
+    return deliberation.done();
   }
 }

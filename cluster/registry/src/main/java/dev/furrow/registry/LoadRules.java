@@ -32,14 +32,14 @@ final class LoadRules {
 
   private LoadRules() {}
 
-  static Result begin(Decision decision, Command.BeginLoad command) {
-    Table table = decision.catalog.table(command.target());
-    decision.actor.require(Role.WRITER, table.team(), table.name());
-    decision.catalog.requireFed(table);
+  static Result begin(Deliberation deliberation, Command.BeginLoad command) {
+    Table table = deliberation.catalog.table(command.target());
+    deliberation.actor.require(Role.WRITER, table.team(), table.name());
+    deliberation.catalog.requireFed(table);
     TimeRange range =
         command.kind() == LoadState.Kind.PATCH
             ? TimeRange.ALL
-            : ownedRange(decision, command.range());
+            : ownedRange(deliberation, command.range());
     if (command.availableAfter() != null && command.kind() != LoadState.Kind.IMPORT) {
       throw FurrowException.badInput("available_after is only for imports");
     }
@@ -50,12 +50,12 @@ final class LoadRules {
         .files()
         .forEach(
             file ->
-                Decision.requireAtMost(
+                Deliberation.requireAtMost(
                     MAX_FILE_TEXT, file.name() + file.sha256(), "a file's name"));
     if (command.options() != null) {
-      Decision.requireAtMost(MAX_OPTIONS, command.options(), "the text of a load's options");
+      Deliberation.requireAtMost(MAX_OPTIONS, command.options(), "the text of a load's options");
     }
-    long id = nextId(decision);
+    long id = nextId(deliberation);
     LoadState state =
         new LoadState(
             id,
@@ -70,122 +70,123 @@ final class LoadRules {
         new Load(
             state,
             table.id(),
-            decision.actor.name(),
-            decision.time,
-            decision.time + LIFETIME,
+            deliberation.actor.name(),
+            deliberation.time,
+            deliberation.time + LIFETIME,
             table.schema().fields().size(),
             command.files(),
             command.options());
-    save(decision, load, "begin_load", "", command.reason());
-    return new Result.LoadChanged(id, decision.time);
+    save(deliberation, load, "begin_load", "", command.reason());
+    return new Result.LoadChanged(id, deliberation.time);
   }
 
   /** Loaders may still hold ids from a time that was lost, and those must name no other load. */
-  private static long nextId(Decision decision) {
-    List<Load> loads = decision.catalog.loads();
-    int losses = decision.since(Level.V0_3) ? decision.catalog.cluster().lost().size() : 0;
+  private static long nextId(Deliberation deliberation) {
+    List<Load> loads = deliberation.catalog.loads();
+    int losses = deliberation.since(Level.V0_3) ? deliberation.catalog.cluster().lost().size() : 0;
     long last = loads.isEmpty() ? 0 : loads.getLast().id();
-    return decision.catalog.cluster().numberAfter(Math.max(last, losses * IDS_BETWEEN_LOSSES));
+    return deliberation.catalog.cluster().numberAfter(Math.max(last, losses * IDS_BETWEEN_LOSSES));
   }
 
-  private static TimeRange ownedRange(Decision decision, TimeRange range) {
+  private static TimeRange ownedRange(Deliberation deliberation, TimeRange range) {
     if (range.to() == Times.NEVER || range.from() >= range.to()) {
       throw FurrowException.badInput("a load needs `from` and `to`, with `from` the earlier");
     }
-    if (range.to() > decision.time) {
+    if (range.to() > deliberation.time) {
       throw FurrowException.badInput(
           "`to` can't be in the future: it is %s, and the cluster's time is %s"
-              .formatted(Times.format(range.to()), Times.format(decision.time)));
+              .formatted(Times.format(range.to()), Times.format(deliberation.time)));
     }
     return range;
   }
 
-  static Result advance(Decision decision, Command.OnLoad command) {
-    Load load = decision.catalog.load(command.id());
-    Table table = decision.catalog.table(load.tableId());
-    decision.actor.require(Role.WRITER, table.team(), table.name());
-    return new Result.LoadChanged(load.id(), take(decision, load, command));
+  static Result advance(Deliberation deliberation, Command.OnLoad command) {
+    Load load = deliberation.catalog.load(command.id());
+    Table table = deliberation.catalog.table(load.tableId());
+    deliberation.actor.require(Role.WRITER, table.team(), table.name());
+    return new Result.LoadChanged(load.id(), take(deliberation, load, command));
   }
 
-  private static long take(Decision decision, Load load, Command.OnLoad step) {
+  private static long take(Deliberation deliberation, Load load, Command.OnLoad step) {
     return switch (step) {
-      case Command.Answering answering -> take(decision, load, answering.step());
-      case Command.RenewLoad _ -> renew(decision, load);
-      case Command.CountLoad counted -> count(decision, load, counted.count());
-      case Command.SealLoad _ -> seal(decision, load);
-      case Command.PublishLoad publish -> publish(decision, load, publish);
-      case Command.AbandonLoad _ -> abandon(decision, load);
-      case Command.RevertLoad revert -> revert(decision, load, revert.reason());
+      case Command.Answering answering -> take(deliberation, load, answering.step());
+      case Command.RenewLoad _ -> renew(deliberation, load);
+      case Command.CountLoad counted -> count(deliberation, load, counted.count());
+      case Command.SealLoad _ -> seal(deliberation, load);
+      case Command.PublishLoad publish -> publish(deliberation, load, publish);
+      case Command.AbandonLoad _ -> abandon(deliberation, load);
+      case Command.RevertLoad revert -> revert(deliberation, load, revert.reason());
     };
   }
 
-  static Result expire(Decision decision) {
-    for (Load load : decision.catalog.pendingLoads()) {
-      if (load.expiresAt() <= decision.time) {
-        save(decision, load.abandoned(decision.time), "abandon_load", ", expired", null);
+  static Result expire(Deliberation deliberation) {
+    for (Load load : deliberation.catalog.pendingLoads()) {
+      if (load.expiresAt() <= deliberation.time) {
+        save(deliberation, load.abandoned(deliberation.time), "abandon_load", ", expired", null);
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  private static long renew(Decision decision, Load load) {
+  private static long renew(Deliberation deliberation, Load load) {
     require(load, load.pending(), "renewed");
-    decision.change(new Change.PutLoad(load.renewed(decision.time + LIFETIME)));
-    return decision.time;
+    deliberation.change(new Change.PutLoad(load.renewed(deliberation.time + LIFETIME)));
+    return deliberation.time;
   }
 
-  private static long count(Decision decision, Load load, Load.Count count) {
+  private static long count(Deliberation deliberation, Load load, Load.Count count) {
     if (load.pending() && !count.equals(load.count())) {
-      save(decision, load.withCount(count), "count_load", ": " + count.rows() + " rows", null);
+      save(deliberation, load.withCount(count), "count_load", ": " + count.rows() + " rows", null);
     }
-    return decision.time;
+    return deliberation.time;
   }
 
-  private static long seal(Decision decision, Load load) {
+  private static long seal(Deliberation deliberation, Load load) {
     require(load, !load.state().abandoned(), "sealed");
     if (load.status() != Load.Status.STAGING) {
       return load.state().sealedAt();
     }
-    decision.change(new Change.PutLoad(load.sealed(decision.time)));
-    return decision.time;
+    deliberation.change(new Change.PutLoad(load.sealed(deliberation.time)));
+    return deliberation.time;
   }
 
-  private static long publish(Decision decision, Load load, Command.PublishLoad command) {
+  private static long publish(Deliberation deliberation, Load load, Command.PublishLoad command) {
     if (load.state().publishedAt() != Times.NEVER) {
       require(load, load.status() == Load.Status.PUBLISHED, "published again");
       return load.state().publishedAt();
     }
     require(load, load.status() == Load.Status.SEALED, "published");
-    decision.catalog.requireFed(decision.catalog.table(load.tableId()));
+    deliberation.catalog.requireFed(deliberation.catalog.table(load.tableId()));
     String summary = "load " + load.id() + " was not published";
-    if (!comparisonHolds(decision, load, command.comparedAt())) {
-      Decision.failFor(ErrorCode.REFUSED, summary, List.of(Command.PublishLoad.COMPARE_AGAIN));
+    if (!comparisonHolds(deliberation, load, command.comparedAt())) {
+      Deliberation.failFor(ErrorCode.REFUSED, summary, List.of(Command.PublishLoad.COMPARE_AGAIN));
     }
     if (load.state().ownsRange()) {
-      Decision.failFor(ErrorCode.REFUSED, summary, objections(command));
-    } else if (decision.since(Level.V0_3)) {
-      Decision.failFor(ErrorCode.REFUSED, summary, fieldsAddedSince(decision, load));
+      Deliberation.failFor(ErrorCode.REFUSED, summary, objections(command));
+    } else if (deliberation.since(Level.V0_3)) {
+      Deliberation.failFor(ErrorCode.REFUSED, summary, fieldsAddedSince(deliberation, load));
     }
     LoadReport report = command.report();
     String counts =
         ": %d added, %d changed, %d removed, %d unchanged"
             .formatted(report.added(), report.changed(), report.removed(), report.unchanged());
-    Load published = load.published(decision.time, report);
-    save(decision, published, "publish_load", counts, null);
-    FieldRules.notePublished(decision, published);
-    GapRules.openBetweenLoads(decision, published);
-    return decision.time;
+    Load published = load.published(deliberation.time, report);
+    save(deliberation, published, "publish_load", counts, null);
+    FieldRules.notePublished(deliberation, published);
+    GapRules.openBetweenLoads(deliberation, published);
+    return deliberation.time;
   }
 
   /** Whether the comparison saw all of the load, and every other batch that it will meet. */
-  private static boolean comparisonHolds(Decision decision, Load load, long comparedAt) {
-    TableHistory history = decision.catalog.history(load.tableId());
+  private static boolean comparisonHolds(Deliberation deliberation, Load load, long comparedAt) {
+    TableHistory history = deliberation.catalog.history(load.tableId());
     return comparedAt >= load.state().sealedAt()
-        && comparedAt < decision.time
+        && comparedAt < deliberation.time
         && (!history.mayHaveChangedAfter(comparedAt)
             || history.loadStates().stream()
                 .filter(other -> other.range().overlaps(load.state().range()))
-                .allMatch(other -> other.visibleAt(comparedAt) == other.visibleAt(decision.time)));
+                .allMatch(
+                    other -> other.visibleAt(comparedAt) == other.visibleAt(deliberation.time)));
   }
 
   private static List<String> objections(Command.PublishLoad command) {
@@ -212,8 +213,8 @@ final class LoadRules {
   }
 
   /** A patch owns no range that could be marked as lacking a field, so it would blank it unsaid. */
-  private static List<String> fieldsAddedSince(Decision decision, Load patch) {
-    List<Field> fields = decision.catalog.table(patch.tableId()).schema().fields();
+  private static List<String> fieldsAddedSince(Deliberation deliberation, Load patch) {
+    List<Field> fields = deliberation.catalog.table(patch.tableId()).schema().fields();
     List<String> added = fields.stream().skip(patch.fieldCount()).map(Field::name).toList();
     return added.isEmpty()
         ? List.of()
@@ -222,24 +223,24 @@ final class LoadRules {
                 .formatted(ApplyPlan.list("field", added)));
   }
 
-  private static long abandon(Decision decision, Load load) {
+  private static long abandon(Deliberation deliberation, Load load) {
     if (!load.state().abandoned()) {
       require(load, load.pending(), "abandoned");
-      save(decision, load.abandoned(decision.time), "abandon_load", "", null);
+      save(deliberation, load.abandoned(deliberation.time), "abandon_load", "", null);
     }
-    return decision.time;
+    return deliberation.time;
   }
 
-  private static long revert(Decision decision, Load load, @Nullable String reason) {
+  private static long revert(Deliberation deliberation, Load load, @Nullable String reason) {
     if (load.status() == Load.Status.REVERTED) {
       return load.state().revertedAt();
     }
     require(load, load.status() == Load.Status.PUBLISHED, "reverted");
-    RetentionRules.requireRevertible(decision.catalog, load);
-    Load reverted = load.reverted(decision.time);
-    save(decision, reverted, "revert_load", "", reason);
-    GapRules.openBetweenLoads(decision, reverted);
-    return decision.time;
+    RetentionRules.requireRevertible(deliberation.catalog, load);
+    Load reverted = load.reverted(deliberation.time);
+    save(deliberation, reverted, "revert_load", "", reason);
+    GapRules.openBetweenLoads(deliberation, reverted);
+    return deliberation.time;
   }
 
   private static void require(Load load, boolean allowed, String step) {
@@ -251,14 +252,15 @@ final class LoadRules {
   }
 
   private static void save(
-      Decision decision, Load load, String action, String more, @Nullable String reason) {
+      Deliberation deliberation, Load load, String action, String more, @Nullable String reason) {
     LoadState state = load.state();
     String what =
         state.kind().name().toLowerCase(Locale.ROOT)
             + " "
             + load.id()
             + (state.ownsRange() ? " of " + state.range() : "");
-    decision.change(new Change.PutLoad(load));
-    decision.audit(action, decision.catalog.table(load.tableId()).name(), what + more, reason);
+    deliberation.change(new Change.PutLoad(load));
+    deliberation.audit(
+        action, deliberation.catalog.table(load.tableId()).name(), what + more, reason);
   }
 }

@@ -16,7 +16,7 @@ final class Migrations {
   /**
    * @param migrate sees the catalog as the steps before it left it, with the level begun
    */
-  private record Step(Level level, Consumer<Decision> migrate) {}
+  private record Step(Level level, Consumer<Deliberation> migrate) {}
 
   private static final List<Step> STEPS =
       List.of(
@@ -31,24 +31,25 @@ final class Migrations {
     if (!catalog.created() || !level.isAtLeast(Level.OLDEST_RUN)) {
       return List.of();
     }
-    Decision decision = new Decision(catalog, time, Actor.CLUSTER, level);
-    raise(decision, level);
-    return decision.changes();
+    Deliberation deliberation = new Deliberation(catalog, time, Actor.CLUSTER, level);
+    raise(deliberation, level);
+    return deliberation.changes();
   }
 
-  /** Brings the cluster up to a level, with what the decision has changed so far. */
-  static void raise(Decision decision, Level target) {
-    ClusterRecord cluster = decision.soFar().cluster();
+  /** Brings the cluster up to a level, with what the deliberation has changed so far. */
+  static void raise(Deliberation deliberation, Level target) {
+    ClusterRecord cluster = deliberation.soFar().cluster();
     Level former = cluster.level();
     if (former.isAtLeast(target)) {
       return;
     }
-    decision.change(new Change.PutCluster(cluster.raisedTo(target, decision.time)));
+    deliberation.change(new Change.PutCluster(cluster.raisedTo(target, deliberation.time)));
     for (Step step : STEPS) {
       if (target.isAtLeast(step.level()) && !former.isAtLeast(step.level())) {
-        Decision own = new Decision(decision.soFar(), decision.time, decision.actor, target);
+        Deliberation own =
+            new Deliberation(deliberation.soFar(), deliberation.time, deliberation.actor, target);
         step.migrate().accept(own);
-        own.changes().forEach(decision::change);
+        own.changes().forEach(deliberation::change);
       }
     }
   }

@@ -27,40 +27,41 @@ final class ModelRules {
 
   private ModelRules() {}
 
-  static Result register(Decision decision, ModelSpec given) {
+  static Result register(Deliberation deliberation, ModelSpec given) {
     ModelSpec spec = given.withoutDescription();
-    Model model = decision.catalog.findModel(spec.name());
-    decision.actor.require(
+    Model model = deliberation.catalog.findModel(spec.name());
+    deliberation.actor.require(
         Role.MODEL_OWNER, model == null ? spec.team() : model.team(), "model " + spec.name());
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.BAD_INPUT,
         "model " + spec.name() + " was not registered",
-        manifestProblems(decision, spec));
+        manifestProblems(deliberation, spec));
     ReaderRules.requireRight(
-        decision,
-        Restrictions.on(decision.catalog, spec.refs()),
+        deliberation,
+        Restrictions.on(deliberation.catalog, spec.refs()),
         spec.team(),
         "model " + spec.name() + " was not registered");
     String subject = Annotation.ofModel(spec.name());
     if (given.description() instanceof String text
-        && !text.equals(decision.catalog.description(subject))) {
-      decision.change(new Change.PutAnnotation(new Annotation(subject, spec.team(), text, false)));
+        && !text.equals(deliberation.catalog.description(subject))) {
+      deliberation.change(
+          new Change.PutAnnotation(new Annotation(subject, spec.team(), text, false)));
       if (model != null
           && model.latest().spec().equals(spec)
           && model.latest().digest().equals(spec.digest())) {
-        decision.audit("describe_model", spec.name(), "description changed", null);
+        deliberation.audit("describe_model", spec.name(), "description changed", null);
         return new Result.Registered(spec.name(), model.latest().version(), spec.digest());
       }
     }
-    Decision.failFor(
+    Deliberation.failFor(
         ErrorCode.REFUSED,
         "model " + spec.name() + " was not registered",
-        Retirement.objections(decision.catalog, spec.refs()));
-    int number = nextNumber(decision.catalog, spec.name());
+        Retirement.objections(deliberation.catalog, spec.refs()));
+    int number = nextNumber(deliberation.catalog, spec.name());
     ModelVersion version =
-        new ModelVersion(spec, number, spec.digest(), decision.actor.name(), decision.time);
-    decision.change(new Change.AddModelVersion(version));
-    decision.audit(
+        new ModelVersion(spec, number, spec.digest(), deliberation.actor.name(), deliberation.time);
+    deliberation.change(new Change.AddModelVersion(version));
+    deliberation.audit(
         "register_model",
         spec.name(),
         "version %d for team %s, digest %s".formatted(number, spec.team(), version.digest()),
@@ -88,8 +89,8 @@ final class ModelRules {
             : lost.gated().contains(name));
   }
 
-  private static List<String> manifestProblems(Decision decision, ModelSpec spec) {
-    Catalog catalog = decision.catalog;
+  private static List<String> manifestProblems(Deliberation deliberation, ModelSpec spec) {
+    Catalog catalog = deliberation.catalog;
     List<String> unknown =
         spec.refs().stream()
             .flatMap(FeatureRef::named)
@@ -100,7 +101,7 @@ final class ModelRules {
     if (!unknown.isEmpty()) {
       return unknown;
     }
-    if (!decision.since(Level.V0_4)
+    if (!deliberation.since(Level.V0_4)
         && View.areOfSeveralTypes(spec.refs().stream().map(ref -> catalog.feature(ref).view()))) {
       return List.of("a manifest's features describe one entity type");
     }
@@ -114,8 +115,8 @@ final class ModelRules {
                 .formatted(subject, catalog.keyTypes(spec.refs())));
   }
 
-  static Result override(Decision decision, Command.OverrideLag command) {
-    Model model = owned(decision, command.model());
+  static Result override(Deliberation deliberation, Command.OverrideLag command) {
+    Model model = owned(deliberation, command.model());
     if (command.reason().isBlank()) {
       throw FurrowException.badInput("an override needs a reason, for the audit log");
     }
@@ -124,35 +125,35 @@ final class ModelRules {
           "an override lasts at most %s; to accept lag for good, set tolerate_lag in the manifest"
               .formatted(Durations.format(LONGEST_OVERRIDE)));
     }
-    long until = decision.time + Times.of(command.length());
-    decision.change(
+    long until = deliberation.time + Times.of(command.length());
+    deliberation.change(
         new Change.AddOverride(
             new LagOverride(
                 model.name(),
                 command.tolerateLag(),
-                decision.time,
+                deliberation.time,
                 until,
-                decision.actor.name(),
+                deliberation.actor.name(),
                 command.reason())));
-    decision.audit(
+    deliberation.audit(
         "override",
         model.name(),
         "tolerates %s of lag until %s"
             .formatted(Durations.format(command.tolerateLag()), Times.format(until)),
         command.reason());
-    return new Result.Overridden(decision.time, until);
+    return new Result.Overridden(deliberation.time, until);
   }
 
-  static Result begin(Decision decision, ScoreSet asked) {
-    ScoreSet set = asked.pinned(decision.catalog, decision.actor, decision.time);
-    decision.audit(ScoreSet.AUDITED_AS, set.model(), set.describe(), null);
-    return decision.done();
+  static Result begin(Deliberation deliberation, ScoreSet asked) {
+    ScoreSet set = asked.pinned(deliberation.catalog, deliberation.actor, deliberation.time);
+    deliberation.audit(ScoreSet.AUDITED_AS, set.model(), set.describe(), null);
+    return deliberation.done();
   }
 
   /** The model, if the actor may change it. */
-  static Model owned(Decision decision, String name) {
-    Model model = decision.catalog.model(name);
-    decision.actor.require(Role.MODEL_OWNER, model.team(), "model " + name);
+  static Model owned(Deliberation deliberation, String name) {
+    Model model = deliberation.catalog.model(name);
+    deliberation.actor.require(Role.MODEL_OWNER, model.team(), "model " + name);
     return model;
   }
 }

@@ -35,34 +35,34 @@ final class MonitorRules {
   private MonitorRules() {}
 
   static void define(ApplyPlan plan, MonitorDefinition declared) {
-    Decision decision = plan.decision;
+    Deliberation deliberation = plan.deliberation;
     String subject = "monitor " + declared.name();
-    Monitor before = decision.catalog.findMonitor(declared.name());
+    Monitor before = deliberation.catalog.findMonitor(declared.name());
     boolean retired = declared.checks().isEmpty();
     if (before == null ? retired : before.definition().equals(declared)) {
       return;
     }
-    decision.actor.require(
+    deliberation.actor.require(
         Role.MODEL_OWNER, (before == null ? declared : before.definition()).team(), subject);
     if (retired) {
-      decision.change(new Change.RemoveMonitor(declared.name()));
+      deliberation.change(new Change.RemoveMonitor(declared.name()));
       plan.record(subject, List.of("retired"));
       return;
     }
     if (declared.onFail() == MonitorDefinition.OnFail.ROLLBACK) {
       // It acts with its team's rights, which nobody else may lend it.
-      decision.actor.require(Role.MODEL_OWNER, declared.team(), subject);
-      if (decision.catalog.findModel(declared.model()) != null) {
-        ModelRules.owned(decision, declared.model());
+      deliberation.actor.require(Role.MODEL_OWNER, declared.team(), subject);
+      if (deliberation.catalog.findModel(declared.model()) != null) {
+        ModelRules.owned(deliberation, declared.model());
       }
     }
     List<MonitorResult> results =
         before == null || !before.definition().model().equals(declared.model())
             ? List.of()
             : before.results();
-    decision.change(
+    deliberation.change(
         new Change.PutMonitor(
-            new Monitor(declared, decision.time, decision.actor.administrator(), results)));
+            new Monitor(declared, deliberation.time, deliberation.actor.administrator(), results)));
     plan.record(
         subject,
         List.of(
@@ -73,20 +73,20 @@ final class MonitorRules {
                     declared.onFail().name().toLowerCase(Locale.ROOT))));
   }
 
-  static Result keep(Decision decision, Baseline baseline) {
-    decision.change(new Change.PutBaseline(baseline));
-    return decision.done();
+  static Result keep(Deliberation deliberation, Baseline baseline) {
+    deliberation.change(new Change.PutBaseline(baseline));
+    return deliberation.done();
   }
 
-  static Result record(Decision decision, Command.RecordMonitorRun run) {
-    Monitor monitor = decision.catalog.findMonitor(run.name());
+  static Result record(Deliberation deliberation, Command.RecordMonitorRun run) {
+    Monitor monitor = deliberation.catalog.findMonitor(run.name());
     if (monitor == null || monitor.touchedAt() != run.touchedAt()) {
-      return decision.done();
+      return deliberation.done();
     }
     MonitorDefinition definition = monitor.definition();
-    Alias alias = decision.catalog.model(definition.model()).alias(definition.alias());
+    Alias alias = deliberation.catalog.model(definition.model()).alias(definition.alias());
     if (alias.moves().size() != run.moves()) {
-      return decision.done();
+      return deliberation.done();
     }
     Map<Integer, String> actions = new HashMap<>();
     List<MonitorResult> results = new ArrayList<>();
@@ -95,26 +95,26 @@ final class MonitorRules {
           result.failed() && definition.onFail() == MonitorDefinition.OnFail.ROLLBACK
               ? result.with(
                   actions.computeIfAbsent(
-                      result.version(), _ -> act(decision, monitor, alias, result, run)))
+                      result.version(), _ -> act(deliberation, monitor, alias, result, run)))
               : result);
     }
-    decision.change(new Change.AddMonitorRun(run.name(), results));
+    deliberation.change(new Change.AddMonitorRun(run.name(), results));
     // Results age out, so the start of each spell of failures is audited.
-    if (monitor.status(decision.catalog) != Monitor.Status.FAILING) {
+    if (monitor.status(deliberation.catalog) != Monitor.Status.FAILING) {
       results.stream()
           .filter(MonitorResult::failed)
           .findFirst()
           .ifPresent(
               failure ->
-                  decision.audit(
+                  deliberation.audit(
                       "monitor_failed", definition.model(), describe(monitor, failure), null));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   /** Rolls back if it may, and says what came of that. */
   private static String act(
-      Decision decision,
+      Deliberation deliberation,
       Monitor monitor,
       Alias alias,
       MonitorResult failure,
@@ -123,7 +123,9 @@ final class MonitorRules {
       return "no rollback: " + why;
     }
     MonitorDefinition definition = monitor.definition();
-    Decision own = new Decision(decision.catalog, decision.time, monitor.actor(), decision.level());
+    Deliberation own =
+        new Deliberation(
+            deliberation.catalog, deliberation.time, monitor.actor(), deliberation.level());
     var rollback =
         new Command.Rollback(
             definition.model(),
@@ -136,7 +138,7 @@ final class MonitorRules {
             run.rehearsal());
     try {
       int target = AliasRules.rollback(own, rollback).as(Result.Moved.class).version();
-      own.changes().forEach(decision::change);
+      own.changes().forEach(deliberation::change);
       return alias.canary() != null ? "ended the canary" : "rolled back to version " + target;
     } catch (FurrowException refusal) {
       return "no rollback: %.1000s".formatted(refusal.getMessage());

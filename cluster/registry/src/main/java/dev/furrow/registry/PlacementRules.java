@@ -24,8 +24,8 @@ final class PlacementRules {
 
   private PlacementRules() {}
 
-  static Result place(Decision decision, CutLedger ledger, Command.Place command) {
-    Catalog catalog = decision.catalog;
+  static Result place(Deliberation deliberation, CutLedger ledger, Command.Place command) {
+    Catalog catalog = deliberation.catalog;
     Map<Integer, ShardPlacement> placed = new TreeMap<>();
     for (PlacementStep step : command.steps()) {
       ShardPlacement shard = placed.computeIfAbsent(step.shard(), catalog::placement);
@@ -36,7 +36,7 @@ final class PlacementRules {
               case PlacementStep.NewEpoch epoch ->
                   startEpoch(catalog, shard, epoch, ledger.position(step.shard()));
               case PlacementStep.Reform reform ->
-                  reform(decision, shard, reform, ledger.position(step.shard()));
+                  reform(deliberation, shard, reform, ledger.position(step.shard()));
               case PlacementStep.SetLearners learners -> setLearners(catalog, shard, learners);
               case PlacementStep.ReleaseRetiring release -> release(shard, release);
             });
@@ -44,8 +44,8 @@ final class PlacementRules {
     }
     placed.values().stream()
         .filter(shard -> !shard.equals(catalog.placement(shard.shard())))
-        .forEach(shard -> decision.change(new Change.PutPlacement(shard)));
-    return decision.done();
+        .forEach(shard -> deliberation.change(new Change.PutPlacement(shard)));
+    return deliberation.done();
   }
 
   private static ShardPlacement startEpoch(
@@ -69,10 +69,13 @@ final class PlacementRules {
 
   /** The lost members may have returned and earned another cut since the step was proposed. */
   private static ShardPlacement reform(
-      Decision decision, ShardPlacement shard, PlacementStep.Reform step, long cutPosition) {
+      Deliberation deliberation,
+      ShardPlacement shard,
+      PlacementStep.Reform step,
+      long cutPosition) {
     ShardPlacement next =
         startEpoch(
-            decision.catalog,
+            deliberation.catalog,
             shard,
             new PlacementStep.NewEpoch(
                 step.shard(),
@@ -87,7 +90,7 @@ final class PlacementRules {
         || holders.size() < next.majority()) {
       return shard;
     }
-    decision.audit(
+    deliberation.audit(
         "reform_shard",
         "shard " + shard.shard(),
         "%s to %s, at position %d".formatted(shard.members(), next.members(), cutPosition),
@@ -128,106 +131,109 @@ final class PlacementRules {
         && holders(shard, word.heldThrough(), epoch.start()).size() >= shard.majority();
   }
 
-  static Result report(Decision decision, Command.ReportPartitions command) {
-    Table table = decision.catalog.table(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportPartitions command) {
+    Table table = deliberation.catalog.table(command.tableId());
     if (table.kafka() == null) {
       throw FurrowException.refused(table.name() + " has no topic");
     }
     if (command.count() < 1 || command.count() > MAX_PARTITIONS) {
       throw FurrowException.badInput("a topic has 1 to " + MAX_PARTITIONS + " partitions");
     }
-    Partitions before = decision.catalog.findPartitions(table.id());
+    Partitions before = deliberation.catalog.findPartitions(table.id());
     String id = command.topicId();
     boolean isOtherTopic = before != null && id != null && !id.equals(before.topicId());
     if (before == null || before.count() < command.count() || isOtherTopic) {
-      if (before != null && before.count() != command.count() && decision.since(Level.V0_2_LATE)) {
-        LagRules ended = table.rules(before, decision.time);
-        boolean grew = decision.since(Level.V0_3) && before.count() < command.count();
-        decision.change(
+      if (before != null
+          && before.count() != command.count()
+          && deliberation.since(Level.V0_2_LATE)) {
+        LagRules ended = table.rules(before, deliberation.time);
+        boolean grew = deliberation.since(Level.V0_3) && before.count() < command.count();
+        deliberation.change(
             new Change.PutTable(table.withFormer(grew ? ended.endedByGrowth() : ended)));
       }
       Partitions known = before == null ? Partitions.unowned(table.id(), command.count()) : before;
       Partitions next = known.withCount(command.count(), id);
       // The old partitions may still hold, or get, records of the new ones' ranges.
-      if (known.count() < next.count() && decision.catalog.isRanged(table)) {
-        next = distrust(decision, next, "its topic has gained partitions");
+      if (known.count() < next.count() && deliberation.catalog.isRanged(table)) {
+        next = distrust(deliberation, next, "its topic has gained partitions");
       }
-      decision.change(
+      deliberation.change(
           new Change.PutPartitions(next.count() < known.count() ? next.keeping(_ -> true) : next));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result report(Decision decision, Command.ReportUsualFields command) {
-    Partitions before = decision.catalog.findPartitions(command.tableId());
-    Table table = decision.catalog.table(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportUsualFields command) {
+    Partitions before = deliberation.catalog.findPartitions(command.tableId());
+    Table table = deliberation.catalog.table(command.tableId());
     if (before != null) {
       UsualFields usual =
-          decision.since(Level.V0_3) ? before.usual().plus(command.usual()) : command.usual();
-      decision.change(new Change.PutPartitions(before.withUsual(usual)));
+          deliberation.since(Level.V0_3) ? before.usual().plus(command.usual()) : command.usual();
+      deliberation.change(new Change.PutPartitions(before.withUsual(usual)));
     } else if (table.stream() instanceof StreamSettings stream && stream.kafka() == null) {
-      UsualFields known = decision.catalog.usualFields(table.id());
+      UsualFields known = deliberation.catalog.usualFields(table.id());
       UsualFields usual = known.plusPosted(command.usual());
       if (!usual.equals(known)) {
-        decision.change(new Change.PutTable(table.withStream(stream.withUsual(usual))));
+        deliberation.change(new Change.PutTable(table.withStream(stream.withUsual(usual))));
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result report(Decision decision, Command.ReportMisKeying command) {
-    Partitions before = decision.catalog.findPartitions(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportMisKeying command) {
+    Partitions before = deliberation.catalog.findPartitions(command.tableId());
     if (before != null && before.misKeyedAt() == Times.NEVER) {
-      decision.change(new Change.PutPartitions(distrust(decision, before, "")));
+      deliberation.change(new Change.PutPartitions(distrust(deliberation, before, "")));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  private static Partitions distrust(Decision decision, Partitions topic, String detail) {
-    decision.audit("distrust_keying", decision.catalog.table(topic.tableId()).name(), detail, null);
-    return topic.withMisKeyedAt(decision.time);
+  private static Partitions distrust(Deliberation deliberation, Partitions topic, String detail) {
+    deliberation.audit(
+        "distrust_keying", deliberation.catalog.table(topic.tableId()).name(), detail, null);
+    return topic.withMisKeyedAt(deliberation.time);
   }
 
-  static Result report(Decision decision, Command.ReportTrialPassed command) {
+  static Result report(Deliberation deliberation, Command.ReportTrialPassed command) {
     return changeReaders(
-        decision,
+        deliberation,
         command.tableId(),
         topic -> topic.withTrialPassedBy(command.node(), command.processId()));
   }
 
-  static Result report(Decision decision, Command.ReportReaderLoad command) {
+  static Result report(Deliberation deliberation, Command.ReportReaderLoad command) {
     return changeReaders(
-        decision, command.tableId(), topic -> topic.withLoad(command.node(), command.load()));
+        deliberation, command.tableId(), topic -> topic.withLoad(command.node(), command.load()));
   }
 
-  static Result report(Decision decision, Command.ReportReach command) {
+  static Result report(Deliberation deliberation, Command.ReportReach command) {
     return changeReaders(
-        decision,
+        deliberation,
         command.tableId(),
-        topic -> topic.withReach(command.node(), command.reaches(), decision.time));
+        topic -> topic.withReach(command.node(), command.reaches(), deliberation.time));
   }
 
-  static Result assign(Decision decision, Command.AssignPartitions command) {
+  static Result assign(Deliberation deliberation, Command.AssignPartitions command) {
     return changeReaders(
-        decision,
+        deliberation,
         command.tableId(),
         topic ->
             topic
                 .withReaders(command.owners(), command.trials(), command.proven())
-                .keeping(node -> decision.catalog.findNode(node) != null));
+                .keeping(node -> deliberation.catalog.findNode(node) != null));
   }
 
   private static Result changeReaders(
-      Decision decision, int tableId, UnaryOperator<Partitions> change) {
-    Partitions before = decision.catalog.findPartitions(tableId);
+      Deliberation deliberation, int tableId, UnaryOperator<Partitions> change) {
+    Partitions before = deliberation.catalog.findPartitions(tableId);
     if (before == null) {
       throw FurrowException.refused("no partitions are known for table " + tableId);
     }
     Partitions after = change.apply(before);
     if (!after.equals(before)) {
-      decision.change(new Change.PutPartitions(after));
+      deliberation.change(new Change.PutPartitions(after));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   private static boolean distinctNodes(Catalog catalog, List<String> names) {

@@ -12,28 +12,28 @@ import dev.furrow.core.Times;
 final class PostRules {
   private PostRules() {}
 
-  static Result report(Decision decision, Command.ReportHttpRows command) {
-    Table before = decision.catalog.table(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportHttpRows command) {
+    Table before = deliberation.catalog.table(command.tableId());
     Table table = before;
     if (table.kafka() != null) {
       table = table.withHttpBesideKafka();
     }
     if (table.awaitsFirstPost()) {
-      long from = table.unposted() == null ? decision.time : table.unposted().from();
-      table = table.withUnposted(new TimeRange(from, decision.time));
+      long from = table.unposted() == null ? deliberation.time : table.unposted().from();
+      table = table.withUnposted(new TimeRange(from, deliberation.time));
     }
     if (!table.equals(before)) {
-      decision.change(new Change.PutTable(table));
+      deliberation.change(new Change.PutTable(table));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result report(Decision decision, Command.ReportNoHttpRows command) {
-    Table table = decision.catalog.table(command.tableId());
+  static Result report(Deliberation deliberation, Command.ReportNoHttpRows command) {
+    Table table = deliberation.catalog.table(command.tableId());
     if (table.hasUnknownPosts()) {
-      decision.change(
-          new Change.PutTable(table.withUnposted(new TimeRange(decision.time, Times.NEVER))));
+      deliberation.change(
+          new Change.PutTable(table.withUnposted(new TimeRange(deliberation.time, Times.NEVER))));
     }
-    return decision.done();
+    return deliberation.done();
   }
 }

@@ -29,8 +29,8 @@ final class ReaderRules {
 
   /** Follows an apply's sources and views. What a file leaves out stays as it is. */
   static void define(ApplyPlan plan) {
-    Decision decision = plan.decision;
-    Catalog before = decision.catalog;
+    Deliberation deliberation = plan.deliberation;
+    Catalog before = deliberation.catalog;
     Map<String, List<String>> teams = new HashMap<>(before.readers().teams());
     Map<String, List<String>> declared = plan.definitions.readers();
     if (teams.isEmpty() && declared.isEmpty()) {
@@ -39,7 +39,7 @@ final class ReaderRules {
     for (SourceDefinition source : plan.definitions.sources()) {
       if (set(plan, teams, source.name(), declared.get(source.name()))
           && before.findTable(source.name()) instanceof Table table) {
-        decision.actor.require(Role.WRITER, table.team(), table.name());
+        deliberation.actor.require(Role.WRITER, table.team(), table.name());
       }
     }
     Map<String, ViewId> newest =
@@ -62,11 +62,11 @@ final class ReaderRules {
         wanted = teams.get(last.toString());
       }
       if (set(plan, teams, id.toString(), wanted) && known != null) {
-        ViewRules.requireOwner(decision.actor, known.definition().team(), id);
+        ViewRules.requireOwner(deliberation.actor, known.definition().team(), id);
       }
     }
     if (!teams.equals(before.readers().teams())) {
-      decision.change(new Change.PutReaders(new Readers(teams, decision.time)));
+      deliberation.change(new Change.PutReaders(new Readers(teams, deliberation.time)));
     }
   }
 
@@ -91,28 +91,30 @@ final class ReaderRules {
   }
 
   /** Throws if an apply builds on what it may not read, or takes that right from a model in use. */
-  static void check(Decision decision, Catalog after) {
+  static void check(Deliberation deliberation, Catalog after) {
     if (after.readers().teams().isEmpty()) {
       return;
     }
-    for (Change change : decision.changes()) {
+    for (Change change : deliberation.changes()) {
       if (change instanceof Change.PutView(var view)) {
-        List<FeatureRef> added = ViewRules.newFeatures(decision, view);
+        List<FeatureRef> added = ViewRules.newFeatures(deliberation, view);
         // Whoever hands a view over need not stay among its own readers.
         List<Restrictions.Rule> inherited =
             Restrictions.on(after, added).rules().stream()
                 .filter(rule -> !rule.target().equals(view.id().toString()))
                 .toList();
         requireRight(
-            decision,
+            deliberation,
             new Restrictions(inherited),
             view.definition().team(),
             view.id() + " was not applied");
       }
     }
     List<String> cutOff =
-        after.models().stream().flatMap(model -> cutOff(decision.catalog, after, model)).toList();
-    Decision.failFor(ErrorCode.REFUSED, "nothing was applied", cutOff);
+        after.models().stream()
+            .flatMap(model -> cutOff(deliberation.catalog, after, model))
+            .toList();
+    Deliberation.failFor(ErrorCode.REFUSED, "nothing was applied", cutOff);
   }
 
   private static Stream<String> cutOff(Catalog before, Catalog after, Model model) {
@@ -133,8 +135,8 @@ final class ReaderRules {
 
   /** The actor needs the right too, or it could build under another team's name. */
   static void requireRight(
-      Decision decision, Restrictions restrictions, String team, String summary) {
-    Decision.failFor(ErrorCode.FORBIDDEN, summary, restrictions.objectionsTo(team));
-    restrictions.require(decision.actor);
+      Deliberation deliberation, Restrictions restrictions, String team, String summary) {
+    Deliberation.failFor(ErrorCode.FORBIDDEN, summary, restrictions.objectionsTo(team));
+    restrictions.require(deliberation.actor);
   }
 }

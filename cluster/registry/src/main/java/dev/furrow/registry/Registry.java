@@ -80,23 +80,23 @@ public final class Registry {
     long at = Math.max(entry.proposedTime(), time + 1);
     Level level = levelFor(catalog, entry.level());
     List<Change> opening = Migrations.opening(catalog, at, level);
-    Decision decision = new Decision(catalog.with(opening), at, entry.actor(), level);
+    Deliberation deliberation = new Deliberation(catalog.with(opening), at, entry.actor(), level);
     RememberedResults.Request request =
         RememberedResults.Request.of(entry.actor(), entry.idempotencyKey(), command);
     if (request != null && remembered.find(request) instanceof Result earlier) {
-      return applier.apply(earlier, decision.ruling(time, opening));
+      return applier.apply(earlier, deliberation.ruling(time, opening));
     }
     Function<Result, T> conclude =
         result -> {
           if (request != null && (command.keepsRefusal() || !(result instanceof Result.Refused))) {
-            decision.remember(request.answered(result));
+            deliberation.remember(request.answered(result));
           }
-          return applier.apply(result, decision.ruling(time, opening));
+          return applier.apply(result, deliberation.ruling(time, opening));
         };
     try {
-      return conclude.apply(Rules.decide(decision, cuts, remembered, command));
+      return conclude.apply(Rules.decide(deliberation, cuts, remembered, command));
     } catch (RuntimeException e) {
-      return conclude.apply(Rules.undecidable(decision, command, e));
+      return conclude.apply(Rules.undecidable(deliberation, command, e));
     }
   }
 
@@ -114,9 +114,10 @@ public final class Registry {
     if (command instanceof Command.Internal) {
       throw new IllegalArgumentException("only users' commands can be previewed");
     }
-    Decision decision = new Decision(catalog, time, actor, levelFor(catalog, Level.NEWEST));
-    Result result = Rules.decide(decision, new CutLedger(), new RememberedResults(), command);
-    return new Outcome(time, result, decision.changes(), List.of());
+    Deliberation deliberation =
+        new Deliberation(catalog, time, actor, levelFor(catalog, Level.NEWEST));
+    Result result = Rules.decide(deliberation, new CutLedger(), new RememberedResults(), command);
+    return new Outcome(time, result, deliberation.changes(), List.of());
   }
 
   Registry copy() {

@@ -31,28 +31,29 @@ final class RestoreRules {
 
   private RestoreRules() {}
 
-  static Result addPart(Decision decision, Command.RestorePart part) {
-    if (!decision.catalog.created() && decision.catalog.asChanges().size() == part.after()) {
-      Changes.decode(part.changes()).forEach(decision::change);
+  static Result addPart(Deliberation deliberation, Command.RestorePart part) {
+    if (!deliberation.catalog.created()
+        && deliberation.catalog.asChanges().size() == part.after()) {
+      Changes.decode(part.changes()).forEach(deliberation::change);
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result finish(Decision decision, Command.RestoreCluster command) {
-    if (decision.catalog.created()) {
-      return decision.done();
+  static Result finish(Deliberation deliberation, Command.RestoreCluster command) {
+    if (deliberation.catalog.created()) {
+      return deliberation.done();
     }
     String backupTime = Times.format(command.time());
-    if (decision.time <= command.time()) {
+    if (deliberation.time <= command.time()) {
       throw FurrowException.refused("the nodes' clocks are before the backup, " + backupTime);
     }
     Command.CreateCluster create = command.create();
     if (create.shards() != command.positions().size()) {
       throw FurrowException.badInput("a restored cluster has as many shards as its backup");
     }
-    int splits = decision.catalog.splits().done();
+    int splits = deliberation.catalog.splits().done();
     List<TimeRange> lost = new ArrayList<>(command.origin().lost());
-    lost.add(new TimeRange(command.time() + 1, decision.time));
+    lost.add(new TimeRange(command.time() + 1, deliberation.time));
     ClusterRecord cluster =
         new ClusterRecord(
             create.id(),
@@ -64,121 +65,124 @@ final class RestoreRules {
             command.origin().levels(),
             command.origin().stampedFrom(),
             null);
-    if (decision.since(Level.V0_4)) {
+    if (deliberation.since(Level.V0_4)) {
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
     } else if (command.thorough()) {
       List<String> gated =
-          decision.catalog.gates().stream().map(gate -> gate.definition().model()).toList();
+          deliberation.catalog.gates().stream().map(gate -> gate.definition().model()).toList();
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ false, gated);
     }
-    ClusterRules.found(decision, create, cluster, unusedAdministratorName(decision));
+    ClusterRules.found(deliberation, create, cluster, unusedAdministratorName(deliberation));
     // Their writers may have been told of chunks that the backup does not have.
-    for (Load load : decision.catalog.pendingLoads()) {
-      decision.change(new Change.PutLoad(load.abandoned(decision.time)));
+    for (Load load : deliberation.catalog.pendingLoads()) {
+      deliberation.change(new Change.PutLoad(load.abandoned(deliberation.time)));
     }
-    if (decision.since(Level.V0_2_LATE)) {
-      openGaps(decision, cluster, backupTime, command.thorough());
+    if (deliberation.since(Level.V0_2_LATE)) {
+      openGaps(deliberation, cluster, backupTime, command.thorough());
     }
-    decision.audit(
+    deliberation.audit(
         AuditLog.RESTORE,
         create.id(),
         "from cluster %s as of %s; %d unfinished loads abandoned"
-            .formatted(command.origin().id(), backupTime, decision.catalog.pendingLoads().size()),
+            .formatted(
+                command.origin().id(), backupTime, deliberation.catalog.pendingLoads().size()),
         null);
-    if (decision.since(Level.V0_4)) {
-      record(decision, command);
-      var _ = ErasureRules.movePurges(decision, Purges::restored);
+    if (deliberation.since(Level.V0_4)) {
+      record(deliberation, command);
+      var _ = ErasureRules.movePurges(deliberation, Purges::restored);
     }
     if (command.answers() != null) {
       Ruling.list(new Bytes.Reader(command.answers()), RememberedResults.Answer::readFrom)
-          .forEach(decision::remember);
+          .forEach(deliberation::remember);
     }
     for (int shard = 0; shard < create.shards(); shard++) {
-      decision.step(new CutLedger.Start(splits + shard, command.positions().get(shard)));
+      deliberation.step(new CutLedger.Start(splits + shard, command.positions().get(shard)));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   /** The operator's word is for this backup, and not for a restore that it inherits. */
-  private static void record(Decision decision, Command.RestoreCluster command) {
+  private static void record(Deliberation deliberation, Command.RestoreCluster command) {
     String reason = command.nothingLost();
-    long confirmedAt = reason == null ? Times.NEVER : decision.time;
-    var restore = new Restores.Restore(command.time(), decision.time, confirmedAt);
-    decision.change(new Change.PutRestores(decision.catalog.restores().plus(restore)));
+    long confirmedAt = reason == null ? Times.NEVER : deliberation.time;
+    var restore = new Restores.Restore(command.time(), deliberation.time, confirmedAt);
+    deliberation.change(new Change.PutRestores(deliberation.catalog.restores().plus(restore)));
     if (reason != null) {
-      auditConfirmation(decision, command.create().id(), restore, reason);
+      auditConfirmation(deliberation, command.create().id(), restore, reason);
     }
   }
 
-  static Result confirm(Decision decision, Command.ConfirmRestore command) {
-    decision.actor.require(Role.ADMINISTRATOR);
+  static Result confirm(Deliberation deliberation, Command.ConfirmRestore command) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
     if (command.reason().isBlank()) {
       throw FurrowException.badInput("give a reason, for the audit log");
     }
-    Restores restores = decision.catalog.restores();
-    if (restores.unconfirmedAt(decision.time) != null) {
-      decision.change(new Change.PutRestores(restores.allConfirmed(decision.time)));
+    Restores restores = deliberation.catalog.restores();
+    if (restores.unconfirmedAt(deliberation.time) != null) {
+      deliberation.change(new Change.PutRestores(restores.allConfirmed(deliberation.time)));
     }
     for (Restores.Restore restore : restores.all()) {
       if (restore.confirmedAt() == Times.NEVER) {
-        auditConfirmation(decision, decision.catalog.cluster().id(), restore, command.reason());
+        auditConfirmation(
+            deliberation, deliberation.catalog.cluster().id(), restore, command.reason());
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   private static void auditConfirmation(
-      Decision decision, String cluster, Restores.Restore restore, String reason) {
+      Deliberation deliberation, String cluster, Restores.Restore restore, String reason) {
     String detail = "of the backup as of " + Times.format(restore.backupAsOf());
-    decision.audit("confirm_restore", cluster, detail, reason);
+    deliberation.audit("confirm_restore", cluster, detail, reason);
   }
 
   /** As after a restore, but most often nothing is lost, so the gaps start accepted. */
-  static Result recover(Decision decision, CutLedger ledger, Command.RecoverRegistry command) {
-    if (!decision.catalog.created()) {
-      return decision.done();
+  static Result recover(
+      Deliberation deliberation, CutLedger ledger, Command.RecoverRegistry command) {
+    if (!deliberation.catalog.created()) {
+      return deliberation.done();
     }
-    TimeRange lost = new TimeRange(command.after() + 1, decision.time);
-    ClusterRecord cluster = decision.catalog.cluster().without(lost);
+    TimeRange lost = new TimeRange(command.after() + 1, deliberation.time);
+    ClusterRecord cluster = deliberation.catalog.cluster().without(lost);
     if (command.thorough()) {
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
-      endEpochs(decision, ledger, cluster, lost);
+      endEpochs(deliberation, ledger, cluster, lost);
     }
-    decision.change(new Change.PutCluster(cluster));
-    for (Load load : decision.catalog.pendingLoads()) {
-      decision.change(new Change.PutLoad(load.abandoned(decision.time)));
+    deliberation.change(new Change.PutCluster(cluster));
+    for (Load load : deliberation.catalog.pendingLoads()) {
+      deliberation.change(new Change.PutLoad(load.abandoned(deliberation.time)));
     }
     String detail =
         "what was acknowledged after %s may have been lost with most of the registry's disks"
             .formatted(Times.format(command.after()));
     Gap.Cause cause = command.thorough() ? Gap.Cause.RECOVERY : Gap.Cause.RESTORE;
-    long id = cluster.numberAfter(decision.catalog.lastGapId());
-    for (Table table : decision.catalog.tables()) {
+    long id = cluster.numberAfter(deliberation.catalog.lastGapId());
+    for (Table table : deliberation.catalog.tables()) {
       if (command.thorough() || table.takesHttpRows()) {
         TimeRange range =
             command.thorough()
-                ? anyRowsTime(decision.catalog.history(table.id()), lost)
+                ? anyRowsTime(deliberation.catalog.history(table.id()), lost)
                 : atRisk(table, lost);
-        var first = accepted(decision, range, lost, detail, command.reason());
+        var first = accepted(deliberation, range, lost, detail, command.reason());
         String key = "recovery " + lost.to();
-        decision.change(
+        deliberation.change(
             new Change.PutGap(new Gap(id++, table.id(), key, cause, List.of(first), Times.NEVER)));
       }
     }
-    decision.audit("recover_registry", cluster.id(), detail, command.reason());
-    return decision.done();
+    deliberation.audit("recover_registry", cluster.id(), detail, command.reason());
+    return deliberation.done();
   }
 
   /** Copies may hold entries and cuts from the lost time. This epoch has them drop those. */
   private static void endEpochs(
-      Decision decision, CutLedger ledger, ClusterRecord cluster, TimeRange lost) {
-    for (ShardPlacement shard : decision.catalog.placements()) {
+      Deliberation deliberation, CutLedger ledger, ClusterRecord cluster, TimeRange lost) {
+    for (ShardPlacement shard : deliberation.catalog.placements()) {
       if (shard.currentEpoch() instanceof Epoch last) {
         int number = Math.toIntExact(cluster.numberAfter(last.epoch()));
         Epoch next =
             new Epoch(
                 number, last.primary(), Epoch.NO_PROCESS, ledger.position(shard.shard()), lost);
-        decision.change(new Change.PutPlacement(shard.with(next)));
+        deliberation.change(new Change.PutPlacement(shard.with(next)));
       }
     }
   }
@@ -196,9 +200,9 @@ final class RestoreRules {
   }
 
   private static Gap.Version accepted(
-      Decision decision, TimeRange range, TimeRange lost, String detail, String reason) {
-    var word = new Gap.Acceptance(decision.time, range, decision.actor.name(), reason);
-    return new Gap.Version(decision.time, range, lost.from() - 1, detail, word);
+      Deliberation deliberation, TimeRange range, TimeRange lost, String detail, String reason) {
+    var word = new Gap.Acceptance(deliberation.time, range, deliberation.actor.name(), reason);
+    return new Gap.Version(deliberation.time, range, lost.from() - 1, detail, word);
   }
 
   /**
@@ -206,27 +210,28 @@ final class RestoreRules {
    * have had any event time that the stream vouches for.
    */
   private static void openGaps(
-      Decision decision, ClusterRecord cluster, String backupTime, boolean thorough) {
+      Deliberation deliberation, ClusterRecord cluster, String backupTime, boolean thorough) {
     TimeRange lost = cluster.lost().getLast();
-    long id = cluster.numberAfter(decision.catalog.lastGapId());
+    long id = cluster.numberAfter(deliberation.catalog.lastGapId());
     String detail = "rows sent over HTTP after " + backupTime + " are not in the backup";
-    for (Table table : decision.catalog.tables()) {
+    for (Table table : deliberation.catalog.tables()) {
       if (thorough && table.takesHttpRows() && expectsRowsAhead(table)) {
         // No load can fill this yet, so it is a gap of its own, and stops no score.
-        var first = accepted(decision, ahead(table, lost), lost, detail, "none may be dated ahead");
+        var first =
+            accepted(deliberation, ahead(table, lost), lost, detail, "none may be dated ahead");
         String key = "ahead of restore " + lost.to();
-        decision.change(
+        deliberation.change(
             new Change.PutGap(
                 new Gap(id++, table.id(), key, Gap.Cause.RESTORE, List.of(first), Times.NEVER)));
       }
       if (table.takesHttpRows()) {
         GapRules.add(
-            decision,
+            deliberation,
             id++,
             table,
             "restore " + lost.to(),
             Gap.Cause.RESTORE,
-            decision.since(Level.V0_3) ? atRisk(table, lost) : lost,
+            deliberation.since(Level.V0_3) ? atRisk(table, lost) : lost,
             lost.from() - 1,
             detail);
       }
@@ -243,10 +248,10 @@ final class RestoreRules {
     return new TimeRange(Math.min(claimed, lost.from()), lost.to());
   }
 
-  private static String unusedAdministratorName(Decision decision) {
+  private static String unusedAdministratorName(Deliberation deliberation) {
     for (int number = 2; ; number++) {
       String name = Token.FIRST_ADMINISTRATOR + "_" + number;
-      if (decision.catalog.findToken(name) == null) {
+      if (deliberation.catalog.findToken(name) == null) {
         return name;
       }
     }

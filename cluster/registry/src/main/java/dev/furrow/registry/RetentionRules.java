@@ -34,13 +34,13 @@ final class RetentionRules {
 
   private record Pin(String version, Feature feature) {}
 
-  private final Decision decision;
+  private final Deliberation deliberation;
   private final Catalog catalog;
   private final Map<Integer, List<Pin>> pins = new HashMap<>();
 
-  private RetentionRules(Decision decision) {
-    this.decision = decision;
-    catalog = decision.soFar();
+  private RetentionRules(Deliberation deliberation) {
+    this.deliberation = deliberation;
+    catalog = deliberation.soFar();
     for (Model model : catalog.models()) {
       for (int version : AliasRules.inUse(model).toList()) {
         String name = model.name() + " version " + version;
@@ -55,7 +55,7 @@ final class RetentionRules {
   /** Follows the apply's sources and views, which must be valid. */
   static void define(ApplyPlan plan) {
     if (!plan.definitions.retention().isEmpty()) {
-      RetentionRules rules = new RetentionRules(plan.decision);
+      RetentionRules rules = new RetentionRules(plan.deliberation);
       plan.definitions.retention().forEach((target, period) -> rules.define(plan, target, period));
     }
   }
@@ -67,15 +67,15 @@ final class RetentionRules {
     if (Objects.equals(before, period)) {
       return;
     }
-    var _ = AnnotationRules.requireOwner(decision, catalog, target);
+    var _ = AnnotationRules.requireOwner(deliberation, catalog, target);
     long former = catalog.horizon(table.id());
     long horizon = former;
     if (period != null && (before == null || period.compareTo(before) < 0)) {
       objectionsTo(table, period).forEach(problem -> plan.conflicts(target, problem));
-      horizon = reachable(table.id(), decision.time - Times.of(period));
+      horizon = reachable(table.id(), deliberation.time - Times.of(period));
     }
-    decision.change(
-        new Change.PutRetention(new Retention(table.id(), period, horizon, decision.time)));
+    deliberation.change(
+        new Change.PutRetention(new Retention(table.id(), period, horizon, deliberation.time)));
     List<String> edits = new ArrayList<>();
     edits.add("retention " + (period == null ? "forever" : Durations.format(period)));
     if (horizon == former) {
@@ -109,7 +109,7 @@ final class RetentionRules {
   }
 
   private long clockError() {
-    return catalog.cluster().clock().farAhead(decision.time);
+    return catalog.cluster().clock().farAhead(deliberation.time);
   }
 
   private List<String> featuresCut(Table table, Duration period) {
@@ -124,26 +124,27 @@ final class RetentionRules {
         .toList();
   }
 
-  static Result step(Decision decision) {
-    RetentionRules rules = new RetentionRules(decision);
-    for (Retention kept : decision.catalog.retentions()) {
-      if (kept.isDueAt(decision.time) && rules.clockError() == 0) {
+  static Result step(Deliberation deliberation) {
+    RetentionRules rules = new RetentionRules(deliberation);
+    for (Retention kept : deliberation.catalog.retentions()) {
+      if (kept.isDueAt(deliberation.time) && rules.clockError() == 0) {
         long horizon = rules.reachable(kept.tableId(), kept.nextHorizon());
-        decision.change(
+        deliberation.change(
             new Change.PutRetention(
-                new Retention(kept.tableId(), kept.period(), horizon, decision.time)));
+                new Retention(kept.tableId(), kept.period(), horizon, deliberation.time)));
       }
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   /** A batch source's windows end with its newest load, so its horizon may wait for the next. */
   private long reachable(int tableId, long wanted) {
-    Extent extent = catalog.history(tableId).at(decision.time);
+    Extent extent = catalog.history(tableId).at(deliberation.time);
     long horizon = wanted;
     for (Pin pin : pins.getOrDefault(tableId, List.of())) {
       horizon =
-          Math.min(horizon, firstNeeded(pin.feature(), extent, decision.time - SCORES_UNDER_WAY));
+          Math.min(
+              horizon, firstNeeded(pin.feature(), extent, deliberation.time - SCORES_UNDER_WAY));
     }
     return Math.max(horizon, catalog.horizon(tableId));
   }

@@ -25,43 +25,46 @@ final class Retirement {
   private Retirement() {}
 
   /** For the sources and views that have just been retired, or brought back. */
-  static void carryOut(Decision decision, List<Annotation> turned) {
-    long gapId = GapRules.nextId(decision);
+  static void carryOut(Deliberation deliberation, List<Annotation> turned) {
+    long gapId = GapRules.nextId(deliberation);
     for (Annotation target : turned) {
       if (target.subject().contains("@")) {
-        View view = decision.catalog.view(ViewId.parse(target.subject()));
+        View view = deliberation.catalog.view(ViewId.parse(target.subject()));
         if (view.computing() == target.retired()) {
-          decision.change(
+          deliberation.change(
               new Change.PutView(
-                  target.retired() ? view.stopped(decision.time) : view.resumed(decision.time)));
+                  target.retired()
+                      ? view.stopped(deliberation.time)
+                      : view.resumed(deliberation.time)));
         }
       }
-      if (!(decision.catalog.findTable(target.subject()) instanceof Table table)
+      if (!(deliberation.catalog.findTable(target.subject()) instanceof Table table)
           || table.stream() == null) {
         continue;
       }
       if (target.retired()) {
-        TimeRange silence = new TimeRange(decision.time, Times.NEVER);
+        TimeRange silence = new TimeRange(deliberation.time, Times.NEVER);
         GapRules.add(
-            decision,
+            deliberation,
             gapId++,
             table,
-            "retired " + decision.time,
+            "retired " + deliberation.time,
             Gap.Cause.RETIRED,
             silence,
-            decision.time - 1,
+            deliberation.time - 1,
             "`retired: true` was applied");
       } else {
-        endSilence(decision, table);
+        endSilence(deliberation, table);
       }
     }
   }
 
-  private static void endSilence(Decision decision, Table table) {
-    for (Gap gap : decision.catalog.history(table.id()).gaps()) {
+  private static void endSilence(Deliberation deliberation, Table table) {
+    for (Gap gap : deliberation.catalog.history(table.id()).gaps()) {
       if (gap.cause() == Gap.Cause.RETIRED && gap.latest().range().to() == Times.NEVER) {
         GapRules.end(
-            decision, new Command.EndGap(table.id(), gap.key(), decision.time, "it is fed again"));
+            deliberation,
+            new Command.EndGap(table.id(), gap.key(), deliberation.time, "it is fed again"));
       }
     }
   }
@@ -80,17 +83,17 @@ final class Retirement {
   }
 
   /** Throws if an apply retires what is in use, or builds on what was retired before it. */
-  static void check(Decision decision, Catalog after) {
+  static void check(Deliberation deliberation, Catalog after) {
     if (after.annotations().stream().noneMatch(Annotation::retired)) {
       return;
     }
     List<String> problems = new ArrayList<>();
     boolean retiresAny = false;
-    for (Change change : decision.changes()) {
+    for (Change change : deliberation.changes()) {
       retiresAny |= change instanceof Change.PutAnnotation(var said) && said.retired();
       if (change instanceof Change.PutView(var view)) {
-        retiredBehind(after, ViewRules.newFeatures(decision, view))
-            .filter(decision.catalog::isRetired)
+        retiredBehind(after, ViewRules.newFeatures(deliberation, view))
+            .filter(deliberation.catalog::isRetired)
             .forEach(
                 target ->
                     problems.add(
@@ -101,7 +104,7 @@ final class Retirement {
     if (retiresAny) {
       after.models().stream().flatMap(model -> pins(after, model)).forEach(problems::add);
     }
-    Decision.failFor(ErrorCode.REFUSED, "nothing was applied", problems);
+    Deliberation.failFor(ErrorCode.REFUSED, "nothing was applied", problems);
   }
 
   private static Stream<String> pins(Catalog catalog, Model model) {

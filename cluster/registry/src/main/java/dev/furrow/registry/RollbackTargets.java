@@ -10,8 +10,8 @@ import java.util.List;
 final class RollbackTargets {
   private RollbackTargets() {}
 
-  static List<Integer> of(Alias alias, Decision decision) {
-    return decision.since(Level.V0_3) ? alias.rollbackTargets() : former(alias);
+  static List<Integer> of(Alias alias, Deliberation deliberation) {
+    return deliberation.since(Level.V0_3) ? alias.rollbackTargets() : former(alias);
   }
 
   /** A return to a version that had been jumped over jumped over nothing. */

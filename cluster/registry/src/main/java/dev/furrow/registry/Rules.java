@@ -10,34 +10,36 @@ import java.util.List;
 final class Rules {
   private Rules() {}
 
-  /** The ledger and the results are only read. Whatever is decided is left in {@code decision}. */
+  /**
+   * The ledger and the results are only read. Whatever is decided is left in {@code deliberation}.
+   */
   static Result decide(
-      Decision decision, CutLedger ledger, RememberedResults remembered, Command command) {
+      Deliberation deliberation, CutLedger ledger, RememberedResults remembered, Command command) {
     try {
-      AccessRules.admit(decision, command);
-      Result result = dispatch(decision, ledger, remembered, command);
+      AccessRules.admit(deliberation, command);
+      Result result = dispatch(deliberation, ledger, remembered, command);
       if (command instanceof Command.Tick || command instanceof Command.RestoreCluster) {
-        reachLevel(decision);
+        reachLevel(deliberation);
       }
       return result;
     } catch (FurrowException e) {
-      decision.withdraw();
+      deliberation.withdraw();
       return Result.Refused.of(e);
     } catch (RuntimeException e) {
-      return undecidable(decision, command, e);
+      return undecidable(deliberation, command, e);
     }
   }
 
   /** A cluster or backup that is older than the entry's rules follows them from this entry on. */
-  private static void reachLevel(Decision decision) {
-    if (decision.since(Level.V0_3) && decision.soFar().created()) {
-      Migrations.raise(decision, decision.level());
+  private static void reachLevel(Deliberation deliberation) {
+    if (deliberation.since(Level.V0_3) && deliberation.soFar().created()) {
+      Migrations.raise(deliberation, deliberation.level());
     }
   }
 
   /** A malformed command must not stop the log. */
-  static Result undecidable(Decision decision, Command command, RuntimeException cause) {
-    decision.withdraw();
+  static Result undecidable(Deliberation deliberation, Command command, RuntimeException cause) {
+    deliberation.withdraw();
     // The exception's own message can differ between the members that replay a released log.
     String message =
         "the registry could not decide %s: %s"
@@ -46,101 +48,101 @@ final class Rules {
   }
 
   /** Accepts what is newly durable. News from any epoch but the current one is ignored. */
-  private static Result tick(Decision decision, List<ShardProgress> news) {
-    List<ShardPlacement> placements = decision.catalog.allPlacements();
+  private static Result tick(Deliberation deliberation, List<ShardProgress> news) {
+    List<ShardPlacement> placements = deliberation.catalog.allPlacements();
     for (ShardProgress progress : news) {
       int shard = progress.shard();
       if (shard >= 0
           && shard < placements.size()
           && progress.epoch() != 0
           && progress.epoch() == placements.get(shard).epochNumber()) {
-        decision.step(
+        deliberation.step(
             new CutLedger.Accept(shard, progress.durablePosition(), progress.timesSyncedThrough()));
       }
     }
-    return LoadRules.expire(decision);
+    return LoadRules.expire(deliberation);
   }
 
   /** Moving a load or a result again does no harm, but an audit page would take other entries. */
-  private static Result moveToAnnex(Decision decision, Command.MoveToAnnex move) {
-    if (move.auditPages() == decision.catalog.auditLog().pages().size()) {
-      move.changes().forEach(decision::change);
+  private static Result moveToAnnex(Deliberation deliberation, Command.MoveToAnnex move) {
+    if (move.auditPages() == deliberation.catalog.auditLog().pages().size()) {
+      move.changes().forEach(deliberation::change);
     }
-    return decision.done();
+    return deliberation.done();
   }
 
   private static Result dispatch(
-      Decision decision, CutLedger ledger, RememberedResults remembered, Command command) {
+      Deliberation deliberation, CutLedger ledger, RememberedResults remembered, Command command) {
     return switch (command) {
-      case Command.Tick tick -> tick(decision, tick.progress());
-      case Command.CreateCluster create -> ClusterRules.create(decision, create);
-      case Command.RecoverRegistry recover -> RestoreRules.recover(decision, ledger, recover);
-      case Command.RestorePart part -> RestoreRules.addPart(decision, part);
-      case Command.RestoreCluster restore -> RestoreRules.finish(decision, restore);
-      case Command.ConfirmRestore confirm -> RestoreRules.confirm(decision, confirm);
-      case Command.ListAnswers list -> remembered.madeBy(list.time(), decision.catalog);
-      case Command.SetArchive set -> ArchiveRules.set(decision, set.settings());
-      case Command.JoinNode join -> ClusterRules.join(decision, join);
-      case Command.ReportLevels report -> LevelRules.report(decision, report);
-      case Command.RaiseLevel raise -> LevelRules.raise(decision, raise);
-      case Command.GroupNodes groups -> ClusterRules.group(decision, groups);
-      case Command.ReportDisk report -> ClusterRules.report(decision, report);
-      case Command.DrainNode drain -> ClusterRules.drain(decision, drain);
-      case Command.RemoveNode remove -> ClusterRules.remove(decision, remove);
-      case Command.RecordNightlyRun run -> ClusterRules.recordNightlyRun(decision, run);
-      case Command.MoveToAnnex move -> moveToAnnex(decision, move);
-      case Command.RecordTimeAhead ahead -> ClusterRules.recordTimeAhead(decision, ahead);
-      case Command.ConfirmTime confirm -> ClusterRules.confirmTime(decision, confirm);
-      case Command.Place place -> PlacementRules.place(decision, ledger, place);
-      case Command.SplitShards split -> SplitRules.want(decision, split.to());
-      case Command.BeginSplit begin -> SplitRules.begin(decision, begin.shard());
-      case Command.CommitSplit commit -> SplitRules.commit(decision, ledger, commit.shard());
-      case Command.RetireParent retire -> SplitRules.retire(decision, ledger, retire);
-      case Command.ReportPartitions report -> PlacementRules.report(decision, report);
-      case Command.ReportMisKeying report -> PlacementRules.report(decision, report);
-      case Command.ReportNamedFields report -> FieldRules.report(decision, report);
-      case Command.ReportSparseField report -> GapRules.report(decision, report);
-      case Command.ReportUsualFields report -> PlacementRules.report(decision, report);
-      case Command.ReportTrialPassed report -> PlacementRules.report(decision, report);
-      case Command.ReportReaderLoad report -> PlacementRules.report(decision, report);
-      case Command.ReportReach report -> PlacementRules.report(decision, report);
-      case Command.AssignPartitions assign -> PlacementRules.assign(decision, assign);
-      case Command.Apply apply -> ApplyRules.apply(decision, apply);
-      case Command.MoveHorizons _ -> RetentionRules.step(decision);
-      case Command.PublishBackfill publish -> ViewRules.publishBackfill(decision, publish);
-      case Command.StopView stop -> ViewRules.stop(decision, stop);
-      case Command.ResumeView resume -> ViewRules.resume(decision, resume);
-      case Command.BeginLoad begin -> LoadRules.begin(decision, begin);
-      case Command.OnLoad onLoad -> LoadRules.advance(decision, onLoad);
-      case Command.OpenGap open -> GapRules.open(decision, open);
-      case Command.EndGap end -> GapRules.end(decision, end);
-      case Command.ReportHttpRows report -> PostRules.report(decision, report);
-      case Command.ReportNoHttpRows report -> PostRules.report(decision, report);
-      case Command.OnGap onGap -> GapRules.settle(decision, onGap);
-      case Command.RegisterModel register -> ModelRules.register(decision, register.spec());
-      case Command.BeginScoreSet begin -> ModelRules.begin(decision, begin.set());
-      case Command.OverrideLag override -> ModelRules.override(decision, override);
-      case Command.RecordResult record -> GateRules.record(decision, record);
-      case Command.RecordGateRun run -> GateRules.record(decision, run);
-      case Command.Promote promote -> AliasRules.promote(decision, promote);
-      case Command.Rollback rollback -> AliasRules.rollback(decision, rollback);
-      case Command.Withdraw withdraw -> AliasRules.withdraw(decision, withdraw);
-      case Command.KeepBaseline keep -> MonitorRules.keep(decision, keep.baseline());
-      case Command.RecordMonitorRun run -> MonitorRules.record(decision, run);
-      case Command.CreateToken create -> AccessRules.create(decision, create);
-      case Command.RevokeToken revoke -> AccessRules.revoke(decision, revoke);
+      case Command.Tick tick -> tick(deliberation, tick.progress());
+      case Command.CreateCluster create -> ClusterRules.create(deliberation, create);
+      case Command.RecoverRegistry recover -> RestoreRules.recover(deliberation, ledger, recover);
+      case Command.RestorePart part -> RestoreRules.addPart(deliberation, part);
+      case Command.RestoreCluster restore -> RestoreRules.finish(deliberation, restore);
+      case Command.ConfirmRestore confirm -> RestoreRules.confirm(deliberation, confirm);
+      case Command.ListAnswers list -> remembered.madeBy(list.time(), deliberation.catalog);
+      case Command.SetArchive set -> ArchiveRules.set(deliberation, set.settings());
+      case Command.JoinNode join -> ClusterRules.join(deliberation, join);
+      case Command.ReportLevels report -> LevelRules.report(deliberation, report);
+      case Command.RaiseLevel raise -> LevelRules.raise(deliberation, raise);
+      case Command.GroupNodes groups -> ClusterRules.group(deliberation, groups);
+      case Command.ReportDisk report -> ClusterRules.report(deliberation, report);
+      case Command.DrainNode drain -> ClusterRules.drain(deliberation, drain);
+      case Command.RemoveNode remove -> ClusterRules.remove(deliberation, remove);
+      case Command.RecordNightlyRun run -> ClusterRules.recordNightlyRun(deliberation, run);
+      case Command.MoveToAnnex move -> moveToAnnex(deliberation, move);
+      case Command.RecordTimeAhead ahead -> ClusterRules.recordTimeAhead(deliberation, ahead);
+      case Command.ConfirmTime confirm -> ClusterRules.confirmTime(deliberation, confirm);
+      case Command.Place place -> PlacementRules.place(deliberation, ledger, place);
+      case Command.SplitShards split -> SplitRules.want(deliberation, split.to());
+      case Command.BeginSplit begin -> SplitRules.begin(deliberation, begin.shard());
+      case Command.CommitSplit commit -> SplitRules.commit(deliberation, ledger, commit.shard());
+      case Command.RetireParent retire -> SplitRules.retire(deliberation, ledger, retire);
+      case Command.ReportPartitions report -> PlacementRules.report(deliberation, report);
+      case Command.ReportMisKeying report -> PlacementRules.report(deliberation, report);
+      case Command.ReportNamedFields report -> FieldRules.report(deliberation, report);
+      case Command.ReportSparseField report -> GapRules.report(deliberation, report);
+      case Command.ReportUsualFields report -> PlacementRules.report(deliberation, report);
+      case Command.ReportTrialPassed report -> PlacementRules.report(deliberation, report);
+      case Command.ReportReaderLoad report -> PlacementRules.report(deliberation, report);
+      case Command.ReportReach report -> PlacementRules.report(deliberation, report);
+      case Command.AssignPartitions assign -> PlacementRules.assign(deliberation, assign);
+      case Command.Apply apply -> ApplyRules.apply(deliberation, apply);
+      case Command.MoveHorizons _ -> RetentionRules.step(deliberation);
+      case Command.PublishBackfill publish -> ViewRules.publishBackfill(deliberation, publish);
+      case Command.StopView stop -> ViewRules.stop(deliberation, stop);
+      case Command.ResumeView resume -> ViewRules.resume(deliberation, resume);
+      case Command.BeginLoad begin -> LoadRules.begin(deliberation, begin);
+      case Command.OnLoad onLoad -> LoadRules.advance(deliberation, onLoad);
+      case Command.OpenGap open -> GapRules.open(deliberation, open);
+      case Command.EndGap end -> GapRules.end(deliberation, end);
+      case Command.ReportHttpRows report -> PostRules.report(deliberation, report);
+      case Command.ReportNoHttpRows report -> PostRules.report(deliberation, report);
+      case Command.OnGap onGap -> GapRules.settle(deliberation, onGap);
+      case Command.RegisterModel register -> ModelRules.register(deliberation, register.spec());
+      case Command.BeginScoreSet begin -> ModelRules.begin(deliberation, begin.set());
+      case Command.OverrideLag override -> ModelRules.override(deliberation, override);
+      case Command.RecordResult record -> GateRules.record(deliberation, record);
+      case Command.RecordGateRun run -> GateRules.record(deliberation, run);
+      case Command.Promote promote -> AliasRules.promote(deliberation, promote);
+      case Command.Rollback rollback -> AliasRules.rollback(deliberation, rollback);
+      case Command.Withdraw withdraw -> AliasRules.withdraw(deliberation, withdraw);
+      case Command.KeepBaseline keep -> MonitorRules.keep(deliberation, keep.baseline());
+      case Command.RecordMonitorRun run -> MonitorRules.record(deliberation, run);
+      case Command.CreateToken create -> AccessRules.create(deliberation, create);
+      case Command.RevokeToken revoke -> AccessRules.revoke(deliberation, revoke);
       case Command.Recall recall ->
           throw recall.refusal() == null
               ? FurrowException.notFound("no change was made under this key")
               : recall.refusal().exception();
-      case Command.Erase erase -> ErasureRules.erase(decision, erase);
+      case Command.Erase erase -> ErasureRules.erase(deliberation, erase);
       case Command.BeginPurge(var purge) ->
-          ErasureRules.movePurges(decision, all -> all.begin(purge));
+          ErasureRules.movePurges(deliberation, all -> all.begin(purge));
       case Command.NodesPurged(long instant) ->
-          ErasureRules.movePurges(decision, all -> all.leaveNodes(instant, decision.time));
+          ErasureRules.movePurges(deliberation, all -> all.leaveNodes(instant, deliberation.time));
       case Command.FinishPurge(long instant) ->
-          ErasureRules.movePurges(decision, all -> all.finish(instant));
-      case Command.Note note -> AccessRules.note(decision, note);
+          ErasureRules.movePurges(deliberation, all -> all.finish(instant));
+      case Command.Note note -> AccessRules.note(deliberation, note);
     };
   }
 }

@@ -17,26 +17,27 @@ final class SignOnRules {
   private SignOnRules() {}
 
   static void define(ApplyPlan plan, SignOnDefinition declared) {
-    Decision decision = plan.decision;
-    SignOn before = decision.catalog.signOn() instanceof SignOn inForce ? inForce : OFF;
+    Deliberation deliberation = plan.deliberation;
+    SignOn before = deliberation.catalog.signOn() instanceof SignOn inForce ? inForce : OFF;
     boolean turnsOff = declared.groups().isEmpty();
     // The catalog keeps nothing of a block without groups.
     boolean isSame = before.definition().equals(turnsOff ? OFF.definition() : declared);
     boolean vouches =
         !turnsOff
-            && decision.actor.administrator()
-            && decision.catalog.restores().doubts(before.appliedAt());
+            && deliberation.actor.administrator()
+            && deliberation.catalog.restores().doubts(before.appliedAt());
     if (isSame && !vouches) {
       return;
     }
-    decision.actor.require(Role.ADMINISTRATOR);
-    if (!decision.since(Level.V0_4)) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    if (!deliberation.since(Level.V0_4)) {
       plan.conflicts(
           SignOnDefinition.SUBJECT,
           "it can't be set during an upgrade; run `furrow upgrade finish` first");
       return;
     }
-    decision.change(new Change.PutSignOn(turnsOff ? null : new SignOn(declared, decision.time)));
+    deliberation.change(
+        new Change.PutSignOn(turnsOff ? null : new SignOn(declared, deliberation.time)));
     plan.record(
         SignOnDefinition.SUBJECT,
         isSame

@@ -30,63 +30,63 @@ import java.util.List;
 final class SplitRules {
   private SplitRules() {}
 
-  static Result want(Decision decision, int count) {
-    decision.actor.require(Role.ADMINISTRATOR);
-    if (!decision.since(Level.V0_4)) {
+  static Result want(Deliberation deliberation, int count) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    if (!deliberation.since(Level.V0_4)) {
       throw FurrowException.refused(
           "shards can't split during an upgrade; run `furrow upgrade finish` first");
     }
-    ShardMap map = decision.catalog.shardMap();
+    ShardMap map = deliberation.catalog.shardMap();
     if (count < map.count() || count > ShardMap.MAX_SHARDS) {
       throw FurrowException.badInput(
           "`to` must be from %d, the number of shards now, to %d; shards are never merged"
               .formatted(map.count(), ShardMap.MAX_SHARDS));
     }
-    Splits next = decision.catalog.splits().wanting(count - map.founded());
-    if (!next.equals(decision.catalog.splits())) {
-      decision.change(new Change.PutSplits(next));
-      decision.audit(
+    Splits next = deliberation.catalog.splits().wanting(count - map.founded());
+    if (!next.equals(deliberation.catalog.splits())) {
+      deliberation.change(new Change.PutSplits(next));
+      deliberation.audit(
           "split_shards",
-          decision.catalog.cluster().id(),
+          deliberation.catalog.cluster().id(),
           "from %d to %d".formatted(map.count(), map.founded() + next.wanted()),
           null);
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result begin(Decision decision, int shard) {
-    Splits splits = decision.catalog.splits();
-    if (shard == splits.begun() && splits.mayBegin(decision.catalog.shardMap())) {
-      decision.change(new Change.PutSplits(splits.beginOne()));
+  static Result begin(Deliberation deliberation, int shard) {
+    Splits splits = deliberation.catalog.splits();
+    if (shard == splits.begun() && splits.mayBegin(deliberation.catalog.shardMap())) {
+      deliberation.change(new Change.PutSplits(splits.beginOne()));
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result commit(Decision decision, CutLedger ledger, int shard) {
-    Catalog catalog = decision.catalog;
+  static Result commit(Deliberation deliberation, CutLedger ledger, int shard) {
+    Catalog catalog = deliberation.catalog;
     Splits splits = catalog.splits();
     if (shard != splits.done()
         || shard >= splits.begun()
         || !(catalog.placement(shard).currentEpoch() instanceof Epoch last)) {
-      return decision.done();
+      return deliberation.done();
     }
     ShardPlacement parent = catalog.placement(shard);
     int number = Math.toIntExact(catalog.cluster().numberAfter(last.epoch()));
     long end = ledger.position(shard);
-    decision.change(
+    deliberation.change(
         new Change.PutPlacement(
             parent.with(new Epoch(number, last.primary(), Epoch.NO_PROCESS, end))));
     Epoch first = new Epoch(number, last.primary(), last.processId(), end);
     for (int child : catalog.shardMap().childrenOf(shard)) {
-      decision.change(new Change.PutPlacement(parent.inheritedBy(child).with(first)));
-      decision.step(new CutLedger.Start(child, end));
+      deliberation.change(new Change.PutPlacement(parent.inheritedBy(child).with(first)));
+      deliberation.step(new CutLedger.Start(child, end));
     }
-    decision.change(new Change.PutSplits(splits.closeOne(decision.time)));
-    return decision.done();
+    deliberation.change(new Change.PutSplits(splits.closeOne(deliberation.time)));
+    return deliberation.done();
   }
 
-  static Result retire(Decision decision, CutLedger ledger, Command.RetireParent command) {
-    Catalog catalog = decision.catalog;
+  static Result retire(Deliberation deliberation, CutLedger ledger, Command.RetireParent command) {
+    Catalog catalog = deliberation.catalog;
     int shard = command.shard();
     if (shard == catalog.splits().retired()
         && catalog.shardMap().hasSplit(shard)
@@ -98,12 +98,13 @@ final class SplitRules {
             .allMatch(
                 word -> PlacementRules.holdsItsStart(catalog.placement(word.shard()), word))) {
       List<Epoch> closing = List.of(catalog.placement(shard).epochs().getLast());
-      decision.change(
+      deliberation.change(
           new Change.PutPlacement(
               new ShardPlacement(shard, List.of(), List.of(), List.of(), closing)));
-      decision.step(new CutLedger.Accept(shard, ledger.position(shard), ledger.position(shard)));
-      decision.change(new Change.PutSplits(catalog.splits().retireOne()));
+      deliberation.step(
+          new CutLedger.Accept(shard, ledger.position(shard), ledger.position(shard)));
+      deliberation.change(new Change.PutSplits(catalog.splits().retireOne()));
     }
-    return decision.done();
+    return deliberation.done();
   }
 }

@@ -39,7 +39,7 @@ final class TableChanges {
   private static final long OLD_DEFINITION_LASTS = Times.SECOND;
 
   private final ApplyPlan plan;
-  private final Decision decision;
+  private final Deliberation deliberation;
   private final Map<String, Table> changed = new HashMap<>();
   private final Map<Integer, Long> newestEvents;
   private int nextId;
@@ -47,13 +47,13 @@ final class TableChanges {
   TableChanges(ApplyPlan plan, Map<Integer, Long> newestEvents) {
     this.newestEvents = newestEvents;
     this.plan = plan;
-    this.decision = plan.decision;
-    this.nextId = decision.catalog.nextTableId();
+    this.deliberation = plan.deliberation;
+    this.nextId = deliberation.catalog.nextTableId();
   }
 
   /** The table as this apply leaves it. */
   @Nullable Table find(String name) {
-    return changed.getOrDefault(name, decision.catalog.findTable(name));
+    return changed.getOrDefault(name, deliberation.catalog.findTable(name));
   }
 
   void define(SourceDefinition source) {
@@ -65,7 +65,7 @@ final class TableChanges {
                 source.schema(),
                 Table.Kind.SOURCE,
                 source.team(),
-                decision.time,
+                deliberation.time,
                 List.of(),
                 source.origin(),
                 source.stream(),
@@ -84,7 +84,7 @@ final class TableChanges {
                   "field", fields.subList(before.schema().fields().size(), fields.size())));
     }
     if (!edits.isEmpty()) {
-      decision.actor.require(
+      deliberation.actor.require(
           Role.WRITER, before == null ? source.team() : before.team(), source.name());
     }
     plan.record(source.name(), edits);
@@ -97,7 +97,7 @@ final class TableChanges {
             view.schema(),
             Table.Kind.STORED_VIEW,
             view.team(),
-            decision.time,
+            deliberation.time,
             List.of(),
             Times.BEGINNING,
             view.stream(),
@@ -108,41 +108,41 @@ final class TableChanges {
   private Table define(Table declared, List<String> edits) {
     Table before = find(declared.name());
     Table table = before == null ? create(declared) : edit(before, declared, edits);
-    if (before == null && table.hasUnknownPosts() && decision.since(Level.V0_4)) {
-      table = table.withUnposted(new TimeRange(decision.time, Times.NEVER));
+    if (before == null && table.hasUnknownPosts() && deliberation.since(Level.V0_4)) {
+      table = table.withUnposted(new TimeRange(deliberation.time, Times.NEVER));
     } else if (before != null && declared.isBatchSource() && !table.isBatchSource()) {
       table = endStream(table, edits);
     }
     if (!table.equals(before)) {
       requireOwnSecrets(table);
       requireNamedFields(table);
-      if (decision.since(Level.V0_4)) {
+      if (deliberation.since(Level.V0_4)) {
         requireZoneOfFormat(before, table);
         requireOwnPlaces(table.schema());
         requireHistoryAtHand(before, table);
-        FieldRules.noteNewFields(decision, before, table);
+        FieldRules.noteNewFields(deliberation, before, table);
       }
       if (before != null) {
         table = retireRules(before, table);
-        GapRules.closeForOptionalFields(decision, table);
-        if (table.hasFixedEntity() && !before.hasFixedEntity() && decision.since(Level.V0_4)) {
-          GapRules.openForOldMoves(decision, before, table);
+        GapRules.closeForOptionalFields(deliberation, table);
+        if (table.hasFixedEntity() && !before.hasFixedEntity() && deliberation.since(Level.V0_4)) {
+          GapRules.openForOldMoves(deliberation, before, table);
         }
       }
       changed.put(table.name(), table);
-      decision.change(new Change.PutTable(table));
+      deliberation.change(new Change.PutTable(table));
     }
     return table;
   }
 
   /** Applying a change reads all of its entity's events, and must not wait for the archive. */
   private void requireHistoryAtHand(@Nullable Table before, Table table) {
-    if (decision.catalog.archive() != null
+    if (deliberation.catalog.archive() != null
         && table.kind() == Table.Kind.SOURCE
         && before != null
         && !before.hasFixedEntity()
         && table.hasFixedEntity()
-        && before.createdAt() < decision.time - 2 * Times.DAY) {
+        && before.createdAt() < deliberation.time - 2 * Times.DAY) {
       plan.conflicts(
           table.name(),
           "it can't gain fixed_entity, because a change feed needs all events on the nodes, and its old ones may be in the archive (declare the change feed under a new name)");
@@ -195,7 +195,7 @@ final class TableChanges {
     }
     NameIndex fields = NameIndex.ofFields(table.schema());
     for (String name : names) {
-      boolean isAll = name.equals(TableSchema.EVERY_FIELD) && decision.since(Level.V0_4);
+      boolean isAll = name.equals(TableSchema.EVERY_FIELD) && deliberation.since(Level.V0_4);
       if (fields.of(name) < 0 && !isAll) {
         throw FurrowException.badInput(
             "%s has no field '%s'; write `renamed: {NEW_NAME: FIELD}`, `optional: [FIELD]` or `required: [FIELD]`"
@@ -209,39 +209,40 @@ final class TableChanges {
     if (source.kafka() != null) {
       plan.conflicts(
           source.name(), "its feed can't change, since it has a topic (declare a new source)");
-    } else if (decision.catalog.history(source.id()).loadedThrough(decision.time) == Times.BEGINNING
+    } else if (deliberation.catalog.history(source.id()).loadedThrough(deliberation.time)
+            == Times.BEGINNING
         && !source.awaitsFirstPost()) {
       plan.conflicts(
           source.name(),
           "with `feed: batch` none of its posted rows would count (load its history first)");
     }
     edits.add("feed changed to batch");
-    GapRules.openWhereStreamEnds(decision, source);
-    return source.asBatchSource(decision.time);
+    GapRules.openWhereStreamEnds(deliberation, source);
+    return source.asBatchSource(deliberation.time);
   }
 
   /** Earlier instants go on being judged by the settings that they had. */
   private Table retireRules(Table before, Table table) {
-    Partitions topic = decision.catalog.findPartitions(table.id());
-    LagRules ended = before.rules(topic, decision.time);
+    Partitions topic = deliberation.catalog.findPartitions(table.id());
+    LagRules ended = before.rules(topic, deliberation.time);
     boolean isDeclaredAnew =
-        decision.since(Level.V0_4)
+        deliberation.since(Level.V0_4)
             ? declaresKeying(before.kafka(), table.kafka())
             : !Objects.equals(before.kafka(), table.kafka());
     if (topic != null && isDeclaredAnew) {
       topic = topic.withMisKeyedAt(Times.NEVER);
-      decision.change(new Change.PutPartitions(topic));
+      deliberation.change(new Change.PutPartitions(topic));
     }
     boolean mayHoldStrays =
         topic != null && (isDeclaredAnew || keysOtherRecords(before.kafka(), table.kafka()));
-    if (mayHoldStrays && decision.since(Level.V0_4)) {
+    if (mayHoldStrays && deliberation.since(Level.V0_4)) {
       return table.withFormer(ended.endedByRekeying());
     }
     // Its partitions are not known yet, so the rules alone would not show when a topic came.
     boolean gainsTopic =
-        before.kafka() == null && table.kafka() != null && decision.since(Level.V0_3);
-    boolean same = !gainsTopic && ended.equals(table.rules(topic, decision.time));
-    return same || !decision.since(Level.V0_2_LATE) ? table : table.withFormer(ended);
+        before.kafka() == null && table.kafka() != null && deliberation.since(Level.V0_3);
+    boolean same = !gainsTopic && ended.equals(table.rules(topic, deliberation.time));
+    return same || !deliberation.since(Level.V0_2_LATE) ? table : table.withFormer(ended);
   }
 
   private static boolean declaresKeying(@Nullable KafkaSettings old, @Nullable KafkaSettings next) {
@@ -263,7 +264,7 @@ final class TableChanges {
    */
   private void requireOwnSecrets(Table table) {
     KafkaSettings kafka = table.kafka();
-    Actor actor = decision.actor;
+    Actor actor = deliberation.actor;
     if (kafka != null
         && kafka.namesSecrets()
         && !actor.administrator()
@@ -283,7 +284,7 @@ final class TableChanges {
     Table namesake = find(isSource ? table.name() + "@v1" : table.name().replaceFirst("@v1$", ""));
     if (namesake != null
         && (!namesake.team().equals(table.team())
-            || (isSource && decision.catalog.findTable(namesake.name()) != null))) {
+            || (isSource && deliberation.catalog.findTable(namesake.name()) != null))) {
       plan.conflicts(
           table.name(),
           "Feast's pushes could not tell it from %s of team %s (choose another name)"
@@ -292,19 +293,19 @@ final class TableChanges {
   }
 
   private Table create(Table declared) {
-    if (decision.since(Level.V0_3)) {
+    if (deliberation.since(Level.V0_3)) {
       requireUnambiguousName(declared);
     }
     TableSchema schema = declared.schema();
     StreamSettings stream = declared.stream();
     if (stream != null && stream.completeFrom() == Times.NEVER) {
-      stream = stream.withCompleteFrom(decision.time);
+      stream = stream.withCompleteFrom(deliberation.time);
     }
     return new Table(
         revise(schema, nextId++, schema.fields(), schema.timeRules(), schema.maxFuture()),
         declared.kind(),
         declared.team(),
-        decision.time,
+        deliberation.time,
         Collections.nCopies(schema.fields().size(), Times.BEGINNING),
         declared.origin(),
         stream,
@@ -316,7 +317,7 @@ final class TableChanges {
       plan.requireSame(before.name(), "origin", before.origin(), declared.origin());
     }
     boolean keepsOptional =
-        !decision.since(Level.V0_4)
+        !deliberation.since(Level.V0_4)
             || FieldRules.keepsOptional(before, declared.schema().optional());
     TableSchema schema =
         editSchema(
@@ -331,18 +332,19 @@ final class TableChanges {
     List<Long> addedAt = new ArrayList<>(before.fieldsAddedAt());
     // An event that is dated ahead was stored without the new fields, so they are whole only after
     // it.
-    boolean mayLag = before.stream() != null && decision.since(Level.V0_2_LATE);
+    boolean mayLag = before.stream() != null && deliberation.since(Level.V0_2_LATE);
     long wholeFrom =
         Math.max(
-            decision.time + (mayLag ? OLD_DEFINITION_LASTS : 0),
+            deliberation.time + (mayLag ? OLD_DEFINITION_LASTS : 0),
             newestEvents.getOrDefault(before.id(), 0L) + 1);
     // Fields with one time are taken to have been added together.
-    long apart = decision.since(Level.V0_3) ? 1 : 0;
+    long apart = deliberation.since(Level.V0_3) ? 1 : 0;
     wholeFrom = addedAt.stream().map(added -> added + apart).reduce(wholeFrom, Math::max);
     addedAt.addAll(Collections.nCopies(schema.fields().size() - addedAt.size(), wholeFrom));
     Duration maxLag = setting("max_lag", before.maxLag(), declared.maxLag(), edits);
     boolean lowersMaxFuture =
-        decision.since(Level.V0_3) && schema.maxFuture().compareTo(before.greatestMaxFuture()) < 0;
+        deliberation.since(Level.V0_3)
+            && schema.maxFuture().compareTo(before.greatestMaxFuture()) < 0;
     return new Table(
         schema,
         before.kind(),
@@ -430,7 +432,7 @@ final class TableChanges {
     KafkaSettings kafka = setting("kafka", old.kafka(), declared.kafka(), edits);
     Watermark rule =
         Objects.requireNonNull(setting("watermark", old.watermark(), declared.watermark(), edits));
-    if (!decision.since(Level.V0_3)) {
+    if (!deliberation.since(Level.V0_3)) {
       return new StreamSettings(kafka, old.completeFrom(), rule);
     }
     if (old.kafka() != null
@@ -439,16 +441,16 @@ final class TableChanges {
       requireNothingSkipped(before);
     }
     boolean isOld =
-        decision.since(Level.V0_3)
-            && !decision.catalog.cluster().follows(Level.V0_3, before.createdAt());
-    return old.followedBy(kafka, rule, decision.time, isOld)
+        deliberation.since(Level.V0_3)
+            && !deliberation.catalog.cluster().follows(Level.V0_3, before.createdAt());
+    return old.followedBy(kafka, rule, deliberation.time, isOld)
         .withFixedEntity(setting("fixed_entity", old.fixedEntity(), declared.fixedEntity(), edits))
         .withOptional(setting("optional", old.optional(), declared.optional(), edits));
   }
 
   /** Whoever moves {@code start_from} back must not take the skipped records for read. */
   private void requireNothingSkipped(Table table) {
-    for (GapStanding gap : decision.catalog.history(table.id()).standings(decision.time)) {
+    for (GapStanding gap : deliberation.catalog.history(table.id()).standings(deliberation.time)) {
       if (gap.cause() == Gap.Cause.SKIPPED && !gap.missing().isEmpty()) {
         plan.conflicts(
             table.name(),

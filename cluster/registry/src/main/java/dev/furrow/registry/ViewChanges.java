@@ -42,7 +42,7 @@ final class ViewChanges {
 
   private final ApplyPlan plan;
   private final TableChanges tables;
-  private final Decision decision;
+  private final Deliberation deliberation;
   private final Map<ViewId, View> changed = new HashMap<>();
   private final Map<FeatureRef, Integer> depths = new HashMap<>();
   private final Map<String, View> newestVersions = new HashMap<>();
@@ -52,9 +52,9 @@ final class ViewChanges {
   ViewChanges(ApplyPlan plan, TableChanges tables) {
     this.plan = plan;
     this.tables = tables;
-    this.decision = plan.decision;
+    this.deliberation = plan.deliberation;
     aggregates = new AggregateRules(plan);
-    for (View view : decision.catalog.views()) {
+    for (View view : deliberation.catalog.views()) {
       newestVersions.merge(
           view.id().name(),
           view,
@@ -63,11 +63,11 @@ final class ViewChanges {
   }
 
   void defineAll() {
-    for (View view : decision.catalog.views()) {
+    for (View view : deliberation.catalog.views()) {
       if (view.definition() instanceof AggregatedView known
           && tables.find(known.source()) instanceof Table source) {
         aggregates.requireSameMeanings(
-            known, decision.catalog.table(view.tableId()).schema(), source.schema());
+            known, deliberation.catalog.table(view.tableId()).schema(), source.schema());
       }
     }
     Predicate<FeatureRef> exists = ref -> findFeature(ref) != null;
@@ -101,17 +101,17 @@ final class ViewChanges {
     if (view == null || view.equals(before)) {
       return;
     }
-    ViewRules.requireOwner(decision.actor, owner(declared), id);
+    ViewRules.requireOwner(deliberation.actor, owner(declared), id);
     changed.put(id, view);
     featureIndexes.remove(id);
-    decision.change(new Change.PutView(view));
+    deliberation.change(new Change.PutView(view));
     describe(before, view, edits);
     plan.record(id, edits);
   }
 
   /** A new version belongs to the team that has the view's newest one. */
   private String owner(ViewDefinition declared) {
-    View same = decision.catalog.findView(declared.id());
+    View same = deliberation.catalog.findView(declared.id());
     View known = same != null ? same : newestVersions.get(declared.id().name());
     return (known == null ? declared : known.definition()).team();
   }
@@ -157,7 +157,7 @@ final class ViewChanges {
         before,
         index ->
             new FeatureState(
-                decision.time,
+                deliberation.time,
                 Times.NEVER,
                 aggregates.lastField(id, features.get(index), source),
                 List.of()));
@@ -178,7 +178,7 @@ final class ViewChanges {
         table.id(),
         table.schema().entityColumn(),
         before,
-        index -> new FeatureState(decision.time, decision.time, index, List.of()));
+        index -> new FeatureState(deliberation.time, deliberation.time, index, List.of()));
   }
 
   private View derived(DerivedView declared, @Nullable View before) {
@@ -202,7 +202,7 @@ final class ViewChanges {
     List<DerivedView.Derivation> features =
         merge(id, old.features(), declared.features(), DerivedView.Derivation::name);
 
-    if (!decision.since(Level.V0_4)
+    if (!deliberation.since(Level.V0_4)
         && View.areOfSeveralTypes(uses.values().stream().map(ref -> feature(ref).view()))) {
       plan.invalid(id, "it uses features of several entity types");
     }
@@ -238,7 +238,8 @@ final class ViewChanges {
           if (depthOver(used) > MAX_DERIVATION_DEPTH) {
             plan.invalid(id, "derived features nest at most " + MAX_DERIVATION_DEPTH + " deep");
           }
-          return new FeatureState(decision.time, decision.time, TableHistory.NO_FIELD, used);
+          return new FeatureState(
+              deliberation.time, deliberation.time, TableHistory.NO_FIELD, used);
         });
   }
 
@@ -294,7 +295,7 @@ final class ViewChanges {
   }
 
   private @Nullable View find(ViewId id) {
-    return changed.getOrDefault(id, decision.catalog.findView(id));
+    return changed.getOrDefault(id, deliberation.catalog.findView(id));
   }
 
   private @Nullable Feature findFeature(FeatureRef ref) {

@@ -22,63 +22,65 @@ import org.jspecify.annotations.Nullable;
 final class ViewRules {
   private ViewRules() {}
 
-  static Result publishBackfill(Decision decision, Command.PublishBackfill command) {
-    View view = decision.catalog.view(command.view());
+  static Result publishBackfill(Deliberation deliberation, Command.PublishBackfill command) {
+    View view = deliberation.catalog.view(command.view());
     List<FeatureState> states = new ArrayList<>(view.states());
-    states.subList(0, command.featureCount()).replaceAll(state -> state.published(decision.time));
+    states
+        .subList(0, command.featureCount())
+        .replaceAll(state -> state.published(deliberation.time));
     if (!states.equals(view.states())) {
-      decision.change(new Change.PutView(view.withStates(states)));
-      decision.audit("publish_backfill", view.id(), "", null);
+      deliberation.change(new Change.PutView(view.withStates(states)));
+      deliberation.audit("publish_backfill", view.id(), "", null);
     }
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result stop(Decision decision, Command.StopView command) {
-    View view = decision.catalog.view(command.view());
-    requireOwner(decision.actor, view.definition().team(), view.id());
+  static Result stop(Deliberation deliberation, Command.StopView command) {
+    View view = deliberation.catalog.view(command.view());
+    requireOwner(deliberation.actor, view.definition().team(), view.id());
     if (!view.computing()) {
-      return decision.done();
+      return deliberation.done();
     }
     // Other views are computed from events at each read, so stopping them makes no answer wrong.
     List<String> dependents =
-        view.definition() instanceof StoredView ? dependents(decision, view) : List.of();
+        view.definition() instanceof StoredView ? dependents(deliberation, view) : List.of();
     if (!command.force()) {
-      Decision.failFor(
+      Deliberation.failFor(
           ErrorCode.REFUSED,
           view.id() + " is fed from outside and can't be recomputed, so stopping it needs --force",
           dependents);
     }
-    decision.change(new Change.PutView(view.stopped(decision.time)));
-    decision.audit(
+    deliberation.change(new Change.PutView(view.stopped(deliberation.time)));
+    deliberation.audit(
         "stop_view",
         view.id(),
         dependents.isEmpty() ? "" : "forced: " + String.join("; ", dependents),
         command.reason());
-    return decision.done();
+    return deliberation.done();
   }
 
-  static Result resume(Decision decision, Command.ResumeView command) {
-    View view = decision.catalog.view(command.view());
-    requireOwner(decision.actor, view.definition().team(), view.id());
-    if (decision.catalog.isRetired(view.id().toString())) {
+  static Result resume(Deliberation deliberation, Command.ResumeView command) {
+    View view = deliberation.catalog.view(command.view());
+    requireOwner(deliberation.actor, view.definition().team(), view.id());
+    if (deliberation.catalog.isRetired(view.id().toString())) {
       throw FurrowException.refused(view.id() + " is retired; apply `retired: false` to resume it");
     }
-    resume(decision, view, "", command.reason());
-    return decision.done();
+    resume(deliberation, view, "", command.reason());
+    return deliberation.done();
   }
 
-  static void resume(Decision decision, View view, String detail, @Nullable String reason) {
+  static void resume(Deliberation deliberation, View view, String detail, @Nullable String reason) {
     if (!view.computing()) {
-      decision.change(new Change.PutView(view.resumed(decision.time)));
-      decision.audit("resume_view", view.id(), detail, reason);
+      deliberation.change(new Change.PutView(view.resumed(deliberation.time)));
+      deliberation.audit("resume_view", view.id(), detail, reason);
     }
   }
 
-  /** Those that the view did not have before this decision. */
-  static List<FeatureRef> newFeatures(Decision decision, View view) {
+  /** Those that the view did not have before this deliberation. */
+  static List<FeatureRef> newFeatures(Deliberation deliberation, View view) {
     return view.definition().featureNames().stream()
         .map(name -> new FeatureRef(view.id(), name))
-        .filter(ref -> decision.catalog.findFeature(ref) == null)
+        .filter(ref -> deliberation.catalog.findFeature(ref) == null)
         .toList();
   }
 
@@ -87,8 +89,8 @@ final class ViewRules {
     actor.require(actor.has(Role.MODEL_OWNER) ? Role.MODEL_OWNER : Role.WRITER, team, view);
   }
 
-  private static List<String> dependents(Decision decision, View view) {
-    Catalog catalog = decision.catalog;
+  private static List<String> dependents(Deliberation deliberation, View view) {
+    Catalog catalog = deliberation.catalog;
     List<String> dependents = new ArrayList<>();
     for (Model model : catalog.models()) {
       Predicate<Integer> pins =
@@ -109,7 +111,7 @@ final class ViewRules {
                       "%s version %d pins it and is the canary of %s"
                           .formatted(model.name(), canary.version(), name));
                 }
-                RollbackTargets.of(alias, decision).stream()
+                RollbackTargets.of(alias, deliberation).stream()
                     .filter(pins)
                     .forEach(
                         version ->

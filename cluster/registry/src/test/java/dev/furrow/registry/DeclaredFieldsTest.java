@@ -42,22 +42,22 @@ class DeclaredFieldsTest {
   /** The catalog after a command that release 0.3.0 logged. */
   private static Catalog afterOld(Catalog catalog, Command command) {
     Actor actor = command instanceof Command.Internal ? Actor.CLUSTER : ADMIN;
-    Decision decision = new Decision(catalog, Harness.START, actor, Level.V0_3);
+    Deliberation deliberation = new Deliberation(catalog, Harness.START, actor, Level.V0_3);
     switch (command) {
-      case Command.Apply apply -> ApplyRules.apply(decision, apply);
-      case Command.ReportUsualFields report -> PlacementRules.report(decision, report);
-      case Command.ReportSparseField report -> GapRules.report(decision, report);
-      case Command.OpenGap open -> GapRules.open(decision, open);
-      case Command.BeginLoad begin -> LoadRules.begin(decision, begin);
+      case Command.Apply apply -> ApplyRules.apply(deliberation, apply);
+      case Command.ReportUsualFields report -> PlacementRules.report(deliberation, report);
+      case Command.ReportSparseField report -> GapRules.report(deliberation, report);
+      case Command.OpenGap open -> GapRules.open(deliberation, open);
+      case Command.BeginLoad begin -> LoadRules.begin(deliberation, begin);
       default -> throw new AssertionError(command);
     }
-    return decision.soFar();
+    return deliberation.soFar();
   }
 
   private static Catalog upgraded(Catalog old) {
-    Decision decision = new Decision(old, Harness.START + 1, Actor.CLUSTER, Level.V0_4);
-    FieldRules.migrate(decision);
-    return decision.soFar();
+    Deliberation deliberation = new Deliberation(old, Harness.START + 1, Actor.CLUSTER, Level.V0_4);
+    FieldRules.migrate(deliberation);
+    return deliberation.soFar();
   }
 
   @Test
@@ -87,10 +87,10 @@ class DeclaredFieldsTest {
     assertThat(UnseenField.ofAll(catalog))
         .extracting(UnseenField::field)
         .containsExactly("lacked", "declared");
-    Decision apply = new Decision(catalog, Harness.START + 2, ADMIN, Level.V0_4);
+    Deliberation apply = new Deliberation(catalog, Harness.START + 2, ADMIN, Level.V0_4);
     ApplyRules.apply(apply, source("max_future: 2h"));
     assertThat(apply.soFar().history(ID).gaps()).singleElement().matches(gap -> !gap.closed());
-    apply = new Decision(catalog, Harness.START + 2, ADMIN, Level.V0_4);
+    apply = new Deliberation(catalog, Harness.START + 2, ADMIN, Level.V0_4);
     ApplyRules.apply(apply, source("optional: [doubted]"));
     assertThat(apply.soFar().history(ID).gaps()).singleElement().matches(Gap::closed);
   }
@@ -116,9 +116,9 @@ class DeclaredFieldsTest {
   }
 
   private static Catalog applied(Catalog catalog, String more) {
-    Decision decision = new Decision(catalog, Harness.START + 2, ADMIN, Level.V0_4);
-    ApplyRules.apply(decision, source(more));
-    return decision.soFar();
+    Deliberation deliberation = new Deliberation(catalog, Harness.START + 2, ADMIN, Level.V0_4);
+    ApplyRules.apply(deliberation, source(more));
+    return deliberation.soFar();
   }
 
   @Test
@@ -138,7 +138,7 @@ class DeclaredFieldsTest {
     Catalog catalog = upgradedWithOneDeclared();
     assertThat(UnseenField.ofAll(catalog)).isEmpty();
 
-    Decision row = new Decision(catalog, Harness.START + 2, Actor.CLUSTER, Level.V0_4);
+    Deliberation row = new Deliberation(catalog, Harness.START + 2, Actor.CLUSTER, Level.V0_4);
     FieldRules.report(
         row, new Command.ReportNamedFields(ID, LoadState.STREAMED, List.of(0, 1, 3, 4)));
 
@@ -191,7 +191,7 @@ class DeclaredFieldsTest {
         .contains("defs.yaml:2", "`time_zone: UTC`");
 
     Catalog old = afterOld(harness.catalog(), source("time_format: dd.MM.yyyy"));
-    Decision again = new Decision(old, Harness.START + 1, ADMIN, Level.V0_4);
+    Deliberation again = new Deliberation(old, Harness.START + 1, ADMIN, Level.V0_4);
     ApplyRules.apply(again, source("time_format: dd.MM.yyyy, max_future: 2h"));
     assertThat(again.soFar().table(ID).schema().maxFuture()).hasHours(2);
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.access.AuditEntry;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Command.DrainNode;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.io.IOException;
 import java.nio.file.Files;

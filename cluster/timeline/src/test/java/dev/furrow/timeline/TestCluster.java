@@ -14,7 +14,7 @@ import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.testing.TestPorts;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -47,7 +47,7 @@ import dev.furrow.server.ingest.FeastPush;
 import dev.furrow.server.ingest.IngestRoutes;
 import dev.furrow.server.ingest.LagGauges;
 import dev.furrow.server.ingest.PostSurvey;
-import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.jobs.AnnexMover;
 import dev.furrow.server.jobs.Backfills;
 import dev.furrow.server.jobs.DailyUpkeep;
@@ -349,7 +349,7 @@ final class Node implements AutoCloseable {
 
   private KafkaIngest addIngest(
       DailyUpkeep daily, Disclosures disclosures, BooleanSupplier hasServed) {
-    Visibility visibility = new Visibility(self.name(), transport, timeline, shards);
+    Propagation propagation = new Propagation(self.name(), transport, timeline, shards);
     KafkaIngest kafka =
         own(
             serve(
@@ -361,7 +361,7 @@ final class Node implements AutoCloseable {
                     shards,
                     calls,
                     metrics,
-                    visibility,
+                    propagation,
                     disclosures)));
     IngestRoutes ingest =
         serve(
@@ -370,7 +370,7 @@ final class Node implements AutoCloseable {
                 shards,
                 largeBodies,
                 metrics,
-                visibility,
+                propagation,
                 new Blankings(timeline, calls),
                 kafka::relay));
     serve(new FeastPush(timeline, largeBodies, ingest));
@@ -386,14 +386,14 @@ final class Node implements AutoCloseable {
             changes,
             workers,
             metrics,
-            visibility,
+            propagation,
             disclosures,
             annex,
             foresight::prepareFor,
             hasServed));
     serve(new TableRoutes(timeline, calls, kafka::report));
-    serve(new GapRoutes(timeline, changes, visibility));
-    serve(new ErasureRoutes(timeline, calls, changes, visibility, annex));
+    serve(new GapRoutes(timeline, changes, propagation));
+    serve(new ErasureRoutes(timeline, calls, changes, propagation, annex));
     new GapGauges(timeline, metrics);
     return kafka;
   }

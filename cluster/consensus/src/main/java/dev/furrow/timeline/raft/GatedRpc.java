@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.RecoveryGate;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.RecoveryGate;
+import dev.furrow.timeline.recovery.Voter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;

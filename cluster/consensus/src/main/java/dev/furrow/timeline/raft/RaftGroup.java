@@ -1,11 +1,11 @@
 package dev.furrow.timeline.raft;
 
 import dev.furrow.core.FurrowException;
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Membership;
-import dev.furrow.timeline.gate.RecoveryGate;
-import dev.furrow.timeline.gate.Standing;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Membership;
+import dev.furrow.timeline.recovery.RecoveryGate;
+import dev.furrow.timeline.recovery.Standing;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.threads.Loop;
 import java.io.Closeable;
 import java.io.IOException;

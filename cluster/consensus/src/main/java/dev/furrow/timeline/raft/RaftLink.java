@@ -1,6 +1,6 @@
 package dev.furrow.timeline.raft;
 
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries a message to another member's {@link RaftGroup#receive}, and the reply back. */

@@ -1,6 +1,6 @@
 package dev.furrow.timeline.raft;
 
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

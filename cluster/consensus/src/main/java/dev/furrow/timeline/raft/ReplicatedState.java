@@ -1,6 +1,6 @@
 package dev.furrow.timeline.raft;
 
-import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.recovery.LogPosition;
 import java.util.function.Supplier;
 
 /** What a {@link RaftGroup} keeps alike on all members. Calls come one at a time, in log order. */

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.FurrowException;
-import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.recovery.LogPosition;
 import dev.furrow.timeline.threads.Encoder;
 import java.io.File;
 import java.io.IOException;

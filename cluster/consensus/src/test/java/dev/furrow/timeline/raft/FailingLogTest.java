@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.FurrowException;
-import dev.furrow.timeline.gate.RandomIds;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.RandomIds;
+import dev.furrow.timeline.recovery.Voter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

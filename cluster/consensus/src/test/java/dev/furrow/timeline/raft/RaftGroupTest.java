@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.FurrowException;
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -6,7 +6,7 @@ import static java.util.Comparator.comparingInt;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.net.ClusterIdentity.Founder;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,7 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.furrow.timeline.feed;
 
 import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Membership;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Membership;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.CheckedFile;
 import dev.furrow.timeline.wire.Dispute;

@@ -1,7 +1,7 @@
 package dev.furrow.timeline.feed;
 
-import dev.furrow.timeline.gate.Membership;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Membership;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Update;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.furrow.timeline.leader;
 
-import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.recovery.LogPosition;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Dispute;
 import dev.furrow.timeline.wire.Heartbeat.Claim;

@@ -7,7 +7,7 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Times;
-import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.recovery.LogPosition;
 import dev.furrow.timeline.wire.Behind;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.Dispute;

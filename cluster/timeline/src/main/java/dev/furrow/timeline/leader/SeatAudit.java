@@ -4,7 +4,7 @@ import dev.furrow.catalog.AuditLog;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.registry.Command;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.furrow.timeline.member;
 
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.DiskReport;
 import dev.furrow.timeline.wire.Seat;
 import java.util.List;

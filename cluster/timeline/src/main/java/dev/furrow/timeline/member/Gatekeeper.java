@@ -1,13 +1,13 @@
 package dev.furrow.timeline.member;
 
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.RecoveryGate;
-import dev.furrow.timeline.gate.Standing;
-import dev.furrow.timeline.gate.Voter;
 import dev.furrow.timeline.leader.RegistryReplica;
 import dev.furrow.timeline.leader.Surroundings;
 import dev.furrow.timeline.leader.Survival;
 import dev.furrow.timeline.raft.RaftGroup;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.RecoveryGate;
+import dev.furrow.timeline.recovery.Standing;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.DiskReport;
 import dev.furrow.timeline.wire.Dispute;

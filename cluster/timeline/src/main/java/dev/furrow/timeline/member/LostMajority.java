@@ -2,10 +2,10 @@ package dev.furrow.timeline.member;
 
 import static java.util.Comparator.comparing;
 
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Membership;
-import dev.furrow.timeline.gate.Standing;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Membership;
+import dev.furrow.timeline.recovery.Standing;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.DiskReport;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.furrow.timeline.member;
 
-import dev.furrow.timeline.gate.RandomIds;
+import dev.furrow.timeline.recovery.RandomIds;
 import dev.furrow.timeline.wire.CheckedFile;
 import dev.furrow.timeline.wire.Seat;
 import java.io.IOException;

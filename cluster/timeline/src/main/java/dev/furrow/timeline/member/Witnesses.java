@@ -3,8 +3,8 @@ package dev.furrow.timeline.member;
 import static java.util.Comparator.comparing;
 
 import dev.furrow.core.Times;
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Standing;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Standing;
 import dev.furrow.timeline.wire.Bookmark;
 import dev.furrow.timeline.wire.DiskReport;
 import dev.furrow.timeline.wire.Dispute;

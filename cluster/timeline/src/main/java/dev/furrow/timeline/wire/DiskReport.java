@@ -1,8 +1,8 @@
 package dev.furrow.timeline.wire;
 
-import dev.furrow.timeline.gate.Membership;
-import dev.furrow.timeline.gate.Standing;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Membership;
+import dev.furrow.timeline.recovery.Standing;
+import dev.furrow.timeline.recovery.Voter;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package dev.furrow.timeline.wire;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.core.Bytes;
 import dev.furrow.net.NodeAddress;
-import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.recovery.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

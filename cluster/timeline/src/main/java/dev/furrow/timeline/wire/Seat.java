@@ -1,6 +1,6 @@
 package dev.furrow.timeline.wire;
 
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import java.util.List;
 
 /**

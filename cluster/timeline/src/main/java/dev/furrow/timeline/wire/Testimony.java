@@ -1,6 +1,6 @@
 package dev.furrow.timeline.wire;
 
-import dev.furrow.timeline.gate.LogPosition;
+import dev.furrow.timeline.recovery.LogPosition;
 import java.util.List;
 
 /**

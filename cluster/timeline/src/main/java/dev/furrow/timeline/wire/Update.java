@@ -2,9 +2,9 @@ package dev.furrow.timeline.wire;
 
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.core.Bytes;
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Membership;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Membership;
+import dev.furrow.timeline.recovery.Voter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

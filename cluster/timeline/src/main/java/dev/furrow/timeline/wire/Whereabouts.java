@@ -6,7 +6,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Peers.Peer;
 import java.time.Duration;
 import java.util.Map;

@@ -2,9 +2,9 @@ package dev.furrow.timeline.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.timeline.gate.LogPosition;
-import dev.furrow.timeline.gate.Membership;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.LogPosition;
+import dev.furrow.timeline.recovery.Membership;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Update;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.furrow.timeline.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.timeline.gate.Standing;
-import dev.furrow.timeline.gate.Voter;
+import dev.furrow.timeline.recovery.Standing;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.DiskReport;
 import dev.furrow.timeline.wire.Seat;
 import java.util.List;

@@ -43,7 +43,7 @@ public final class DefinitionLease {
             .map(Addresses::of)
             .map(peer -> transport.call(peer, CONFIRM, question, CatalogFreshness.CURRENT))
             .toList();
-    Visibility.awaitAtMost(CatalogFreshness.CURRENT, answers);
+    Propagation.awaitAtMost(CatalogFreshness.CURRENT, answers);
     if (answers.stream().anyMatch(answer -> answer.state() != CompletableFuture.State.SUCCESS)) {
       TimeUnit.NANOSECONDS.sleep(expiry - System.nanoTime());
     }

@@ -64,7 +64,7 @@ public final class IngestRoutes implements RouteGroup {
   private final Shards shards;
   private final LargeBodies largeBodies;
   private final MeterRegistry metrics;
-  private final Visibility visibility;
+  private final Propagation propagation;
   private final Blankings blankings;
 
   private final RowMemory memory = new RowMemory();
@@ -79,14 +79,14 @@ public final class IngestRoutes implements RouteGroup {
       Shards shards,
       LargeBodies largeBodies,
       MeterRegistry metrics,
-      Visibility visibility,
+      Propagation propagation,
       Blankings blankings,
       BiConsumer<Table, Heartbeat> topicHeartbeats) {
     this.timeline = timeline;
     this.shards = shards;
     this.largeBodies = largeBodies;
     this.metrics = metrics;
-    this.visibility = visibility;
+    this.propagation = propagation;
     this.blankings = blankings;
     this.topicHeartbeats = topicHeartbeats;
   }
@@ -208,7 +208,7 @@ public final class IngestRoutes implements RouteGroup {
         .increment(rows.size());
 
     // A shard that holds none of the rows must not fail the write by being down.
-    Visibility.awaitBriefly(others.values());
+    Propagation.awaitBriefly(others.values());
     long shownAt = acceptedAt;
     for (Map.Entry<Integer, CompletableFuture<Receipt>> other : others.entrySet()) {
       if (other.getValue().state() == CompletableFuture.State.SUCCESS) {
@@ -218,7 +218,7 @@ public final class IngestRoutes implements RouteGroup {
         spread.remove(table.id());
       }
     }
-    visibility.await(writes.keySet(), shownAt);
+    propagation.await(writes.keySet(), shownAt);
     String warning =
         receipt.hiddenRows() == 0
             ? null
@@ -272,7 +272,7 @@ public final class IngestRoutes implements RouteGroup {
    */
   private HeartbeatReply awaitHeartbeat(Map<Integer, CompletableFuture<Receipt>> writes) {
     long patientUntil = timeline.now() + Times.of(HEARTBEAT_PATIENCE);
-    Visibility.awaitAtMost(HEARTBEAT_PATIENCE, writes.values());
+    Propagation.awaitAtMost(HEARTBEAT_PATIENCE, writes.values());
     List<Integer> missed =
         writes.entrySet().stream()
             .filter(write -> write.getValue().state() != CompletableFuture.State.SUCCESS)
@@ -286,7 +286,7 @@ public final class IngestRoutes implements RouteGroup {
     }
     RegistryContact.await(timeline, writes.values(), patientUntil);
     long acceptedAt = ShardWrites.await(timeline, writes.values()).acceptedAt();
-    visibility.await(writes.keySet(), acceptedAt);
+    propagation.await(writes.keySet(), acceptedAt);
     return new HeartbeatReply(acceptedAt, warning);
   }
 

@@ -31,7 +31,7 @@ public final class RegistryContact {
     Duration left = LONGEST_ELECTION.minusNanos(timeline.proofAgeNanos(timeline.time()));
     if (left.isPositive()) {
       CompletableFuture<Long> proof = timeline.barrier();
-      Visibility.awaitAtMost(left, List.of(proof));
+      Propagation.awaitAtMost(left, List.of(proof));
       if (proof.state() == CompletableFuture.State.SUCCESS) {
         return;
       }
@@ -50,7 +50,7 @@ public final class RegistryContact {
             "this node lost touch with the registry during the write; send it to another, and each row counts once");
       }
       long micros = Math.clamp(time - timeline.now(), POLL, Times.SECOND);
-      Visibility.awaitAtMost(Duration.of(micros, ChronoUnit.MICROS), writes);
+      Propagation.awaitAtMost(Duration.of(micros, ChronoUnit.MICROS), writes);
     }
   }
 }

@@ -14,7 +14,7 @@ import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
-import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.timeline.Timeline;
 import java.util.Comparator;
 import java.util.List;
@@ -28,12 +28,12 @@ public final class GapRoutes implements RouteGroup {
 
   private final Timeline timeline;
   private final Changes changes;
-  private final Visibility visibility;
+  private final Propagation propagation;
 
-  public GapRoutes(Timeline timeline, Changes changes, Visibility visibility) {
+  public GapRoutes(Timeline timeline, Changes changes, Propagation propagation) {
     this.timeline = timeline;
     this.changes = changes;
-    this.visibility = visibility;
+    this.propagation = propagation;
   }
 
   @Override
@@ -85,7 +85,7 @@ public final class GapRoutes implements RouteGroup {
 
   private Result.Done submit(Request request, Command command) {
     Result.Done done = changes.submit(request, command, Result.Done.class);
-    visibility.awaitAll(done.acceptedAt());
+    propagation.awaitAll(done.acceptedAt());
     return done;
   }
 }

@@ -26,8 +26,8 @@ import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.ingest.RowBodies;
-import dev.furrow.server.ingest.Visibility;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -85,7 +85,7 @@ public final class LoadRoutes implements RouteGroup {
   private final Reports reports;
   private final Stager stager;
   private final Publisher publisher;
-  private final Visibility visibility;
+  private final Propagation propagation;
   private final Disclosures disclosures;
 
   /**
@@ -98,14 +98,14 @@ public final class LoadRoutes implements RouteGroup {
       Changes changes,
       Workers workers,
       MeterRegistry metrics,
-      Visibility visibility,
+      Propagation propagation,
       Disclosures disclosures,
       Annex annex,
       LongConsumer prepareCopies,
       BooleanSupplier hasServed) {
     this.timeline = timeline;
     this.changes = changes;
-    this.visibility = visibility;
+    this.propagation = propagation;
     this.disclosures = disclosures;
     this.annex = annex;
     reports = new Reports(timeline, shards, calls, annex);
@@ -113,7 +113,7 @@ public final class LoadRoutes implements RouteGroup {
         new Stager(
             timeline, shards, changes, workers, metrics, new Pace(new ThisMachine(hasServed)));
     publisher =
-        new Publisher(timeline, calls, changes, workers, visibility, reports, prepareCopies);
+        new Publisher(timeline, calls, changes, workers, propagation, reports, prepareCopies);
   }
 
   @Override
@@ -189,7 +189,7 @@ public final class LoadRoutes implements RouteGroup {
         new Command.RevertLoad(request.intParameter("id"), request.json(RevertBody.class).reason());
     Result.LoadChanged reverted =
         changes.submit(request, new Command.Answering(revert), Result.LoadChanged.class);
-    visibility.awaitAll(reverted.acceptedAt());
+    propagation.awaitAll(reverted.acceptedAt());
     return reverted;
   }
 

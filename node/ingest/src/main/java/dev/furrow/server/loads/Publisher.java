@@ -12,7 +12,7 @@ import dev.furrow.registry.Command.PublishLoad;
 import dev.furrow.registry.Result;
 import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
-import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.timeline.Timeline;
@@ -60,7 +60,7 @@ final class Publisher {
 
   private final Timeline timeline;
   private final Changes changes;
-  private final Visibility visibility;
+  private final Propagation propagation;
   private final Reconciler reconciler;
   private final Reports reports;
   private final LongConsumer prepareCopies;
@@ -70,14 +70,14 @@ final class Publisher {
       ShardCalls calls,
       Changes changes,
       Workers workers,
-      Visibility visibility,
+      Propagation propagation,
       Reports reports,
       LongConsumer prepareCopies) {
     this.reports = reports;
     this.prepareCopies = prepareCopies;
     this.timeline = timeline;
     this.changes = changes;
-    this.visibility = visibility;
+    this.propagation = propagation;
     reconciler = new Reconciler(timeline, calls, workers);
   }
 
@@ -92,7 +92,7 @@ final class Publisher {
       return preview(id);
     }
     long publishedAt = publishOrRecall(request, id, owned, options).acceptedAt();
-    visibility.awaitAll(publishedAt);
+    propagation.awaitAll(publishedAt);
     // An earlier call may have published it, so the report is the one that the registry recorded.
     return new Reply(id, publishedAt, null, reports.of(timeline.catalog().load(id)));
   }

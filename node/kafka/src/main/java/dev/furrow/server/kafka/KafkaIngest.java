@@ -15,7 +15,7 @@ import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.Heartbeat;
-import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.timeline.Timeline;
@@ -74,7 +74,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
       Shards shards,
       ShardCalls calls,
       MeterRegistry metrics,
-      Visibility visibility,
+      Propagation propagation,
       Disclosures disclosures) {
     this.self = self;
     this.dataFolder = dataFolder;
@@ -89,7 +89,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     oldRejects = new OldRejects(dataFolder, timeline, quarantine, marks);
     rejectRoutes =
         new RejectRoutes(
-            dataFolder, timeline, shards, calls, quarantine, marks, visibility, disclosures);
+            dataFolder, timeline, shards, calls, quarantine, marks, propagation, disclosures);
     transport.on(RELAY, (_, body) -> relayHere(Json.read(body, Relay.class)));
     transport.on(REPORT, (_, body) -> reportHere(Json.read(body, Integer.class)));
     supervisor.scheduleWithFixedDelay(this::supervise, 0, CHECK_MILLIS, TimeUnit.MILLISECONDS);

@@ -21,8 +21,8 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.ingest.DefinitionLease;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.ingest.RowBodies;
-import dev.furrow.server.ingest.Visibility;
 import dev.furrow.server.kafka.RejectReplay.OnConflict;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.timeline.Timeline;
@@ -59,7 +59,7 @@ final class RejectRoutes implements RouteGroup {
   private final Path dataFolder;
   private final Timeline timeline;
   private final Quarantine quarantine;
-  private final Visibility visibility;
+  private final Propagation propagation;
   private final Disclosures disclosures;
   private final RejectReplay replay;
   private final RejectDiscard discard;
@@ -71,13 +71,13 @@ final class RejectRoutes implements RouteGroup {
       ShardCalls calls,
       Quarantine quarantine,
       RejectMarks marks,
-      Visibility visibility,
+      Propagation propagation,
       Disclosures disclosures) {
     this.disclosures = disclosures;
     this.dataFolder = dataFolder;
     this.timeline = timeline;
     this.quarantine = quarantine;
-    this.visibility = visibility;
+    this.propagation = propagation;
     replay = new RejectReplay(timeline, shards, calls, quarantine, marks);
     discard = new RejectDiscard(timeline, quarantine, marks);
   }
@@ -170,7 +170,7 @@ final class RejectRoutes implements RouteGroup {
       RejectReplay.Outcome outcome =
           replay.run(
               table, decoder, body.overwrite() ? OnConflict.OVERWRITE : OnConflict.KEEP_STORED);
-      visibility.awaitAll(outcome.acceptedAt());
+      propagation.awaitAll(outcome.acceptedAt());
       return outcome;
     }
   }
@@ -181,7 +181,7 @@ final class RejectRoutes implements RouteGroup {
     EntityKey entity =
         body.entity() == null || body.entity().isNull() ? null : EntityKey.of(body.entity());
     RejectDiscard.Outcome outcome = discard.run(table, entity, request.actor(), body.reason());
-    visibility.awaitAll(outcome.acceptedAt());
+    propagation.awaitAll(outcome.acceptedAt());
     return outcome;
   }
 

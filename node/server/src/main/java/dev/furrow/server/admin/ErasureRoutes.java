@@ -20,7 +20,7 @@ import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
-import dev.furrow.server.ingest.Visibility;
+import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -53,15 +53,15 @@ public final class ErasureRoutes implements RouteGroup {
 
   private final Timeline timeline;
   private final Changes changes;
-  private final Visibility visibility;
+  private final Propagation propagation;
   private final Annex annex;
   private final ShardCall<int[], Long> newestEvent;
 
   public ErasureRoutes(
-      Timeline timeline, ShardCalls calls, Changes changes, Visibility visibility, Annex annex) {
+      Timeline timeline, ShardCalls calls, Changes changes, Propagation propagation, Annex annex) {
     this.timeline = timeline;
     this.changes = changes;
-    this.visibility = visibility;
+    this.propagation = propagation;
     this.annex = annex;
     newestEvent =
         calls.json(
@@ -92,7 +92,7 @@ public final class ErasureRoutes implements RouteGroup {
             required(order.reason(), "reason"),
             newestEventOf(type, key));
     Result.Done done = changes.submit(request, erase, Result.Done.class);
-    visibility.awaitAll(done.acceptedAt());
+    propagation.awaitAll(done.acceptedAt());
     return done;
   }
 

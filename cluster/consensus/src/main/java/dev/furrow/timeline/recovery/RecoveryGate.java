@@ -1,4 +1,4 @@
-package dev.furrow.timeline.gate;
+package dev.furrow.timeline.recovery;
 
 import java.util.HashMap;
 import java.util.List;

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One command being decided. Its changes are collected here, and dropped if a rule throws. */
-final class Decision {
+final class Deliberation {
   private static final int MAX_REASON = 2_000;
   private static final int MAX_REASONS_SHOWN = 50;
 
@@ -25,7 +25,7 @@ final class Decision {
   private final List<CutLedger.Step> steps = new ArrayList<>();
   private final List<RememberedResults.Answer> answers = new ArrayList<>();
 
-  Decision(Catalog catalog, long time, Actor actor, Level level) {
+  Deliberation(Catalog catalog, long time, Actor actor, Level level) {
     this.catalog = catalog;
     this.time = time;
     this.actor = actor;
@@ -41,7 +41,7 @@ final class Decision {
     return level.isAtLeast(first);
   }
 
-  /** The catalog with this decision's changes. */
+  /** The catalog with this deliberation's changes. */
   Catalog soFar() {
     return catalog.with(changes);
   }

@@ -1,5 +1,5 @@
 /** Pure rules for when a registry member may trust its disk. */
 @NullMarked
-package dev.furrow.timeline.gate;
+package dev.furrow.timeline.recovery;
 
 import org.jspecify.annotations.NullMarked;

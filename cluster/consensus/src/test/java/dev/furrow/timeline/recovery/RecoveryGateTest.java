@@ -1,9 +1,9 @@
-package dev.furrow.timeline.gate;
+package dev.furrow.timeline.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.furrow.timeline.gate.ForgetfulRaft.Flaw;
+import dev.furrow.timeline.recovery.ForgetfulRaft.Flaw;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * on any node. This is a courtesy: the wait is short, and it never fails the write. The writes of
  * one tick share one question to each node, unless it lags.
  */
-public final class Visibility {
+public final class Propagation {
   private static final MessageType AWAIT = new MessageType(80, MessageType.Lane.DATA);
   private static final Duration PATIENCE = Duration.ofMillis(250);
 
@@ -40,7 +40,7 @@ public final class Visibility {
   private final Timeline timeline;
   private final Shards allShards;
 
-  public Visibility(String self, Transport transport, Timeline timeline, Shards allShards) {
+  public Propagation(String self, Transport transport, Timeline timeline, Shards allShards) {
     this.self = self;
     this.transport = transport;
     this.timeline = timeline;

@@ -1,4 +1,4 @@
-package dev.furrow.timeline.gate;
+package dev.furrow.timeline.recovery;
 
 /** A place in the registry's log, ordered as Raft orders candidates: by term, then by index. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
