@@ -74,7 +74,8 @@ Twelve nodes had 4,000 borrowers, `--ranged`, and five drivers with the Java cli
 | Requests/s asked | Outcome |
 |---|---|
 | 100,000 | **Nothing was answered.** The nodes read about 500,000 of the 750,000 events a second, so every score was stale. |
-| 50,000 | **86% missed,** by the three drivers that had finished checking. The profiler crashed one node midway, but it was as bad before. |
+| 50,000 | **86% missed,** so 6,846 a second were answered, and 1,762 were checked. The profiler crashed one node midway, but it was as bad before. |
+| 12,000 | Void: no traffic began. So the rate that they do hold is not known. |
 
 One machine lost over half of its cores throughout both, and a request over four entities needs several machines. The others were about 6 cores busy.
 At 100,000, reading features still took 28% of the CPU, half of it in live folds: other nodes evaluate their parts of a score that is then refused. Refusing first is the next thing to try.
@@ -88,7 +89,8 @@ One run of 420 s had the first command's traffic and 12 shards. Its plain caller
 | Nine nodes join at once | About 70 s, until each had three copies | No miss. Spans' p99 was mostly 10 to 21 ms. |
 | All nine are drained at once | About 160 s | **4.3 M missed,** or 60% of the requests from then on |
 
-The misses began within seconds of the drain, as refusals that "the shard's copies within reach lack acknowledged writes", and went on as time-outs. In the last half minute the stream fell behind, by up to 45 s.
+The misses began within seconds of the drain, as refusals that "the shard's copies within reach lack acknowledged writes", and went on as time-outs. In the last half minute the stream fell behind, by up to 45 s, when two disks had under 3 GB free.
+The hosts withheld little from the first three machines, which were 5 to 5.6 cores busy.
 None of 15,687 checked answers was wrong. **We have not found the cause.** Draining one node at a time was not tried.
 
 ## Counts on one machine
