@@ -120,7 +120,7 @@ Seed 51, with nine faults and four nodes, restarts nodes one by one ten times, s
 | Cut off at 20 minutes, and checked afterwards | Promotions were refused for three minutes, with "1 MB to go". A node was still warming up after two. Nightly runs did not answer. | A promotion waits for one fetch of each copy, and not for an instant at which none lacks anything. The warm-up's search has a deadline. Carrying, where the archive's threads were in nearly every sample, tries one run before all. The checker spent 56% of its four minutes in sorting the history again. |
 | With those, 12 minutes | The last scrub did not succeed in two minutes. No node logged a lost file. | It no longer queues behind the pass that sheds. |
 
-The changes were not tried apart.
+The changes were not tried apart. A third run was ended by mistake after six minutes, with no verdict.
 
 ## What erasure needs
 

@@ -72,3 +72,8 @@ could have done the same, and all now match the colon before the amount.
 
 There the jobs run nearly one at a time. Replaying the recorded costs through the scheduler gives 150 minutes, from inflated seconds; the CPU time alone is about 90.
 [`ShortMixTest` still fails there](short-mix-on-two-cores.md).
+
+## On two cores
+
+`./furrow test` of `ae1a9dd9` ran for 130 minutes on two cores of a busy machine, and was stopped after the 163 longest of its 369 jobs. Two failed:
+[the short mix](short-mix-on-two-cores.md), which paused writes for 7.9 s, and `RollingUpgradeTest`, which paused them for 3.8 to 6.6 s and left nightly runs unanswered. Both refused some scores. No value was wrong.
