@@ -20,6 +20,9 @@ Each node, driver and broker had an AMD EPYC virtual machine with 4 GiB a core a
 No cluster had an archive. Traffic went through tunnels that use the machines' cores, with a round trip of up to 2 ms. **The hosts withheld up to 4.5 of a machine's 8 cores,** at times for minutes.
 A latency is the worst driver's. No checked answer was wrong in any run.
 
+**Of the 378 core-hours that we held, about 170 were idle.** The 24 small machines and `fraud`'s twelve each waited about 27 minutes, with their drivers; the first three 42, and the nine that joined them 21.
+Each group should have been released by a timer at the end of its last run.
+
 ## 40,000 requests a second on three machines
 
 ```sh
@@ -75,7 +78,7 @@ Twelve nodes had 4,000 borrowers, `--ranged`, and five drivers with the Java cli
 |---|---|
 | 100,000 | **Nothing was answered.** The nodes read about 500,000 of the 750,000 events a second, so every score was stale. |
 | 50,000 | **86% missed,** so 6,846 a second were answered, and 1,762 were checked. The profiler crashed one node midway, but it was as bad before. |
-| 12,000 | Void: no traffic began. So the rate that they do hold is not known. |
+| 12,000 | Void: we gave an option twice, so no traffic began. So the rate that they do hold is not known. |
 
 One machine lost over half of its cores throughout both, and a request over four entities needs several machines. The others were about 6 cores busy.
 At 100,000, reading features still took 28% of the CPU, half of it in live folds: other nodes evaluate their parts of a score that is then refused. Refusing first is the next thing to try.
