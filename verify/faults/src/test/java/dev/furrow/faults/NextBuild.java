@@ -41,7 +41,7 @@ final class NextBuild {
         "STEPS =\\s+List\\.of\\(",
         "$0 new Step(Level.NEXT, own -> own.audit(\"" + MIGRATED + "\", \"\", \"\", null)),");
     build.edit(
-        REGISTRY.resolve("Decision.java"),
+        REGISTRY.resolve("Deliberation.java"),
         "subject\\.toString\\(\\), detail",
         "$0 + \"" + OTHER_WORDS + "\"");
     build.edit(
