@@ -63,14 +63,18 @@ final class CardPayments {
               .set(0, data.id(any.borrower())));
     }
     out.flush();
-    try (Topic topic = new Topic(brokers, FraudModel.TOPIC)) {
+    try (Topic topic = new Topic(brokers, FraudModel.TOPIC);
+        Topic borrowers = new Topic(brokers)) {
       Forest forest = new FraudOracle(data, List.of(), List.of()).forest();
       SetUp.promote(
           client,
           FraudModel.NAME,
           new FraudModel(data).manifest(),
           forest,
-          () -> topic.heartbeat(data.partitions()));
+          () -> {
+            topic.heartbeat(data.partitions());
+            borrowers.heartbeat(data.partitions());
+          });
     }
   }
 
