@@ -65,12 +65,14 @@ class ObjectStoreTest {
   @MethodSource("stores")
   void oneOfManyPutsWins(ObjectStore store) {
     // SeaweedFS has a key's losers wait longer each, so that a seventh would time out.
+    int racers = store instanceof FolderObjects ? 8 : 4;
     List<List<Boolean>> races =
         atOnce(
             5,
             key ->
                 atOnce(
-                    4, racer -> store.putIfAbsent("race/" + key, new byte[] {racer.byteValue()})));
+                    racers,
+                    racer -> store.putIfAbsent("race/" + key, new byte[] {racer.byteValue()})));
     for (int key = 0; key < races.size(); key++) {
       assertThat(races.get(key)).containsOnlyOnce(true);
       assertThat(store.get("race/" + key)).containsExactly(races.get(key).indexOf(true));
