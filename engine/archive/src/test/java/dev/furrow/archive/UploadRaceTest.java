@@ -3,6 +3,7 @@ package dev.furrow.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.FileDigests;
+import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
