@@ -19,7 +19,9 @@ public enum Level {
    * Release 0.4.0. The registry logs outcomes in place of commands. A reject marks its entity. Rows
    * of views and change feeds have a provenance.
    */
-  V0_4(4);
+  V0_4(4),
+  /** Release 0.5.0. */
+  V0_5(5);
 
   /**
    * The lowest level at which this release runs. It opens the data of a lower one after a full
