@@ -36,11 +36,14 @@ final class PendingWrites {
     }
   }
 
-  /** An entry that a later epoch cut off can never be accepted, so its writer may try again. */
+  /**
+   * An entry that a later epoch cut off can never be accepted, so its writer may try again. Nothing
+   * else shows that: a retired shard lists only its closing epoch.
+   */
   void refuseSuperseded(ShardLog log) {
     for (Iterator<Pending> all = byPosition.values().iterator(); all.hasNext(); ) {
       Pending pending = all.next();
-      if (pending.epoch() != log.epochAt(pending.position())) {
+      if (pending.epoch() < log.epochAt(pending.position())) {
         all.remove();
         fail(pending, FurrowException.unavailable("the shard's primary changed"));
       }

@@ -28,8 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -58,6 +60,9 @@ final class HostCluster implements AutoCloseable {
   long queuedBytes = 128 << 20;
   Duration auditInterval = Duration.ofDays(1);
   final AtomicLong clockAhead = new AtomicLong();
+
+  /** The nodes that hear nothing from the registry, although it hears them. */
+  final Set<String> deaf = ConcurrentHashMap.newKeySet();
 
   HostCluster(Path folder) {
     this.folder = folder;
@@ -159,6 +164,15 @@ final class HostCluster implements AutoCloseable {
     place(new PlacementStep.SetLearners(shard, epoch, List.of(node)));
   }
 
+  /** Returns whether its children held enough for that. */
+  synchronized boolean retire(int parent) {
+    List<Integer> children = catalog().shardMap().childrenOf(parent);
+    commit(
+        new Command.RetireParent(
+            parent, children.stream().map(catalog()::placement).map(reports::release).toList()));
+    return catalog().splits().retired() > parent;
+  }
+
   private void place(PlacementStep step) {
     commit(new Command.Place(List.of(step)));
   }
@@ -176,7 +190,13 @@ final class HostCluster implements AutoCloseable {
     Outcome outcome =
         registry.apply(Times.wallClock() + clockAhead.get(), Actor.CLUSTER, null, command);
     running.forEach(
-        (name, node) -> node.host().onUpdate(node.feed().next(name, registry, outcome.cuts())));
+        (name, node) -> {
+          if (deaf.contains(name)) {
+            node.feed().interrupt();
+          } else {
+            node.host().onUpdate(node.feed().next(name, registry, outcome.cuts()));
+          }
+        });
     return outcome;
   }
 

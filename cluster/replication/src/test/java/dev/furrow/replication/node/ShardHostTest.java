@@ -640,6 +640,26 @@ class ShardHostTest {
   }
 
   @Test
+  void aPrimaryThatMissedAWholeSplitNeitherDeniesNorRepeatsAnAcceptedWrite() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    write("a", 10);
+    cluster.deaf.add("a");
+    CompletableFuture<Receipt> unanswered = send("a", 10);
+    await().atMost(PATIENCE).until(() -> amountsAt("b", cluster.time()).size() == 20);
+    cluster.makePrimary(0, "b");
+    splitTheShard();
+    await().atMost(PATIENCE).until(() -> cluster.retire(0));
+
+    cluster.deaf.clear();
+
+    assertThat(unanswered.handle((_, failure) -> failure).join())
+        .as("it was stored a second time")
+        .isNotNull();
+    assertThat(failureOf(unanswered).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertChildrenHoldEverything("a");
+  }
+
+  @Test
   void aSplitThatTheRegistryLostStartsAgainFromTheParent() throws IOException {
     cluster.found(1, 3, "a", "b", "c");
     write("a", 100);

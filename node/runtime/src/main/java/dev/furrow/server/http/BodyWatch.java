@@ -8,7 +8,7 @@ import java.time.Duration;
  * which this one must not undo. All times are {@code nanoTime}s.
  */
 final class BodyWatch {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final int SLOWEST_KIB_PER_SECOND = 16;
   private static final long NANOS_PER_BYTE = 1_000_000_000 / (SLOWEST_KIB_PER_SECOND << 10);
 

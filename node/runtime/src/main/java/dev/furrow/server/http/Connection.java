@@ -159,6 +159,14 @@ final class Connection extends RequestReader implements Outbox.Owner {
     refuseUnread(exchange, failure);
   }
 
+  @Override
+  void onHeldUp() {
+    outbox.endAfterNewest();
+    if (reading == null) {
+      readNoMore();
+    }
+  }
+
   /** Most bodies come whole, and need no timer. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
@@ -181,6 +189,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
   }
 
   private void refuseUnread(Exchange exchange, RuntimeException failure) {
+    exchange.keepAlive &= exchange.watch == null || !exchange.watch.hasStalled(System.nanoTime());
     stopReading(exchange);
     finish(exchange, refusal(exchange, failure));
   }
@@ -304,11 +313,7 @@ final class Connection extends RequestReader implements Outbox.Owner {
       problem = exchange.route().changes ? answerLost() : full;
       response = refusal(exchange, problem);
     }
-    if (problem != null
-        && exchange.route().changes
-        && (exchange.wasFoundOld
-            || FurrowException.of(problem).code() == ErrorCode.OUTCOME_UNKNOWN)) {
-      // What was sent behind it may be as old, or can't be sure of taking effect later than it.
+    if (problem != null && exchange.route().changes && spoilsWhatFollows(exchange, problem)) {
       exchange.keepAlive = false;
       dropUnstarted();
     }
@@ -316,6 +321,14 @@ final class Connection extends RequestReader implements Outbox.Owner {
     order.ended();
     startWhatMay();
     pace();
+  }
+
+  /** What was sent behind it may be as old, or can't be sure of taking effect later than it. */
+  private boolean spoilsWhatFollows(Exchange change, Throwable problem) {
+    ErrorCode code = FurrowException.of(problem).code();
+    return change.wasFoundOld
+        || code == ErrorCode.OUTCOME_UNKNOWN
+        || (code == ErrorCode.UNAVAILABLE && order.hasWaiting());
   }
 
   private static FurrowException answerLost() {

@@ -37,10 +37,13 @@ final class Head {
     private static final long serialVersionUID = 1;
 
     Malformed() {
-      super(
-          ErrorCode.BAD_INPUT,
+      this(
           "the request is not valid HTTP, or its head is too long or has over %d lines"
               .formatted(MOST_HEADERS));
+    }
+
+    Malformed(String message) {
+      super(ErrorCode.BAD_INPUT, message);
     }
   }
 
@@ -138,6 +141,10 @@ final class Head {
       number = 10 * number + digit;
     }
     return number;
+  }
+
+  boolean isPostWithoutLength() {
+    return bodyLength == 0 && method.equals("POST") && header("content-length") == null;
   }
 
   boolean keepsAlive() {

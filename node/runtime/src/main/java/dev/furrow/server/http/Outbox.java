@@ -171,7 +171,7 @@ final class Outbox implements Runnable {
   }
 
   private void left(boolean isWhole) {
-    boolean staysOpen = isWhole;
+    boolean staysOpen = true;
     while (leaving instanceof Exchange gone && gone != due) {
       tally(gone, -1);
       gone.releaseAll();
@@ -180,8 +180,11 @@ final class Outbox implements Runnable {
       gone.next = null; // Or one that grew old would keep all that follow from being collected.
     }
     newest = leaving == null ? null : newest;
-    if (!staysOpen) {
+    if (!isWhole) {
       close();
+      return;
+    } else if (!staysOpen) {
+      closeGently();
       return;
     }
     isSending = hasWork();
@@ -192,8 +195,29 @@ final class Outbox implements Runnable {
     owner.onSent();
   }
 
+  /** Ends the connection once the requests so far have had their answers. */
+  void endAfterNewest() {
+    if (newest == null) {
+      closeGently();
+    } else {
+      newest.keepAlive = false;
+    }
+  }
+
   /** Ends the connection, and gives up the requests whose answers have not left. */
   void close() {
+    abandonAll();
+    context.channel().close();
+  }
+
+  private void closeGently() {
+    if (!closed) {
+      abandonAll();
+      LingeringClose.begin(context.channel());
+    }
+  }
+
+  private void abandonAll() {
     if (!closed) {
       closed = true;
       for (Exchange exchange = leaving; exchange != null; exchange = exchange.next) {
@@ -204,7 +228,6 @@ final class Outbox implements Runnable {
       oldest = null;
       dueBytes = 0;
       unanswered = 0;
-      context.channel().close();
     }
   }
 

@@ -52,6 +52,10 @@ public record Request(
 
   public @Nullable String idempotencyKey() {
     String key = header("idempotency-key");
+    if (key != null && key.isBlank()) {
+      throw FurrowException.badInput(
+          "Idempotency-Key is empty; give each change a key of its own, or leave the header out");
+    }
     if (key != null && key.length() > MAX_KEY_LENGTH) {
       throw FurrowException.badInput("Idempotency-Key is over " + MAX_KEY_LENGTH + " characters");
     }

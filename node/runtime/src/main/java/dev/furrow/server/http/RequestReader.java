@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A close has no failure to act on.
 abstract class RequestReader extends ChannelInboundHandlerAdapter {
   static final int READ_BYTES = 32 << 10;
-  private static final Duration HEAD_TIME = Duration.ofSeconds(10);
+  private static final long PATIENCE_NANOS = BodyWatch.PATIENCE.toNanos();
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
   private final RequestDecoder decoder = new RequestDecoder();
   private @Nullable Future<?> headAlarm;
   private @Nullable Future<?> silenceAlarm;
   private long activeAt = System.nanoTime();
+  private long decodedAt = activeAt;
   private boolean paused;
   private boolean ended;
 
@@ -37,6 +38,9 @@ abstract class RequestReader extends ChannelInboundHandlerAdapter {
 
   /** Nothing is read afterwards. */
   abstract void onMalformed(Head.Malformed failure);
+
+  /** A body goes on after a long stop, so whatever was sent behind it may be as old. */
+  abstract void onHeldUp();
 
   abstract void onSilence();
 
@@ -53,6 +57,10 @@ abstract class RequestReader extends ChannelInboundHandlerAdapter {
 
   private void decode() {
     noteActivity();
+    if (activeAt - decodedAt > PATIENCE_NANOS && decoder.isInBody() && !paused) {
+      onHeldUp();
+    }
+    decodedAt = activeAt;
     try {
       boolean goesOn = true;
       while (goesOn && !ended) {
@@ -80,7 +88,7 @@ abstract class RequestReader extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (decoder.hasUnread() && !decoder.isInBody() && !paused && headAlarm == null) {
-      headAlarm = after(HEAD_TIME.toNanos(), context::close);
+      headAlarm = after(PATIENCE_NANOS, context::close);
     }
   }
 
@@ -97,6 +105,7 @@ abstract class RequestReader extends ChannelInboundHandlerAdapter {
 
   final void resume() {
     paused = false;
+    decodedAt = System.nanoTime();
     context.executor().execute(() -> guard(this::catchUp));
   }
 

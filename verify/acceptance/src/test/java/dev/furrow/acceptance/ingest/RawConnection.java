@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
@@ -56,6 +59,19 @@ final class RawConnection implements AutoCloseable {
       }
     }
     return new Answer(status, Json.MAPPER.readTree(in.readNBytes(length)));
+  }
+
+  /** The statuses of all answers until the node ends the connection, or of so many. */
+  List<Integer> statuses(int most) throws IOException {
+    List<Integer> statuses = new ArrayList<>();
+    try {
+      while (statuses.size() < most) {
+        statuses.add(answer().status());
+      }
+      return statuses;
+    } catch (EOFException | SocketException _) {
+      return statuses;
+    }
   }
 
   private String line() throws IOException {

@@ -20,6 +20,7 @@ import dev.furrow.local.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -96,8 +97,68 @@ class WriteOrderTest {
 
       assertThat(connection.answer().errorCode()).isEqualTo("unavailable");
       assertCorrected(2);
-      connection.send(write(3, WRONG));
-      assertThat(connection.answer().status()).isEqualTo(200);
+      assertThat(connection.statuses(1)).as("later answers").isEmpty();
+    }
+    store(3, WRONG);
+  }
+
+  @Test
+  void noWriteIsStoredThatWasHeldUpInOrBehindAnotherRequest() throws Exception {
+    String read = post("/v1/read", Json.MAPPER.writeValueAsString(accounts.reading(1)));
+    List<String> ahead = List.of(write(599, WRONG), read, post("/v1/nowhere", "{ }"), "");
+    List<RawConnection> connections = new ArrayList<>();
+    List<String> rests = new ArrayList<>();
+    for (int i = 0; i < ahead.size(); i++) {
+      String all = ahead.get(i) + write(600 + i, WRONG);
+      int held = ahead.get(i).isEmpty() ? 20 : ahead.get(i).length() - 2;
+      connections.add(connect());
+      connections.get(i).send(all.substring(0, held));
+      rests.add(all.substring(held));
+      store(600 + i, CORRECTED);
+    }
+    Thread.sleep(Duration.ofSeconds(7));
+
+    for (int i = 0; i < ahead.size(); i++) {
+      try (RawConnection connection = connections.get(i)) {
+        connection.send(rests.get(i));
+        connection.statuses(ahead.get(i).isEmpty() ? 1 : 2);
+      }
+    }
+    assertThat(IntStream.range(0, ahead.size()).mapToObj(i -> accounts.totals(600 + i)))
+        .containsOnly(new Totals(1, CORRECTED));
+  }
+
+  @Test
+  void rowsThatComeWithoutALengthAreRefused() throws IOException {
+    for (String version : List.of("HTTP/1.0", "HTTP/1.1")) {
+      try (RawConnection connection = connect()) {
+        connection.send(
+            write(700, WRONG).replace("HTTP/1.1", version).replaceAll("Content-Length.*\r\n", ""));
+
+        RawConnection.Answer answer = connection.answer();
+        assertThat(answer.status()).as(version).isEqualTo(400);
+        assertThat(answer.body().toString()).contains("Content-Length");
+      }
+    }
+  }
+
+  @Test
+  void anEmptyIdempotencyKeyIsRefused() throws IOException {
+    Object token = Map.of("name", "unkeyed", "team", "cards", "roles", List.of("reader"));
+    try (RawConnection connection = connect()) {
+      connection.send(
+          post("/v1/tokens", Json.MAPPER.writeValueAsString(token), "Idempotency-Key: "));
+
+      assertThat(connection.answer().body().toString()).contains("Idempotency-Key is empty");
+    }
+  }
+
+  @Test
+  void aCallerThatIsStillSendingGetsTheRefusalThatEndsItsConnection() throws IOException {
+    try (RawConnection connection = connect()) {
+      connection.send(post(EVENTS, " ".repeat(17 << 20), "Connection: close"));
+
+      assertThat(connection.statuses(2)).containsExactly(413);
     }
   }
 
