@@ -96,12 +96,15 @@ function realmOf(people) {
     name: "groups",
     protocol: "openid-connect",
     protocolMapper: "oidc-group-membership-mapper",
-    config: { "claim.name": "groups", "full.path": "false", "id.token.claim": "true" },
+    config: { "claim.name": "groups", "full.path": "true", "id.token.claim": "true" },
   };
   return {
     realm: "bank",
     enabled: true,
-    groups: [...new Set(Object.values(people).flat())].map((name) => ({ name })),
+    groups: [...new Set(Object.values(people).flat())].map((path) => {
+      const [name, subgroup] = path.split("/");
+      return { name, subGroups: subgroup ? [{ name: subgroup }] : [] };
+    }),
     users: [
       ...Object.entries(people).map(([name, groups]) => ({ ...user(name), groups })),
       { ...user("keeper"), clientRoles: { "realm-management": ["realm-admin"] } },

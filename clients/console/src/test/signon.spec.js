@@ -10,9 +10,9 @@ import { api, apply, promoteEach } from "./lending.js";
 /** @import { Page } from "@playwright/test" */
 
 const GROUPS = {
-  analysts: { team: "cards", roles: ["reader", "scorer"] },
-  engineers: { team: "cards", roles: ["writer"] },
-  validators: { team: "risk", roles: ["approver"] },
+  "/analysts": { team: "cards", roles: ["reader", "scorer"] },
+  "/engineers": { team: "cards", roles: ["writer"] },
+  "/validators": { team: "risk", roles: ["approver"] },
 };
 
 /** @type {Awaited<ReturnType<typeof startKeycloak>>} */
@@ -28,6 +28,7 @@ test.beforeAll(async () => {
     ann: ["analysts", "engineers", "choir"],
     bo: ["analysts", "validators"],
     cy: ["choir"],
+    di: ["canteen/analysts"],
   });
   process.env.ISSUER_ORIGIN = keycloak.origin;
 });
@@ -73,10 +74,11 @@ test("a JWT gets no more than the definitions give it now", async () => {
   const ann = await jwtOf("ann");
   expect(await verdict(await jwtOf("bo"))).toMatch(/^403 .*teams cards and risk/);
   expect(await verdict(await jwtOf("cy"))).toMatch(/^403 .*no group.*choir/);
+  expect(await verdict(await jwtOf("di"))).toMatch(/^403 .*no group.*canteen/);
   expect(await verdict(await jwtOf("ann", "payroll"))).toMatch(/^401 .*audience furrow/);
   expect(await verdict(ann)).toMatch(/^200 .*writer/);
 
-  await useGroups({ analysts: GROUPS.analysts });
+  await useGroups({ "/analysts": GROUPS["/analysts"] });
   expect(await verdict(ann)).toMatch(/^200 (?!.*writer)/);
   await useGroups({});
   expect(await verdict(ann)).toMatch(/^401 /);

@@ -675,6 +675,11 @@ public final class Catalog {
     return token != null && token.worksAt(time) ? token.actor() : null;
   }
 
+  /** Of the token with this hash. */
+  public long expiryOf(String hash) {
+    return tokens.get(hash) instanceof Token token ? token.expiresAt() : Times.BEGINNING;
+  }
+
   /** Whether a restore {@link Restores#doubts doubts} the token with this hash. */
   public boolean isSuspended(String hash) {
     return !restores.all().isEmpty()

@@ -29,16 +29,23 @@ public final class Expressions {
 
   private Expressions() {}
 
+  static void check(Catalog before, Catalog after, Definitions definitions) {
+    check(before, after, definitions, () -> {});
+  }
+
   /**
    * Refuses as bad input, with a reason and a place for each, features that can't be computed.
    *
    * @param after the catalog as it would be with the definitions applied
+   * @param betweenFeatures throws once nobody waits for the verdict
    */
-  public static void check(Catalog before, Catalog after, Definitions definitions) {
+  public static void check(
+      Catalog before, Catalog after, Definitions definitions, Runnable betweenFeatures) {
     List<String> problems = new ArrayList<>();
     for (ViewDefinition view : definitions.views()) {
       List<String> names = view.featureNames();
       for (int index = 0; index < names.size() && problems.size() < MAX_PROBLEMS; index++) {
+        betweenFeatures.run();
         FeatureRef ref = new FeatureRef(view.id(), names.get(index));
         try {
           Plan.compile(after, List.of(ref));

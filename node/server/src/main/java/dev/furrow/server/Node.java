@@ -241,7 +241,7 @@ final class Node implements AutoCloseable {
     }
     serve(new BackupRoutes(timeline, shards.leases()));
 
-    Tokens tokens = new Tokens(timeline);
+    Tokens tokens = new Tokens(timeline, settings.wallClock());
     HttpServer http =
         own(
             new HttpServer(

@@ -8,21 +8,26 @@ import static org.awaitility.Awaitility.await;
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.ReadRequest;
+import dev.furrow.client.Request;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
 /** Reads whose plans are far larger than the lists of names that they ask for. */
 class LargePlansTest {
@@ -34,6 +39,7 @@ class LargePlansTest {
   private static final int SUMS = 1600;
   private static final int GROUPS = 8;
   private static final int READS = 100;
+  private static final Duration HANG = Duration.ofSeconds(10);
 
   @AutoClose private static FurrowClient client;
 
@@ -81,6 +87,69 @@ class LargePlansTest {
     assertThatThrownBy(() -> firstValue(Collections.nCopies(600, "wordy@v1:n")))
         .hasMessageContaining("characters of filters and expressions");
     assertThat(firstValue(Collections.nCopies(500, "wordy@v1:n"))).isZero();
+  }
+
+  @Test
+  void smallDraftsOverALargePlanHoldUpNoWriteAndEndWithTheirCallers() {
+    String draft =
+        "views: [{name: ideas, version: 1, team: lab, uses: {a: 'all@v1:most'}, features: {%s}}]"
+            .formatted(list(1_000, "g%1$d: {expr: 'a > %1$d'}"::formatted));
+    Object files = List.of(Map.of("name", "ideas.yaml", "text", draft));
+    Request training =
+        Request.post(
+            "/v1/training-sets",
+            Body.json(Map.of("features", List.of("ideas@v1:g0"), "definitions", files)));
+    Request dryRun = Request.post("/v1/apply", Body.json(Map.of("files", files, "dry_run", true)));
+    URI node = URI.create(CLUSTER.nodes().urls().getFirst());
+    try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 2 * Runtime.getRuntime().availableProcessors(); i++) {
+        Request request = (i % 2 == 0 ? training : dryRun).withTimeout(Duration.ofSeconds(2));
+        var _ =
+            callers.submit(
+                () -> {
+                  try (FurrowClient leaving = Owner.of(CLUSTER).client()) {
+                    leaving.send(request.onlyTo(node));
+                  }
+                });
+      }
+    }
+
+    String at = Times.format(Times.wallClock() - Times.HOUR);
+    Body row = Body.json(List.of(Map.of("borrower", 2, "id", 1, "at", at, "amount", 7)));
+    Request write = Request.post("/v1/sources/payments/events", row);
+    assertThat(client.send(write.onlyTo(node).withTimeout(HANG)).status()).isEqualTo(200);
+    Object nothing = Map.of("files", List.of(Map.of("name", "a.yaml", "text", "views: []")));
+    Request behindThem = Request.post("/v1/apply", Body.json(nothing));
+    assertThat(client.send(behindThem.onlyTo(node).withTimeout(HANG)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aMonthsDistributionOfLongTextsFitsTheHeap() {
+    new Owner(client)
+        .apply(
+            "views: [{name: notes, version: 1, team: cards, entity: borrower, time: at,"
+                + " features: {text: string}}]");
+    long day = Times.wallClock() / Times.DAY * Times.DAY - 40 * Times.DAY;
+    String rows =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> "%d,%s,%s\n".formatted(i, Times.format(day), i + "x".repeat(7_000)))
+            .collect(joining("", "borrower,at,text\n", ""));
+    Cli cli = CLUSTER.cli();
+    cli.text(
+        "import",
+        "notes@v1",
+        cli.write("notes.csv", rows),
+        "--from",
+        Times.format(day),
+        "--to",
+        Times.format(day + 39 * Times.DAY),
+        "--available-after",
+        "1h");
+
+    Request month = Request.get("/v1/features/notes@v1:text/distribution?days=31");
+    JsonNode days =
+        client.send(month.withTimeout(Duration.ofMinutes(2))).orThrow().json().path("days");
+    assertThat(days).hasSize(32).allMatch(one -> one.path("entities").asInt() == 1_000);
   }
 
   private static long firstValue(List<String> features) {

@@ -22,7 +22,9 @@ public record SignOn(SignOnDefinition definition, @Micros long appliedAt) {
       throw refusal("is not from the issuer that `oidc` names");
     }
     if (!identity.audiences().contains(signOn.definition.audience())) {
-      throw refusal("is not for the audience " + signOn.definition.audience());
+      throw refusal(
+          "is not for the audience %s, or was issued to another client; use an ID token of that client"
+              .formatted(signOn.definition.audience()));
     }
     if (time >= identity.expiresAt()) {
       throw refusal("expired at " + Times.format(identity.expiresAt()));

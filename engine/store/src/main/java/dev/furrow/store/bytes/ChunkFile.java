@@ -62,7 +62,12 @@ final class ChunkFile implements AutoCloseable {
       return false;
     }
     slot.wasRead = true;
-    MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, slot.start + offset, target, start, length);
+    try {
+      MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, slot.start + offset, target, start, length);
+      MappingFaults.check();
+    } catch (InternalError _) {
+      evict(slot);
+    }
     VarHandle.acquireFence();
     return !slot.isEvicted;
   }

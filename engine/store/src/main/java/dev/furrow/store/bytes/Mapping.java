@@ -40,7 +40,9 @@ final class Mapping implements Contents {
   public long word(long offset) {
     enter();
     try {
-      return bytes.get(WORD, offset);
+      long word = bytes.get(WORD, offset);
+      MappingFaults.check();
+      return word;
     } finally {
       leave();
     }
@@ -50,6 +52,7 @@ final class Mapping implements Contents {
     enter();
     try {
       MemorySegment.copy(bytes, WORD, offset, target, 0, target.length);
+      MappingFaults.check();
     } finally {
       leave();
     }
@@ -60,6 +63,7 @@ final class Mapping implements Contents {
     enter();
     try {
       MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, start, length);
+      MappingFaults.check();
     } finally {
       leave();
     }
@@ -78,6 +82,7 @@ final class Mapping implements Contents {
       for (int i = 0; i < count; i++) {
         sum += mappings[i] instanceof Mapping mapping ? mapping.touch(offsets[i], lines) : 0;
       }
+      MappingFaults.check();
     } catch (InternalError _) {
       // The read itself will meet the damage.
     } finally {

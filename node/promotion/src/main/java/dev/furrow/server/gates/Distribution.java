@@ -2,6 +2,7 @@ package dev.furrow.server.gates;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.gates.Chart;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Distribution(List<Day> days, @Nullable Chart chart) {
   private static final int TEXTS_SHOWN = 10;
+  private static final int LONGEST_LABEL = 100;
 
   /** Has either figures or a problem. */
   record Day(
@@ -38,56 +40,70 @@ record Distribution(List<Day> days, @Nullable Chart chart) {
     }
   }
 
-  /** One feature at one time, for at least one entity. */
-  record Values(long time, TrainingRows rows, boolean isText) {
-    private double[] numbers() {
-      return IntStream.range(0, rows.size())
-          .mapToDouble(row -> Observations.number(rows, row, 0, isText))
-          .toArray();
+  /** What is kept of one feature at one time, for at least one entity. It has no long text. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Values(
+      long time,
+      boolean isText,
+      double[] numbers,
+      List<String> labels,
+      double nullShare,
+      double degradedShare) {
+    static Values of(long time, TrainingRows rows, boolean isText) {
+      return new Values(
+          time,
+          isText,
+          IntStream.range(0, rows.size())
+              .mapToDouble(row -> Observations.number(rows, row, 0, isText))
+              .toArray(),
+          IntStream.range(0, isText ? rows.size() : 0).mapToObj(row -> label(rows, row)).toList(),
+          share(rows, row -> !rows.isPresent(row, 0)),
+          share(rows, rows::isDegraded));
     }
 
     private Day comparedWith(Values first) {
-      double[] sorted = Arrays.stream(numbers()).filter(Double::isFinite).sorted().toArray();
+      double[] sorted = Arrays.stream(numbers).filter(Double::isFinite).sorted().toArray();
       return new Day(
           time,
-          rows.size(),
-          share(row -> !rows.isPresent(row, 0)),
-          share(rows::isDegraded),
+          numbers.length,
+          nullShare,
+          degradedShare,
           isText || sorted.length == 0 ? null : sorted[(sorted.length - 1) / 2],
           isText
               ? new TextDrift(first.texts(), texts()).psi()
-              : new Bins(first.numbers()).psi(first.numbers(), numbers()),
+              : new Bins(first.numbers).psi(first.numbers, numbers),
           null);
     }
 
     private TextDrift.Texts texts() {
       return new TextDrift.Texts(
-          numbers(), IntStream.range(0, rows.size()).asDoubleStream().toArray());
+          numbers, IntStream.range(0, numbers.length).asDoubleStream().toArray());
     }
 
-    private double share(IntPredicate counts) {
+    private static double share(TrainingRows rows, IntPredicate counts) {
       return (double) IntStream.range(0, rows.size()).filter(counts).count() / rows.size();
     }
 
     /** In quotes, so that no text passes for a null or for the rest. */
-    private List<String> labels() {
-      return IntStream.range(0, rows.size())
-          .mapToObj(
-              row ->
-                  rows.isPresent(row, 0)
-                      ? '"' + new String(rows.utf8(row, 0), UTF_8) + '"'
-                      : "null")
-          .toList();
+    private static String label(TrainingRows rows, int row) {
+      if (!rows.isPresent(row, 0)) {
+        return "null";
+      }
+      byte[] utf8 = rows.utf8(row, 0);
+      String text = new String(utf8, UTF_8);
+      return text.codePointCount(0, text.length()) <= LONGEST_LABEL
+          ? '"' + text + '"'
+          : "\"%s\"... (%.8s)"
+              .formatted(
+                  text.substring(0, text.offsetByCodePoints(0, LONGEST_LABEL)), Sha256.hex(utf8));
     }
 
     /** The last category takes the texts that have none of their own. */
     private Chart.Series sharesOf(List<String> categories) {
       double[] shares = new double[categories.size()];
-      labels()
-          .forEach(
-              label ->
-                  shares[Math.floorMod(categories.indexOf(label), shares.length)] +=
-                      1.0 / rows.size());
+      for (String label : labels) {
+        shares[Math.floorMod(categories.indexOf(label), shares.length)] += 1.0 / labels.size();
+      }
       return Chart.Series.bars(date(), shares);
     }
 

@@ -20,6 +20,7 @@ import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.scoresets.TableKeys;
+import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.PartGrants;
 import dev.furrow.server.training.Recipe;
 import dev.furrow.server.training.Training;
@@ -102,6 +103,7 @@ public final class DistributionRoutes implements RouteGroup {
     List<Distribution.Values> measured = new ArrayList<>();
     List<Distribution.Day> unmeasured = new ArrayList<>();
     Set<EntityKey> disclosed = new HashSet<>();
+    Set<Others> linked = new HashSet<>();
     for (int ago = days; ago >= 0; ago--) {
       Ticket.current().check();
       long time = recipe.snapshot() - ago * Times.DAY;
@@ -121,7 +123,8 @@ public final class DistributionRoutes implements RouteGroup {
         if (rows.size() == 0) {
           throw new Unmeasurable("every row is gone");
         }
-        measured.add(new Distribution.Values(time, rows, plan.type(0).equals(FieldType.STRING)));
+        measured.add(Distribution.Values.of(time, rows, plan.type(0).equals(FieldType.STRING)));
+        rows.others().forEach(found -> linked.add(found.withoutValues()));
         IntStream.range(0, labels.size()).mapToObj(labels::entity).forEach(disclosed::add);
       } catch (Unmeasurable _) {
         // The refusal's own words name an entity.
@@ -129,8 +132,7 @@ public final class DistributionRoutes implements RouteGroup {
       }
     }
     disclosures.recordAll(grant, disclosed.stream());
-    new PartGrants(disclosures, grant, timeline.catalog(), plan)
-        .recordAll(measured.stream().flatMap(day -> day.rows().others().stream()).toList());
+    new PartGrants(disclosures, grant, timeline.catalog(), plan).recordAll(List.copyOf(linked));
     return Distribution.of(measured, unmeasured);
   }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -80,18 +81,21 @@ final class Issuer {
   /** Completes once it is {@link #verified}, or fails with the refusal. */
   CompletableFuture<Void> verify(String jwt, String hash, long time) {
     long began = nanoTime.getAsLong();
-    Runnable withNewestKeys =
-        () -> {
-          if (!tryKnownKeys(jwt, hash, time)) {
-            throw SignOn.refusal("is not signed by any key of " + url);
+    BiFunction<Void, @Nullable Throwable, Void> afterFetch =
+        (done, failure) -> {
+          if (tryKnownKeys(jwt, hash, time)) {
+            return done;
           }
+          throw failure == null
+              ? SignOn.refusal("is not signed by any key of " + url)
+              : FurrowException.of(failure);
         };
     return CompletableFuture.allOf()
         .thenComposeAsync(
             _ ->
                 tryKnownKeys(jwt, hash, time)
                     ? CompletableFuture.allOf()
-                    : keys.fetchedSince(began).thenRunAsync(withNewestKeys, VERIFIER),
+                    : keys.fetchedSince(began).handleAsync(afterFetch, VERIFIER),
             VERIFIER);
   }
 
@@ -161,11 +165,20 @@ final class Issuer {
             : Objects.requireNonNullElse(claims.getStringListClaim("groups"), List.of());
     return new Identity(
         url,
-        claims.getAudience(),
+        audiencesOf(claims),
         claims.getSubject(),
         username,
         groups,
         micros(claims.getExpirationTime().toInstant()));
+  }
+
+  /** An issuer may name further audiences in a JWT that it hands to another client. */
+  private static List<String> audiencesOf(JWTClaimsSet claims) {
+    List<Object> holders =
+        Stream.of("azp", "client_id").map(claims::getClaim).filter(Objects::nonNull).toList();
+    return claims.getAudience().stream()
+        .filter(audience -> holders.stream().allMatch(audience::equals))
+        .toList();
   }
 
   /** Within the years that a time can be written in. */

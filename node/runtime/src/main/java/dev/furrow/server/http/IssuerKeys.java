@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>One fetch runs at a time, and they begin at least {@link #SPACING} apart.
- *   <li>Keys in use are fetched again after {@link #REFRESH}, and count meanwhile.
+ *   <li>Keys count only for {@link #REFRESH} after a fetch that has ended, well or not, began.
+ *   <li>Keys in use are fetched again half way through that, so that a busy node never waits.
  *   <li>Keys that have not been seen for {@link #TRUSTED_FOR} count for nothing.
  * </ul>
  */
@@ -46,24 +47,29 @@ final class IssuerKeys {
   private volatile Published published;
   private volatile Fetch latest;
 
+  /** When the last fetch that has ended began. */
+  private volatile long triedAt;
+
   IssuerKeys(String issuer, LongSupplier nanoTime) {
     this.issuer = issuer;
     this.nanoTime = nanoTime;
     long longAgo = nanoTime.getAsLong() - TRUSTED_FOR.toNanos();
     published = new Published(Set.of(), longAgo);
+    triedAt = longAgo;
     latest = new Fetch(longAgo, CompletableFuture.allOf());
   }
 
   Set<JWK> trusted() {
     long now = nanoTime.getAsLong();
+    boolean isDue = now - triedAt >= REFRESH.toNanos();
     Published known = published;
     if (now - known.askedAt >= TRUSTED_FOR.toNanos()) {
       return Set.of();
     }
-    if (now - latest.beginsAt >= REFRESH.toNanos()) {
+    if (now - latest.beginsAt >= REFRESH.toNanos() / 2) {
       var _ = fetch();
     }
-    return known.keys;
+    return isDue ? Set.of() : known.keys;
   }
 
   /** Completes once the keys are as new as this {@code nanoTime}, or fails with UNAVAILABLE. */
@@ -88,7 +94,8 @@ final class IssuerKeys {
                     LOG.warn("Single sign-on: {}", problem);
                     throw FurrowException.unavailable(problem);
                   })
-              .thenAccept(keys -> published = new Published(keys, beginsAt));
+              .thenAccept(keys -> published = new Published(keys, beginsAt))
+              .whenComplete((_, _) -> triedAt = beginsAt);
       latest = new Fetch(beginsAt, done);
     }
     return latest.done;

@@ -24,6 +24,11 @@ public final class LargeBodies {
         : Futures.await(workers.slow().run(request.ticket(), work));
   }
 
+  /** Does work on a request's definitions, which may be long however short they are. */
+  public <T> T plan(Request request, Supplier<T> work) {
+    return Futures.await(workers.planning().run(request.ticket(), work));
+  }
+
   /** {@link Request#json} for a body that may be large. */
   public <T> T parse(Request request, Class<T> type) {
     return compute(request, () -> request.json(type));

@@ -7,11 +7,15 @@ import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What this node can say of a token, given how well it keeps up with the registry. */
@@ -24,17 +28,17 @@ public final class Tokens {
   /** A change is acknowledged once every live node has it, or else after this long. */
   private static final Duration CHANGES_SPREAD_WITHIN = Duration.ofMillis(250);
 
-  /** The refusal of a token that the local catalog lacks, which may only be too new for it. */
+  private static final long USUAL_CLOCK_ERROR = 2 * Times.SECOND;
+
+  /** A refusal by the local catalog, for which the token or its rights may only be too new. */
   static final class Unknown extends FurrowException {
     private static final long serialVersionUID = 1;
 
-    private final String hash;
-    private final boolean isJwt;
+    private final transient Predicate<Catalog> holdsBy;
 
-    private Unknown(String hash, boolean isJwt) {
-      super(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked, or has expired");
-      this.hash = hash;
-      this.isJwt = isJwt;
+    private Unknown(ErrorCode code, String message, Predicate<Catalog> holdsBy) {
+      super(code, message);
+      this.holdsBy = holdsBy;
     }
   }
 
@@ -52,10 +56,12 @@ public final class Tokens {
   }
 
   private final Timeline timeline;
+  private final LongSupplier wallClock;
   private volatile @Nullable Issuer issuer;
 
-  public Tokens(Timeline timeline) {
+  public Tokens(Timeline timeline, LongSupplier wallClock) {
     this.timeline = timeline;
+    this.wallClock = wallClock;
   }
 
   /** Of the token in an {@code Authorization} header. */
@@ -98,6 +104,7 @@ public final class Tokens {
     if (!(catalog.authenticate(hash, timeline.time()) instanceof Actor actor)) {
       return signedOn(catalog, hash, header);
     }
+    requireSurelyBefore(catalog.expiryOf(hash), catalog);
     if (catalog.isSuspended(hash)) {
       throw actor.forbidden(
           "may have been revoked after the backup that this cluster was restored from, so it is refused until `furrow confirm-restore`; use the administrator's token that came with the restore, or one created since");
@@ -107,16 +114,58 @@ public final class Tokens {
 
   private Actor signedOn(Catalog catalog, String hash, @Nullable String header) {
     if (!(catalog.signOn() instanceof SignOn signOn)) {
-      throw new Unknown(hash, isJwt(secretIn(header)));
+      throw unknown(hash, isJwt(secretIn(header)));
     }
     Issuer named = issuerAt(signOn.definition().issuer());
     if (named.verified(hash) instanceof Identity identity) {
-      return SignOn.actorOf(identity, catalog, timeline.time());
+      Actor actor = rightsOf(identity, catalog);
+      requireSurelyBefore(identity.expiresAt(), catalog);
+      return actor;
     }
     String secret = secretIn(header);
     throw isJwt(secret)
-        ? new Unverified(named.verify(secret, hash, timeline.time()))
-        : new Unknown(hash, false);
+        ? new Unverified(named.verify(secret, hash, timeByMostClocks(catalog)))
+        : unknown(hash, false);
+  }
+
+  private Actor rightsOf(Identity identity, Catalog catalog) {
+    try {
+      return SignOn.actorOf(identity, catalog, timeline.time());
+    } catch (FurrowException refusal) {
+      SignOn judgedBy = catalog.signOn();
+      throw new Unknown(
+          refusal.code(), refusal.getMessage(), newer -> Objects.equals(newer.signOn(), judgedBy));
+    }
+  }
+
+  private Unknown unknown(String hash, boolean isJwt) {
+    return new Unknown(
+        ErrorCode.UNAUTHENTICATED,
+        "the token is unknown or revoked, or has expired",
+        newer ->
+            newer.authenticate(hash, timeline.time()) == null
+                && (!isJwt || newer.signOn() == null));
+  }
+
+  /** The cluster's time stands still on a node that is cut off, and does not follow a leap. */
+  private void requireSurelyBefore(long expiry, Catalog catalog) {
+    if (expiry == Times.NEVER) {
+      return;
+    }
+    long time = timeline.time();
+    long byThisNode = Math.max(wallClock.getAsLong(), time + proofAgeNanos() / 1_000);
+    long latest = Math.max(byThisNode, timeByMostClocks(catalog));
+    if (latest - USUAL_CLOCK_ERROR >= expiry) {
+      throw FurrowException.unavailable(
+          ("the token's time ended at %s by the clocks, which are ahead of the cluster's time;"
+                  + " use a newer one, or see `furrow status`")
+              .formatted(Times.format(expiry)));
+    }
+  }
+
+  private long timeByMostClocks(Catalog catalog) {
+    long time = timeline.time();
+    return time - Math.min(0, catalog.cluster().clock().ahead(time));
   }
 
   /** No secret of the cluster's own has a dot. */
@@ -142,16 +191,10 @@ public final class Tokens {
     return hasEveryToken()
         .thenApply(
             isSure ->
-                isSure && stillHolds(refusal)
+                isSure && refusal.holdsBy.test(timeline.catalog())
                     ? refusal
                     : FurrowException.unavailable(
-                        "this node did not know the token, but was behind the registry; try another"));
-  }
-
-  private boolean stillHolds(Unknown refusal) {
-    Catalog catalog = timeline.catalog();
-    return catalog.authenticate(refusal.hash, timeline.time()) == null
-        && (!refusal.isJwt || catalog.signOn() == null);
+                        "this node did not know the token or its rights, but was behind the registry; try another"));
   }
 
   /** Anyone can cause this, so it asks the registry only between two proofs of a healthy node. */

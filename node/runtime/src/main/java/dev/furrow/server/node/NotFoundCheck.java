@@ -6,14 +6,18 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** A node that is behind has not heard of new things, so it can't say that they don't exist. */
+/** A node that is behind has not heard of new things or rights, so it can't deny them. */
 public final class NotFoundCheck {
   private static final Duration PROOF_WAIT = Duration.ofSeconds(2);
+  private static final Set<ErrorCode> DENIALS =
+      EnumSet.of(ErrorCode.NOT_FOUND, ErrorCode.FORBIDDEN);
 
   private final Timeline timeline;
 
@@ -22,8 +26,8 @@ public final class NotFoundCheck {
   }
 
   /**
-   * Lets a call fail as NOT_FOUND only on a catalog that had everything committed before the call.
-   * Otherwise it is made again on one that has, or fails as UNAVAILABLE.
+   * Lets a call fail as NOT_FOUND or FORBIDDEN only on a catalog that had everything committed
+   * before the call. Otherwise it is made again on one that has, or fails as UNAVAILABLE.
    */
   public <T> CompletableFuture<T> confirmed(Supplier<CompletableFuture<T>> call) {
     Catalog before = timeline.catalog();
@@ -33,13 +37,13 @@ public final class NotFoundCheck {
     }
     return first.exceptionallyCompose(
         failure ->
-            FurrowException.of(failure).code() != ErrorCode.NOT_FOUND
+            !DENIALS.contains(FurrowException.of(failure).code())
                 ? first
                 : caughtUp(FurrowException.of(failure))
                     .thenComposeAsync(_ -> timeline.catalog().equals(before) ? first : call.get()));
   }
 
-  private CompletableFuture<Long> caughtUp(FurrowException notFound) {
+  private CompletableFuture<Long> caughtUp(FurrowException denial) {
     return timeline
         .barrier()
         .orTimeout(PROOF_WAIT.toNanos(), TimeUnit.NANOSECONDS)
@@ -47,7 +51,7 @@ public final class NotFoundCheck {
             _ -> {
               throw FurrowException.unavailable(
                   "this node can't reach the registry; try another. As far as it knows, "
-                      + notFound.getMessage());
+                      + denial.getMessage());
             });
   }
 }

@@ -18,6 +18,7 @@ public final class Workers implements AutoCloseable {
   private final FairPool comparing;
   private final FairPool slow;
   private final FairPool heavy;
+  private final FairPool planning;
   private final AnswerMemory answers = new AnswerMemory();
 
   public Workers() {
@@ -33,6 +34,7 @@ public final class Workers implements AutoCloseable {
         FairPool.patient(Math.ceilDiv(cores, 4), 1, LINE, Niceness.yieldingThreads("compare"));
     slow = apart("slow", Math.max(4, cores / 2));
     heavy = FairPool.patient(Passes.AT_ONCE, SLOW_LINE, Niceness.yieldingThreads("heavy"));
+    planning = FairPool.patient(2, 4, SLOW_LINE, Niceness.yieldingThreads("plan"));
   }
 
   /** Threads of its own for something that may be slow, so that it holds up nothing else. */
@@ -62,6 +64,11 @@ public final class Workers implements AutoCloseable {
     return heavy;
   }
 
+  /** For checking definitions, whose cost lies in what they rest on and not in their size. */
+  public FairPool planning() {
+    return planning;
+  }
+
   public AnswerMemory answers() {
     return answers;
   }
@@ -88,5 +95,6 @@ public final class Workers implements AutoCloseable {
     comparing.close();
     slow.close();
     heavy.close();
+    planning.close();
   }
 }

@@ -89,6 +89,29 @@ class IssuerTest {
   }
 
   @Test
+  void aWithdrawnKeyCountsForAMinuteAtMostHoweverQuietTheNodeIs() throws JOSEException {
+    ECKey withdrawn = key;
+    String old = signed(claims(), withdrawn);
+    assertThat(verdict(old)).isEqualTo("verified");
+    key = newKey();
+
+    pass(Duration.ofMinutes(1));
+
+    assertThat(issuer.verified(old)).isNull();
+    assertThat(verdict(signed(claims().subject("bo"), withdrawn))).contains("not signed by any");
+  }
+
+  @Test
+  void aJwtIsOnlyForTheClientThatItWasIssuedTo() throws JOSEException {
+    for (String claim : List.of("azp", "client_id")) {
+      String jwt =
+          signed(claims().audience(List.of("furrow", "payroll")).claim(claim, "payroll"), key);
+      assertThat(verdict(jwt)).isEqualTo("verified");
+      assertThat(issuer.verified(jwt)).hasFieldOrPropertyWithValue("audiences", List.of("payroll"));
+    }
+  }
+
+  @Test
   void theKeysOfAnIssuerThatIsAwayCountForAnHour() throws JOSEException {
     String jwt = signed(claims(), key);
     assertThat(verdict(jwt)).isEqualTo("verified");

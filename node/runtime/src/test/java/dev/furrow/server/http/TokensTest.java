@@ -68,7 +68,8 @@ class TokensTest {
                           case "catalog" -> catalog;
                           case "barrier" -> nextProof;
                           default -> throw new UnsupportedOperationException(method.getName());
-                        }));
+                        }),
+            () -> 0);
     return tokens
         .confirm(
             catchThrowableOfType(Tokens.Unknown.class, () -> tokens.actorOf(HASH, "Bearer secret")))

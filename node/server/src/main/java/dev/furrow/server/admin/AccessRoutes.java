@@ -6,6 +6,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.net.LocalNode;
 import dev.furrow.registry.Command;
@@ -84,9 +85,13 @@ public final class AccessRoutes implements RouteGroup {
     // A retry on any node must come to the same secret, or it would return one that was not kept.
     String attempt =
         Objects.requireNonNullElse(request.idempotencyKey(), UUID.randomUUID().toString());
+    // The caller's credential keeps it from whoever has the identity folder and can guess the key.
+    String maker =
+        timeline.catalog().cluster().level().isAtLeast(Level.V0_5)
+            ? required(request.header("authorization"), "Authorization")
+            : request.actor().name();
     String secret =
-        Token.secretOf(
-            self.cluster().sign(String.join("\n", "token", request.actor().name(), name, attempt)));
+        Token.secretOf(self.cluster().sign(String.join("\n", "token", maker, name, attempt)));
     List<Role> roles =
         required(body.roles(), "roles").stream().map(role -> required(role, "roles")).toList();
     changes.submit(

@@ -39,6 +39,7 @@ import dev.furrow.server.ingest.DefinitionLease;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.timeline.Timeline;
 import java.util.Collections;
 import java.util.List;
@@ -108,7 +109,7 @@ public final class DefinitionRoutes implements RouteGroup {
   public void addTo(Routes routes) {
     Access planners =
         actor -> actor.require(actor.has(Role.READER) ? Role.READER : definingRole(actor));
-    routes.post("/v1/apply", planners, this::apply).bodyLimit(MAX_APPLY_BYTES);
+    routes.post("/v1/apply", planners, this::apply).endsWithItsCaller().bodyLimit(MAX_APPLY_BYTES);
     routes.get("/v1/catalog", Access.ANY_TOKEN, _ -> list());
     routes.post("/v1/views/{view}/stop", Access.ANY_TOKEN, this::stop);
     routes.post("/v1/views/{view}/resume", Access.ANY_TOKEN, this::resume);
@@ -123,12 +124,12 @@ public final class DefinitionRoutes implements RouteGroup {
     Order order = largeBodies.compute(request, () -> parse(request));
     Command.Apply asked = order.command();
     if (order.dryRun()) {
-      return largeBodies.compute(request, () -> dryRun(request.actor(), catalog, asked));
+      return largeBodies.plan(request, () -> dryRun(request.actor(), catalog, asked));
     }
     request.actor().require(definingRole(request.actor()));
     Plan plan;
     try {
-      plan = largeBodies.compute(request, () -> plan(request.actor(), catalog, asked));
+      plan = largeBodies.plan(request, () -> plan(request.actor(), catalog, asked));
     } catch (FurrowException refusal) {
 
       return changes.recall(request, asked, Result.Applied.class, refusal);
@@ -179,7 +180,7 @@ public final class DefinitionRoutes implements RouteGroup {
     Outcome preview = Registry.preview(catalog, timeline.now(), actor, command);
     Result.Applied result = preview.result(Result.Applied.class);
     Catalog after = catalog.with(preview.changes());
-    Expressions.check(catalog, after, definitions);
+    Expressions.check(catalog, after, definitions, Ticket.current()::check);
     after.tables().stream()
         .filter(table -> catalog.findTable(table.id()) == null)
         .forEach(table -> requireNoHole(table, definitions));

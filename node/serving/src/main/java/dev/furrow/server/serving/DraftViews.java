@@ -18,6 +18,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
+import dev.furrow.server.scheduling.Ticket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +46,7 @@ public record DraftViews(List<View> views, String digest) {
     Outcome preview = Registry.preview(catalog, now, Actor.CLUSTER, new Command.Apply(draft, null));
     var _ = preview.result(Result.Applied.class);
     Catalog after = catalog.with(preview.changes());
-    Expressions.check(catalog, after, draft);
+    Expressions.check(catalog, after, draft, Ticket.current()::check);
     Set<ViewId> used =
         after.pinned(wanted).stream()
             .map(feature -> feature.view().id())

@@ -30,6 +30,10 @@ public record Others(Gathered values, Feeds.Lag lag, List<@Nullable EntityKey> k
         0);
   }
 
+  public Others withoutValues() {
+    return new Others(Gathered.NONE, Feeds.Lag.NONE, keys, 0);
+  }
+
   public void writeTo(Bytes.Writer out) {
     out.varint(values.parts().size());
     values.parts().forEach(out::sized);

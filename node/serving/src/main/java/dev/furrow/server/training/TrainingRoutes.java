@@ -199,7 +199,7 @@ public final class TrainingRoutes implements RouteGroup {
     }
     Catalog catalog = timeline.currentCatalog();
     return recipe.trying(
-        largeBodies.compute(
+        largeBodies.plan(
             request,
             () ->
                 DraftViews.of(

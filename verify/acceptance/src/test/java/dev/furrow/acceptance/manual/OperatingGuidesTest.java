@@ -18,7 +18,7 @@ class OperatingGuidesTest extends FromFirstModel {
   @ValueSource(strings = "sign-on")
   void theExampleRunsWithAnIssuer(String guide) throws IOException, JOSEException {
     try (TestIssuer issuer = new TestIssuer()) {
-      String jwt = issuer.jwt("ann", "cards-modellers");
+      String jwt = issuer.jwt("ann", "/cards-modellers");
       newcomer.follow(
           guide, Map.of("https://login.example.com/realms/bank", issuer.url, "$JWT", jwt));
     }
