@@ -46,6 +46,14 @@ public record AuditLog(ChunkedList<Page> pages, ChunkedList<AuditEntry> recent) 
         pages.reversed().stream().flatMap(page -> page.landmarks().reversed().stream()));
   }
 
+  /**
+   * The cluster's ancestry, newest first. Each restore's subject is the cluster that it made, and
+   * its detail names the parent and the instant of the fork.
+   */
+  public Stream<AuditEntry> restores() {
+    return landmarks().filter(entry -> entry.action().equals(RESTORE));
+  }
+
   AuditLog plus(AuditEntry entry) {
     return new AuditLog(pages, recent.plus(entry));
   }

@@ -1,11 +1,15 @@
 package dev.furrow.cli;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.core.backup.RestorePoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,15 +40,26 @@ final class Restoring {
           "With --restore: nothing followed the backup. Otherwise values are degraded until `furrow confirm-restore`.")
   @Nullable String nothingLost;
 
+  @Option(
+      names = "--drill",
+      paramLabel = "ID",
+      description = "Another cluster in the archive, of which nothing counts. Repeatable.")
+  List<String> drills = new ArrayList<>();
+
+  @Option(
+      names = "--served",
+      paramLabel = "ID",
+      description =
+          "Another cluster in the archive, whose erasures and revocations hold. Repeatable.")
+  List<String> served = new ArrayList<>();
+
   @Nullable RestoreOptions options() {
-    return RestoreOptions.parse(source, at, cluster, nothingLost);
+    return RestoreOptions.parse(source, at, cluster, nothingLost, drills, served);
   }
 
-  /** Whatever the options say, it does if the archive has lost a record of later revocations. */
-  private static boolean needsConfirming(Path identityFolder) {
+  private static RestorePoint chosenIn(Path identityFolder) {
     try {
-      return RestorePoint.read(identityFolder) instanceof RestorePoint point
-          && point.nothingLost() == null;
+      return Objects.requireNonNull(RestorePoint.read(identityFolder));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -54,9 +69,16 @@ final class Restoring {
     if (!(options() instanceof RestoreOptions options)) {
       return;
     }
-    if (needsConfirming(identityFolder)) {
+    RestorePoint chosen = chosenIn(identityFolder);
+    output.note(
+        "This restores cluster %s as of %s."
+            .formatted(chosen.backup().cluster(), Times.format(chosen.backup().time())));
+    if (chosen.doubt() != null) {
+      output.note("It needs confirming, since " + chosen.doubt() + ".");
+    }
+    if (chosen.nothingLost() == null) {
       output.note(
-          "With the new token, repeat whatever followed the backup, rollbacks and revocations first. Values are degraded, and promotions and older tokens are refused, until `furrow confirm-restore --reason TEXT`.");
+          "With the new token, repeat whatever followed the backup, erasures, revocations, `readers` and rollbacks first. Values are degraded, no topic is read, and promotions and older tokens are refused, until `furrow confirm-restore --reason TEXT`.");
     }
     if (archive == null && options.archive() instanceof ArchiveUrl url) {
       output.note(

@@ -12,7 +12,6 @@ import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.core.backup.Backup;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.core.backup.RestorePoint;
-import dev.furrow.registry.LastingChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,15 +46,14 @@ public final class ArchiveRestore {
   private final Catalog catalog;
   private final byte[] answers;
   private final List<Origin.Shard> shards;
-  private final boolean knowsAllRevocations;
+  private final @Nullable String doubt;
   private final Set<String> filesSeen = new HashSet<>();
 
   /** Writes nothing, and refuses an instant that can't be restored. */
   public ArchiveRestore(ObjectStore store, RestoreOptions wish) {
     this.store = store;
     this.wish = wish;
-    List<Lineage> all = awaitInstant(store, Objects.requireNonNullElse(wish.at(), 0L));
-    lineage = Lineages.choose(all, wish);
+    lineage = awaitInstant(new Lineages(store), wish);
     time = Objects.requireNonNullElse(wish.at(), lineage.head.through());
     Lineage.Newest newest = lineage.newest();
     var _ = newest.catalog().cluster().level(); // It throws for a later release's.
@@ -63,27 +61,22 @@ public final class ArchiveRestore {
     point = recipe.point();
     shards = recipe.shards();
     answers = recipe.registry().answers();
-    Catalog amended = recipe.registry().catalog();
-    boolean isWhole = true;
-    for (Lineage each : all) {
-      Lineage.Newest later = each.equals(lineage) ? newest : each.newest();
-      // A restored cluster keeps the time at which its original was created.
-      if (later.catalog().cluster().createdAt() == newest.catalog().cluster().createdAt()) {
-        amended = LastingChanges.applied(amended, later.catalog());
-        isWhole &= later.isWhole() || each.head.time() < time;
-      }
-    }
-    catalog = amended;
-    knowsAllRevocations = isWhole;
+    Sequel sequel = Sequel.of(recipe.registry().catalog(), time, store, wish);
+    catalog = sequel.catalog();
+    doubt = sequel.doubt();
   }
 
   /** An instant of a moment ago may still be on its way from a running cluster. */
-  private static List<Lineage> awaitInstant(ObjectStore store, long at) {
+  private static Lineage awaitInstant(Lineages all, RestoreOptions wish) {
     while (true) {
-      List<Lineage> all = Lineages.in(store);
-      if (Math.abs(Times.wallClock() - at) > ON_ITS_WAY
-          || all.stream().anyMatch(each -> each.head.through() >= at)) {
-        return all;
+      Lineage chosen = all.choose(wish);
+      if (!(wish.at() instanceof Long at) || at <= chosen.head.through()) {
+        return chosen;
+      }
+      if (Math.abs(Times.wallClock() - at) > ON_ITS_WAY) {
+        throw FurrowException.refused(
+            "%s is after the archive's newest instant, %s"
+                .formatted(Times.format(at), Times.format(chosen.head.through())));
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
     }
@@ -194,8 +187,7 @@ public final class ArchiveRestore {
                 identityFolder.resolve(Backup.CATALOG), out -> out.write(catalog.encode())),
             Backup.File.write(identityFolder.resolve(Backup.ANSWERS), out -> out.write(answers)),
             shards.stream().map(shard -> new Backup.Shard(shard.position(), List.of())).toList());
-    new RestorePoint(wish.source(), backup, knowsAllRevocations ? wish.confirmation() : null)
-        .write(identityFolder);
+    RestorePoint.of(wish, backup, doubt).write(identityFolder);
   }
 
   private void holdFiles(Archive archive, boolean whole) {

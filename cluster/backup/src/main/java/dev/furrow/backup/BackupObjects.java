@@ -10,11 +10,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -37,6 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class BackupObjects {
   private static final int VERSION = 1;
   private static final byte[] NOTHING = {};
+  private static final Pattern NAME = Pattern.compile("\\d{1,18}(_[\\w-]+)?");
+
+  /** Either shows a chapter, so that no one loss hides it. */
+  private static final List<String> NAMED_AS_CHAPTERS = List.of("chapters", "registry");
 
   private record Opening(Point.@Nullable Id follows) {}
 
@@ -60,14 +66,27 @@ final class BackupObjects {
   }
 
   static List<String> clustersIn(ObjectStore store) {
-    return store.keys("backup/chapters/").stream()
-        .map(key -> key.split("/", -1)[2])
+    return NAMED_AS_CHAPTERS.stream()
+        .flatMap(kind -> store.keys("backup/" + kind + "/").stream())
+        .map(key -> key.split("/", -1))
+        .filter(parts -> parts.length == 4 && isOwnName(parts[3]))
+        .map(parts -> parts[2])
         .distinct()
         .toList();
   }
 
+  /** Oldest first. */
   List<Chapter> chapters() {
-    return names("chapters", "").map(Chapter::parse).toList();
+    return NAMED_AS_CHAPTERS.stream()
+        .flatMap(kind -> names(kind, ""))
+        .distinct()
+        .map(Chapter::parse)
+        .sorted(Comparator.comparingLong(Chapter::start))
+        .toList();
+  }
+
+  boolean hasLogs(Chapter chapter) {
+    return !store.keys(key("logs", chapter.name() + "/")).isEmpty();
   }
 
   /** The small object goes first, so that an archive that refuses costs no snapshot. */
@@ -136,7 +155,8 @@ final class BackupObjects {
     store.list(
         prefix,
         log -> {
-          if (timeOf(log.key().substring(prefix.length())) < time) {
+          String chapter = log.key().substring(prefix.length()).split("/", 2)[0];
+          if (isOwnName(chapter) && timeOf(chapter) < time) {
             store.delete(log.key());
           }
         });
@@ -183,7 +203,14 @@ final class BackupObjects {
 
   private Stream<String> names(String kind, String folder) {
     String prefix = key(kind, folder);
-    return store.keys(prefix).stream().map(key -> key.substring(prefix.length()));
+    return store.keys(prefix).stream()
+        .map(key -> key.substring(prefix.length()))
+        .filter(BackupObjects::isOwnName);
+  }
+
+  /** Whatever else someone has put there is left alone. */
+  private static boolean isOwnName(String name) {
+    return NAME.matcher(name).matches();
   }
 
   /** A key has one writer, so one that is taken was taken by this very call. */
@@ -224,7 +251,7 @@ final class BackupObjects {
   }
 
   /** Null if an object is lost or damaged. An archive that is away still throws. */
-  static <T> @Nullable T unlessLost(Supplier<T> reading) {
+  static <T> @Nullable T unlessLost(Supplier<@Nullable T> reading) {
     try {
       return reading.get();
     } catch (LostObjectException _) {

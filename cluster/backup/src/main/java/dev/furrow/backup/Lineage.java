@@ -68,9 +68,21 @@ final class Lineage {
         }
       }
     }
-    return newest == null
-        ? null
-        : new Lineage(objects, newest, floor, kept, newestListed > newest.time());
+    if (newest == null) {
+      return null;
+    }
+    long end = newest.time();
+    boolean hasDamage =
+        newestListed > end || kept.stream().anyMatch(later -> showsPointAfter(end, later, objects));
+    return new Lineage(objects, newest, floor, kept, hasDamage);
+  }
+
+  /** A writer may die before a chapter's first point, but no log is shipped until after it. */
+  private static boolean showsPointAfter(long time, Chapter chapter, BackupObjects objects) {
+    return chapter.start() > time
+        && (objects.hasLogs(chapter)
+            || (unlessLost(() -> objects.pointBefore(chapter)) instanceof Point.Id before
+                && before.time() > time));
   }
 
   /** One that a hold keeps, whatever the floor has become. */

@@ -1,97 +1,87 @@
 package dev.furrow.backup;
 
+import static dev.furrow.backup.BackupObjects.unlessLost;
+
 import dev.furrow.archive.ObjectStore;
-import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.RestoreOptions;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses among the clusters that have points in one archive, or refuses to guess. */
+/**
+ * The clusters that have written to one archive. A drill leaves the same objects as a successor, so
+ * only the operator can choose among them.
+ */
 final class Lineages {
-  private Lineages() {}
+  final List<String> clusters;
+  private final ObjectStore store;
 
-  /** In the order in which they began. */
-  static List<Lineage> in(ObjectStore store) {
-    return BackupObjects.clustersIn(store).stream()
-        .flatMap(cluster -> Stream.ofNullable(Lineage.of(new BackupObjects(store, cluster))))
-        .sorted(Comparator.comparingLong(Lineage::start))
-        .toList();
+  Lineages(ObjectStore store) {
+    this.store = store;
+    clusters = BackupObjects.clustersIn(store);
   }
 
-  static Lineage choose(List<Lineage> all, RestoreOptions wish) {
-    List<Lineage> usable =
-        all.stream()
-            .filter(each -> each.head.through() > 0)
-            .filter(each -> wish.cluster() == null || wish.cluster().equals(each.objects.cluster))
-            .toList();
-    if (usable.isEmpty()) {
-      throw FurrowException.refused(
-          wish.source()
-              + " has no restore point"
-              + (wish.cluster() == null ? "" : " of that cluster"));
-    }
-    long newest = usable.stream().mapToLong(each -> each.head.through()).max().orElseThrow();
-    if (wish.at() instanceof Long at && at > newest) {
-      throw FurrowException.refused(
-          "%s is after the archive's newest instant, %s"
-              .formatted(Times.format(at), Times.format(newest)));
-    }
-    List<Lineage> fitting = wish.at() instanceof Long at ? having(usable, at) : current(usable);
-    if (fitting.size() > 1) {
+  Lineage choose(RestoreOptions wish) {
+    if (wish.cluster() == null && clusters.size() > 1) {
       throw FurrowException.refused(
           "several clusters have written to %s; add one of: %s"
               .formatted(
                   wish.source(),
-                  fitting.stream().map(Lineages::describe).collect(Collectors.joining("; "))));
+                  clusters.stream()
+                      .map(cluster -> "--from-cluster " + describe(cluster))
+                      .collect(Collectors.joining("; "))));
     }
-    return fitting.getFirst();
-  }
-
-  /** If none has the instant, the next one to begin says so. */
-  private static List<Lineage> having(List<Lineage> usable, long at) {
-    List<Lineage> reaching = usable.stream().filter(each -> each.head.through() >= at).toList();
-    List<Lineage> begun = reaching.stream().filter(each -> each.start() <= at).toList();
-    return begun.isEmpty() ? reaching.subList(0, 1) : begun;
-  }
-
-  /** A cluster replaces those that it was restored from, if they had stopped by then. */
-  private static List<Lineage> current(List<Lineage> usable) {
-    if (usable.size() == 1) {
-      return usable;
+    for (String cluster : clusters) {
+      if ((wish.cluster() == null || wish.cluster().equals(cluster))
+          && of(cluster) instanceof Lineage found
+          && found.head.through() > 0) {
+        return found;
+      }
     }
-    Map<Lineage, ClusterRecord> records = new HashMap<>();
-    usable.forEach(each -> records.put(each, each.newest().catalog().cluster()));
-    return usable.stream()
-        .filter(
-            each ->
-                records.values().stream()
-                    .noneMatch(
-                        other ->
-                            replaces(
-                                other,
-                                Objects.requireNonNull(records.get(each)),
-                                each.head.time())))
-        .toList();
+    throw FurrowException.refused(
+        wish.source()
+            + " has no restore point"
+            + (wish.cluster() == null ? "" : " of that cluster"));
   }
 
-  private static boolean replaces(ClusterRecord later, ClusterRecord earlier, long earlierEnd) {
-    return later.createdAt() == earlier.createdAt()
-        && later.lost().stream()
-            .anyMatch(lost -> lost.from() - 1 <= earlierEnd && earlierEnd < lost.to());
+  /** Null if none of its snapshots of the registry can be read. */
+  Lineage.@Nullable Newest newestOf(String cluster) {
+    if (of(cluster) instanceof Lineage lineage
+        && unlessLost(lineage::newest) instanceof Lineage.Newest newest) {
+      return newest;
+    }
+    BackupObjects objects = new BackupObjects(store, cluster);
+    for (Chapter chapter : objects.chapters().reversed()) {
+      var catalog = unlessLost(() -> objects.registryAtStartOf(chapter).catalog());
+      if (catalog != null) {
+        return new Lineage.Newest(catalog, false);
+      }
+    }
+    return null;
   }
 
-  private static String describe(Lineage lineage) {
-    return "--from-cluster %s (%s to %s)"
-        .formatted(
-            lineage.objects.cluster,
-            Times.format(lineage.start()),
-            Times.format(lineage.head.through()));
+  /** Its id, its instants, and the cluster and instant that it forked from. */
+  String describe(String cluster) {
+    String instants =
+        of(cluster) instanceof Lineage lineage && lineage.head.through() > 0
+            ? Times.format(lineage.start()) + " to " + Times.format(lineage.head.through())
+            : "no restore point";
+    String origin =
+        newestOf(cluster) instanceof Lineage.Newest newest
+            ? newest
+                .catalog()
+                .auditLog()
+                .restores()
+                .map(entry -> "restored " + entry.detail().split(";", 2)[0])
+                .findFirst()
+                .orElse("an original")
+            : "unreadable";
+    return "%s (%s, %s)".formatted(cluster, origin, instants);
+  }
+
+  private @Nullable Lineage of(String cluster) {
+    return Lineage.of(new BackupObjects(store, cluster));
   }
 }

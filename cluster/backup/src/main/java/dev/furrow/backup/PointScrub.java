@@ -80,6 +80,7 @@ public final class PointScrub {
     if (lineage == null || lineage.head.time() < promised) {
       throw new LostObjectException("the newest points");
     }
+    var _ = lineage.objects.pointBefore(lineage.head.id().chapter());
     if (lineage.head.through() > 0) {
       Lookahead.runAll(
           Recipe.of(lineage, lineage.head.through()).shards(),
@@ -94,6 +95,7 @@ public final class PointScrub {
     if (ids.isEmpty()) {
       return;
     }
+    var _ = objects.pointBefore(chapter);
     var _ = objects.registryAtStartOf(chapter);
     Set<String> logs = new HashSet<>();
     Set<Base> bases = new HashSet<>();

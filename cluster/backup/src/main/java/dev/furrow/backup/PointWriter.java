@@ -46,6 +46,7 @@ public final class PointWriter {
 
   private @Nullable Point last;
   private volatile long through;
+  private volatile long promised;
   private volatile long distrustedThrough;
   private volatile @Nullable String problem;
 
@@ -69,6 +70,11 @@ public final class PointWriter {
     return through;
   }
 
+  /** The same as of the point before, since only a later point shows that one is lost. */
+  public long promised() {
+    return promised;
+  }
+
   /** What went wrong in the last step. */
   public @Nullable String problem() {
     return problem;
@@ -87,6 +93,7 @@ public final class PointWriter {
       if (resumes) {
         last = Lineage.of(objects.get()) instanceof Lineage found ? found.head : null;
         through = last == null ? 0 : last.through();
+        promised = Math.min(promised, through);
       } else {
         ask(Objects.requireNonNull(last), period(window));
       }
@@ -176,6 +183,7 @@ public final class PointWriter {
     objects.get().put(point);
     last = point;
     through = point.through();
+    promised = before == null ? 0 : before.through();
     writing = true;
     report(
         shipments.stream()

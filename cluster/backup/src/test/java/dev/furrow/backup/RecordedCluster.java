@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.archive.Archive;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.SignOnDefinition;
+import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.Definitions;
+import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.SourceDefinition;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.definitions.Watermark;
@@ -19,6 +22,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
@@ -28,6 +32,7 @@ import dev.furrow.registry.Outcome;
 import dev.furrow.registry.PlacementStep;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.RegistryNews;
+import dev.furrow.registry.RestorePlan;
 import dev.furrow.registry.Result;
 import dev.furrow.registry.Ruling;
 import dev.furrow.registry.ShardProgress;
@@ -41,6 +46,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +95,19 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
   RecordedCluster(
       String id, int shards, long start, Path folder, Random random, FaultyObjects objects)
       throws IOException {
+    this(id, shards, start, folder, random, objects, null);
+  }
+
+  /** With an identity folder, it has the catalog that was restored into that, but no rows. */
+  RecordedCluster(
+      String id,
+      int shards,
+      long start,
+      Path folder,
+      Random random,
+      FaultyObjects objects,
+      Path identity)
+      throws IOException {
     this.id = id;
     this.folder = Files.createDirectories(folder);
     this.random = random;
@@ -98,11 +117,24 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
     trimmed = new int[shards];
     List<NodeRecord> founders =
         NODES.stream().map(name -> new NodeRecord(name, name, 1, "", false)).toList();
-    commit(new Command.CreateCluster(id, shards, 2, founders, "0".repeat(64), ARCHIVE));
-    var stream = new StreamSettings(null, Times.NEVER, Watermark.CAUGHT_UP);
-    var source = new SourceDefinition("cards", EVENTS, stream, Times.NEVER, null);
-    commit(
-        new Command.Apply(new Definitions(List.of(source), List.of(), List.of(), Map.of()), null));
+    var create = new Command.CreateCluster(id, shards, 2, founders, Token.hashOf(id), ARCHIVE);
+    if (identity == null) {
+      commit(create);
+      define(null, Map.of(), null);
+    } else {
+      RestorePoint point = RestorePoint.read(identity);
+      RestorePlan plan =
+          new RestorePlan(
+              create,
+              Catalog.decode(point.catalogIn(identity)),
+              point.backup().time(),
+              Collections.nCopies(shards, 0L),
+              point.answersIn(identity),
+              point.nothingLost());
+      while (!catalog().created()) {
+        commit(plan.next(catalog()));
+      }
+    }
     for (int shard = 0; shard < shards; shard++) {
       stores.add(
           storage.open(folder.resolve("" + shard), table -> catalog().loadStates(table), _ -> {}));
@@ -110,6 +142,25 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
       changePrimary(shard);
     }
     NODES.forEach(this::restart);
+  }
+
+  void define(KafkaSettings kafka, Map<String, List<String>> readers, SignOnDefinition oidc) {
+    var stream = new StreamSettings(kafka, Times.NEVER, Watermark.CAUGHT_UP);
+    var source = new SourceDefinition("cards", EVENTS, stream, Times.NEVER, null);
+    var definitions =
+        new Definitions(
+            List.of(source),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            readers,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            oidc,
+            Map.of());
+    commit(new Command.Apply(definitions, null));
   }
 
   Catalog catalog() {

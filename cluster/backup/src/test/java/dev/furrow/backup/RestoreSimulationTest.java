@@ -27,9 +27,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -264,6 +266,70 @@ class RestoreSimulationTest {
     settle();
 
     assertRestores(early);
+    assertSeeds(prepare(null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOneLossHidesWhatWasPromised(boolean truncates) throws IOException {
+    found(14);
+    cluster.commit(
+        new Command.CreateToken("leaver", "cards", List.of(Role.READER), "1".repeat(64)));
+    settle();
+    long employed = leader.through();
+    window = Duration.ofDays(1);
+    leader = cluster.newWriter();
+    writeAPoint();
+    cluster.commit(new Command.RevokeToken("leaver", null));
+    long revoked = cluster.time();
+    while (leader.promised() < revoked) {
+      writeAPoint();
+    }
+
+    for (var object : new TreeMap<>(cluster.objects.objects).entrySet()) {
+      spoil(object.getKey(), truncates ? "truncated" : "lost");
+      for (Long at : Arrays.asList(null, employed)) {
+        try {
+          Path identity = prepareFor(new RestoreOptions(URL, at, null, "a planned move"));
+          RestorePoint point = RestorePoint.read(identity);
+          if (point.nothingLost() != null) {
+            assertThat(catalogIn(identity).findToken("leaver").active())
+                .as(object.getKey())
+                .isFalse();
+            assertThat(point.backup().time()).isGreaterThanOrEqualTo(at == null ? revoked : at);
+          }
+        } catch (FurrowException e) {
+          assertThat(e).as(object.getKey()).hasMessageContaining("has lost");
+        }
+      }
+      cluster.objects.objects.put(object.getKey(), object.getValue());
+    }
+  }
+
+  private void spoil(String key, String how) {
+    byte[] bytes = cluster.objects.objects.remove(key).clone();
+    if (how.equals("truncated")) {
+      cluster.objects.objects.put(key, Arrays.copyOf(bytes, bytes.length / 2));
+    } else if (how.equals("flipped")) {
+      bytes[bytes.length / 2] ^= 1;
+      cluster.objects.objects.put(key, bytes);
+    }
+  }
+
+  @Test
+  void othersFilesAmongTheBackupsAreLeftAlone() throws IOException {
+    found(15);
+    play(30);
+    for (String key : cluster.objects.keys("backup/")) {
+      for (int end = key.indexOf('/'); end > 0; end = key.indexOf('/', end + 1)) {
+        cluster.objects.putIfAbsent(key.substring(0, end) + "/README.txt", new byte[1]);
+      }
+    }
+    leader = cluster.newWriter();
+    play(6);
+    collectGarbage();
+    Pruner.deleteStrayLogs(START, cluster.archive, cluster.id);
+
     assertSeeds(prepare(null));
   }
 

@@ -9,39 +9,72 @@ import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.Erasure;
+import dev.furrow.core.Times;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** What no restore takes back, although it followed the restored instant. */
-public final class LastingChanges {
-  private LastingChanges() {}
+/**
+ * What no restore takes back, although it followed the restored instant.
+ *
+ * @param time the restored instant
+ * @param own the newest catalog of the same cluster
+ * @param served those of clusters that share some of its history, and whose changes hold too
+ */
+public record LastingChanges(Catalog restored, long time, Catalog own, List<Catalog> served) {
+  /** The restored catalog, with the changes that no restore undoes. */
+  public Catalog applied() {
+    Catalog amended = restored.with(erasures()).with(signOn());
+    for (Catalog later : Stream.concat(Stream.of(own), served.stream()).toList()) {
+      amended = amended.with(revocations(amended, later));
+      if (hasNewReaders(later)) {
+        amended = amended.with(restrictions(amended, later));
+      }
+    }
+    return amended;
+  }
 
-  /**
-   * The restored catalog, with the changes that no restore undoes.
-   *
-   * @param later the newest catalog of the same cluster, or of one that shares its history
-   */
-  public static Catalog applied(Catalog restored, Catalog later) {
-    List<Change> changes = new ArrayList<>();
-    addRevocations(restored, later, changes);
-    addRestrictions(restored, later, changes);
-    addSignOn(restored, later, changes);
-    addErasures(restored, later, changes);
-    return restored.with(changes);
+  /** In words, what would differ if one more cluster had served. */
+  public List<String> furtherIn(Catalog relative) {
+    List<Catalog> more = Stream.concat(served.stream(), Stream.of(relative)).toList();
+    Map<String, Object> with =
+        withdrawalsOf(new LastingChanges(restored, time, own, more).applied());
+    Map<String, Object> without = withdrawalsOf(applied());
+    return with.keySet().stream()
+        .filter(kind -> !Objects.equals(with.get(kind), without.get(kind)))
+        .sorted()
+        .toList();
+  }
+
+  private static Map<String, Object> withdrawalsOf(Catalog catalog) {
+    return Map.of(
+        "erasures", List.copyOf(catalog.allErasures()),
+        "revocations", catalog.tokens().stream().filter(Token::active).collect(Collectors.toSet()),
+        "fewer `readers`", catalog.readers().teams(),
+        "another `oidc`", Optional.ofNullable(catalog.signOn()));
   }
 
   /** Whether {@link #applied} reads what a change sets. Each of these stands without the others. */
   public static boolean restsOn(Change change) {
     return change instanceof Change.PutToken
         || change instanceof Change.PutReaders
-        || change instanceof Change.AddErasure;
+        || change instanceof Change.AddErasure
+        || change instanceof Change.PutSignOn
+        || (change instanceof Change.AddAudit(var entry)
+            && entry.subject().equals(SignOnDefinition.SUBJECT));
   }
 
-  private static void addRevocations(Catalog restored, Catalog later, List<Change> changes) {
+  private static List<Change> revocations(Catalog restored, Catalog later) {
+    List<Change> changes = new ArrayList<>();
     for (Token token : restored.tokens()) {
       if (token.active()
           && later.findToken(token.name()) instanceof Token since
@@ -51,20 +84,65 @@ public final class LastingChanges {
         changes.add(audit(since.revokedAt(), "revoke_token", token.name()));
       }
     }
+    return changes;
   }
 
-  private static void addErasures(Catalog restored, Catalog later, List<Change> changes) {
+  private List<Change> erasures() {
     Set<Erasure> known = new HashSet<>(restored.allErasures());
-    for (Erasure erasure : later.allErasures()) {
-      if (known.add(erasure)) {
-        changes.add(new Change.AddErasure(erasure));
-        changes.add(audit(erasure.at(), ErasureRules.ACTION, ErasureRules.SUBJECT));
+    List<Erasure> added = new ArrayList<>(own.allErasures().stream().filter(known::add).toList());
+    Map<Erasure, Long> lastOfKey = new HashMap<>();
+    known.forEach(one -> lastOfKey.merge(keyOf(one), one.at(), Math::max));
+    List<Erasure> others =
+        served.stream()
+            .flatMap(relative -> relative.allErasures().stream())
+            .sorted(Comparator.comparingLong(Erasure::at).reversed())
+            .toList();
+    for (Erasure one : others) {
+      if (one.at() > lastOfKey.getOrDefault(keyOf(one), Times.BEGINNING)) {
+        // The restored instants were answered without it, and their purges have passed it by.
+        long at = Math.max(one.at(), time + 1);
+        lastOfKey.put(keyOf(one), at);
+        added.add(new Erasure(one.entityType(), one.place(), one.digest(), at, one.datedAhead()));
       }
     }
+    return added.stream()
+        .sorted(Comparator.comparingLong(Erasure::at))
+        .flatMap(
+            one ->
+                Stream.of(
+                    new Change.AddErasure(one),
+                    audit(one.at(), ErasureRules.ACTION, ErasureRules.SUBJECT)))
+        .toList();
+  }
+
+  private static Erasure keyOf(Erasure one) {
+    return new Erasure(one.entityType(), one.place(), one.digest(), 0, 0);
+  }
+
+  /**
+   * A list is old if the cluster has had it, or was restored after it, and has changed it since.
+   */
+  private boolean hasNewReaders(Catalog later) {
+    List<AuditEntry> ancestry = restored.auditLog().restores().toList();
+    long begun = ancestry.isEmpty() ? 0 : ancestry.getFirst().time();
+    long parted =
+        later
+            .auditLog()
+            .restores()
+            .filter(restore -> !ancestry.contains(restore))
+            .mapToLong(AuditEntry::time)
+            .min()
+            .orElse(0);
+    long changedAt = later.readers().changedAt();
+    return later.cluster().id().equals(restored.cluster().id())
+        ? changedAt > time
+        : changedAt > Math.max(own.readers().changedAt(), restored.readers().changedAt())
+            || changedAt > Math.max(begun, parted);
   }
 
   /** A team that has lost the right to read does not get it back. */
-  private static void addRestrictions(Catalog restored, Catalog later, List<Change> changes) {
+  private static List<Change> restrictions(Catalog restored, Catalog later) {
+    List<Change> changes = new ArrayList<>();
     Map<String, List<String>> teams = new HashMap<>(restored.readers().teams());
     Set<String> targets = new HashSet<>();
     restored.tables().forEach(table -> targets.add(table.name()));
@@ -82,28 +160,45 @@ public final class LastingChanges {
               }
             });
     if (!teams.equals(restored.readers().teams())) {
-      changes.add(new Change.PutReaders(new Readers(teams, changedAt)));
+      long newest = Math.max(changedAt, restored.readers().changedAt());
+      changes.add(new Change.PutReaders(new Readers(teams, newest)));
     }
+    return changes;
   }
 
-  /** The later groups and issuer hold, and are in doubt as long as the restored ones would be. */
-  private static void addSignOn(Catalog restored, Catalog later, List<Change> changes) {
-    if (restored.signOn() instanceof SignOn old) {
-      SignOn kept =
-          later.signOn() instanceof SignOn newer
-              ? new SignOn(newer.definition(), old.appliedAt())
-              : null;
-      if (!old.equals(kept)) {
-        changes.add(new Change.PutSignOn(kept));
-        long changedAt =
-            later.audit().stream()
-                .filter(entry -> entry.subject().equals(SignOnDefinition.SUBJECT))
-                .mapToLong(AuditEntry::time)
-                .max()
-                .orElse(old.appliedAt());
-        changes.add(audit(changedAt, "apply", SignOnDefinition.SUBJECT));
-      }
+  /** The newest groups and issuer hold, and are in doubt as long as the restored ones would be. */
+  private List<Change> signOn() {
+    if (!(restored.signOn() instanceof SignOn old)) {
+      return List.of();
     }
+    Catalog newest =
+        Stream.concat(Stream.of(own), served.stream())
+            .reduce(
+                restored, (one, other) -> signOnChange(other) > signOnChange(one) ? other : one);
+    SignOn kept =
+        newest.signOn() instanceof SignOn newer
+            ? new SignOn(newer.definition(), old.appliedAt())
+            : null;
+    long changedAt = signOnChange(newest) == Times.NEVER ? time + 1 : signOnChange(newest);
+    return old.equals(kept)
+        ? List.of()
+        : List.of(new Change.PutSignOn(kept), audit(changedAt, "apply", SignOnDefinition.SUBJECT));
+  }
+
+  /** If it is off and only the annex can say since when, that counts as the newest change. */
+  private static long signOnChange(Catalog catalog) {
+    OptionalLong audited =
+        catalog.audit().stream()
+            .filter(entry -> entry.subject().equals(SignOnDefinition.SUBJECT))
+            .mapToLong(AuditEntry::time)
+            .max();
+    if (catalog.signOn() instanceof SignOn inForce) {
+      return Math.max(inForce.appliedAt(), audited.orElse(0));
+    }
+    boolean wasOn =
+        catalog.auditLog().pages().stream()
+            .anyMatch(page -> page.mayHave(SignOnDefinition.SUBJECT));
+    return audited.orElse(wasOn ? Times.NEVER : 0);
   }
 
   private static Change audit(long time, String action, String subject) {

@@ -107,8 +107,10 @@ class SignOnTest {
     Catalog earlier = cluster.catalog();
     cluster.apply(OIDC.replace("modellers", "others"));
 
-    assertThatThrownBy(() -> signOn("ann", LastingChanges.applied(earlier, cluster.catalog())))
-        .hasMessageContaining("in no group");
+    var lasting =
+        new LastingChanges(earlier, earlier.signOn().appliedAt(), cluster.catalog(), List.of());
+
+    assertThatThrownBy(() -> signOn("ann", lasting.applied())).hasMessageContaining("in no group");
   }
 
   @Test

@@ -145,7 +145,10 @@ final class FolderObjects implements ObjectStore {
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-              each.accept(new Listed(root.relativize(file).toString(), attributes.size()));
+              Listed listed = new Listed(root.relativize(file).toString(), attributes.size());
+              if (!listed.isLitter()) {
+                each.accept(listed);
+              }
               return FileVisitResult.CONTINUE;
             }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -21,7 +22,15 @@ import software.amazon.awssdk.services.s3.S3Client;
 public interface ObjectStore extends AutoCloseable {
   long TO_THE_END = Long.MAX_VALUE;
 
-  record Listed(String key, long bytes) {}
+  record Listed(String key, long bytes) {
+    private static final Pattern LITTER =
+        Pattern.compile("(^|/)(\\.[^/]*|[^/]*_\\$folder\\$|Thumbs\\.db|desktop\\.ini)?$");
+
+    /** Tools that copy, mount or browse an archive leave markers of folders, and hidden files. */
+    boolean isLitter() {
+      return LITTER.matcher(key).find();
+    }
+  }
 
   interface Reading<T> {
     T from(InputStream bytes) throws IOException;
@@ -42,7 +51,9 @@ public interface ObjectStore extends AutoCloseable {
    */
   <T> @Nullable T read(String key, long offset, long length, Reading<T> reading);
 
-  /** Gives every object under a folder, which ends in a slash, in no particular order. */
+  /**
+   * Gives every object but litter under a folder, which ends in a slash, in no particular order.
+   */
   void list(String folder, Consumer<Listed> each);
 
   /** Does nothing if there is no such object. */

@@ -120,7 +120,10 @@ final class S3Objects implements ObjectStore {
           client
               .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder))
               .contents()) {
-        each.accept(new Listed(object.key().substring(prefix.length()), object.size()));
+        Listed listed = new Listed(object.key().substring(prefix.length()), object.size());
+        if (!listed.isLitter()) {
+          each.accept(listed);
+        }
       }
     } catch (SdkException | UncheckedIOException e) {
       throw failure(e);

@@ -106,6 +106,19 @@ class ObjectStoreTest {
   }
 
   @ParameterizedTest
+  @MethodSource("stores")
+  void whatCopyingAndMountingToolsLeaveIsNotListed(ObjectStore store) {
+    for (String name : List.of("a/b", "a_$folder$", "a/.DS_Store", ".keep")) {
+      store.putIfAbsent("copied/" + name, new byte[0]);
+    }
+    if (store instanceof S3Objects) {
+      store.putIfAbsent("copied/empty/", new byte[0]);
+    }
+
+    assertThat(store.keys("copied/")).containsExactly("copied/a/b");
+  }
+
+  @ParameterizedTest
   @MethodSource("unusable")
   void aStoreThatCannotBeUsedNeverPassesForEmpty(ObjectStore store) {
     List<Runnable> calls =

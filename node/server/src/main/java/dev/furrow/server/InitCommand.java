@@ -2,7 +2,7 @@ package dev.furrow.server;
 
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveRestore;
-import dev.furrow.catalog.Catalog;
+import dev.furrow.backup.FolderRestore;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
@@ -11,9 +11,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.UnknownLevelException;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
-import dev.furrow.core.backup.Backup;
 import dev.furrow.core.backup.RestoreOptions;
-import dev.furrow.core.backup.RestorePoint;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.ClusterIdentity.Founder;
 import dev.furrow.net.NodeAddress;
@@ -22,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -83,6 +82,12 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--nothing-lost", description = "Confirm the restore, for this reason.")
   @Nullable String nothingLost;
 
+  @Option(names = "--drill", description = "Another cluster, of which nothing counts.")
+  List<String> drills = new ArrayList<>();
+
+  @Option(names = "--served", description = "Another cluster, whose withdrawals hold.")
+  List<String> served = new ArrayList<>();
+
   @Option(names = "--archive", description = "s3://BUCKET/PREFIX or file:///FOLDER.")
   @Nullable String archive;
 
@@ -96,7 +101,8 @@ final class InitCommand implements Callable<Integer> {
         || founders.stream().map(Founder::address).distinct().count() < founders.size()) {
       throw FurrowException.badInput("each node needs its own name and address");
     }
-    RestoreOptions from = RestoreOptions.parse(restore, at, fromCluster, nothingLost);
+    RestoreOptions from =
+        RestoreOptions.parse(restore, at, fromCluster, nothingLost, drills, served);
     ArchiveSettings archiving = ArchiveSettings.parse(archive, restoreWindow);
     if (from != null && folder.toFile().list() instanceof String[] names && names.length > 0) {
       throw FurrowException.refused(folder + " is not empty; restore into a new folder");
@@ -119,16 +125,16 @@ final class InitCommand implements Callable<Integer> {
               cluster -> found.prepare(cluster, !own.url().equals(url), Times.wallClock(), folder));
         }
       } else {
-        RestorePoint point = verified(from);
-        createIdentity(
-            founders,
-            point.backup().shards().size(),
-            token,
-            archiving,
-            _ -> {
-              point.copyRegistryTo(folder);
-              point.write(folder);
-            });
+        FolderRestore found = new FolderRestore(from);
+        int count = restoredShards(found.shardCount());
+        found.verify();
+        if (archiving != null) {
+          NodeArchive.prepare(archiving.url());
+          try (ObjectStore store = ObjectStore.at(archiving.url())) {
+            found.consult(store);
+          }
+        }
+        createIdentity(founders, count, token, archiving, _ -> found.prepare(folder));
       }
     } catch (UnknownLevelException e) {
       throw FurrowException.badInput("the backup is of a later release; restore it with that one");
@@ -178,16 +184,6 @@ final class InitCommand implements Callable<Integer> {
           "the backup has " + count + " shards, and a restore keeps them; leave out --shards");
     }
     return count;
-  }
-
-  private RestorePoint verified(RestoreOptions from) throws IOException {
-    Path backupFolder = Path.of(from.source());
-    Backup backup = Backup.read(backupFolder);
-    var _ = restoredShards(backup.shards().size());
-    backup.verify(backupFolder);
-    var _ =
-        Catalog.decode(Files.readAllBytes(backupFolder.resolve(Backup.CATALOG))).cluster().level();
-    return new RestorePoint(from.source(), backup, from.confirmation());
   }
 
   private static Founder founder(String text) {

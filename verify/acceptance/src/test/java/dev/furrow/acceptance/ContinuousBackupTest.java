@@ -213,6 +213,7 @@ class ContinuousBackupTest {
         start("successor", newest.nodes(2).archive(ArchiveSettings.parse(url(), null)));
     long later;
     List<Reading> answered;
+    String successorsId;
     try (FurrowClient restored = clientOf(successor)) {
       assertRemembers(restored, HISTORY);
       assertThat(readEveryone(restored, shown)).hasSize(BORROWERS);
@@ -221,10 +222,14 @@ class ContinuousBackupTest {
       later = write(restored);
       answered = readEveryone(restored, later);
       awaitPoint(restored, later);
+      successorsId = restored.get("/v1/status").path("cluster").asString();
     }
     successor.stop();
 
-    try (FurrowClient third = clientOf(start("third", newest))) {
+    assertThat(refusalOf("--restore", url()))
+        .contains("--from-cluster " + successorsId + " (restored from cluster ");
+    var named = new RestoreOptions(url(), null, successorsId, null);
+    try (FurrowClient third = clientOf(start("third", options(1).restore(named)))) {
       assertThat(readEveryone(third, later)).isEqualTo(answered);
     }
   }

@@ -4,6 +4,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * The options that start a cluster from a backup's folder or an archive's URL.
  *
  * @param nothingLost the operator's reason, if the restore is confirmed in advance
+ * @param drills other clusters in the archive, of which nothing counts
+ * @param served those whose erasures and withdrawn rights hold
  */
 public record RestoreOptions(
-    String source, @Nullable Long at, @Nullable String cluster, @Nullable String nothingLost) {
+    String source,
+    @Nullable Long at,
+    @Nullable String cluster,
+    @Nullable String nothingLost,
+    List<String> drills,
+    List<String> served) {
   /** The audit log's limit. A registry that refused the reason would never be founded. */
   private static final int MAX_REASON = 2_000;
 
@@ -22,7 +30,12 @@ public record RestoreOptions(
       @Nullable String source,
       @Nullable String at,
       @Nullable String cluster,
-      @Nullable String nothingLost) {
+      @Nullable String nothingLost,
+      List<String> drills,
+      List<String> served) {
+    if (source == null && !(drills.isEmpty() && served.isEmpty())) {
+      throw FurrowException.badInput("--drill and --served go with --restore");
+    }
     if ((at != null || cluster != null) && (source == null || !isUrl(source))) {
       throw FurrowException.badInput(
           "--at and --from-cluster go with --restore and an archive's URL; a backup in a folder has one instant");
@@ -33,10 +46,21 @@ public record RestoreOptions(
     }
     return source == null
         ? null
-        : new RestoreOptions(source, at == null ? null : Times.parse(at), cluster, nothingLost);
+        : new RestoreOptions(
+            source, at == null ? null : Times.parse(at), cluster, nothingLost, drills, served);
+  }
+
+  public RestoreOptions(
+      String source, @Nullable Long at, @Nullable String cluster, @Nullable String nothingLost) {
+    this(source, at, cluster, nothingLost, List.of(), List.of());
   }
 
   public RestoreOptions {
+    drills = List.copyOf(drills);
+    served = List.copyOf(served);
+    if (!Collections.disjoint(drills, served)) {
+      throw FurrowException.badInput("a cluster goes under --drill or --served, and not both");
+    }
     source =
         isUrl(source) ? new ArchiveUrl(source).text() : Path.of(source).toAbsolutePath().toString();
     if (nothingLost != null && (nothingLost.isBlank() || nothingLost.length() > MAX_REASON)) {
@@ -70,6 +94,8 @@ public record RestoreOptions(
     if (nothingLost != null) {
       arguments.add("--nothing-lost=" + nothingLost);
     }
+    drills.forEach(id -> arguments.add("--drill=" + id));
+    served.forEach(id -> arguments.add("--served=" + id));
     return arguments;
   }
 }

@@ -12,20 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder where nodes find the shards' files, or else the archive's URL
  * @param nothingLost the operator's reason, if the restore is confirmed in advance
+ * @param doubt why it can't be
  */
-public record RestorePoint(String folder, Backup backup, @Nullable String nothingLost) {
+public record RestorePoint(
+    String folder, Backup backup, @Nullable String nothingLost, @Nullable String doubt) {
   private static final String FILE = "restore.json";
+
+  public static RestorePoint of(RestoreOptions wish, Backup backup, @Nullable String doubt) {
+    return new RestorePoint(
+        wish.source(), backup, doubt == null ? wish.confirmation() : null, doubt);
+  }
 
   /** Returns null for a cluster that starts empty. */
   public static @Nullable RestorePoint read(Path identityFolder) throws IOException {
     Path path = identityFolder.resolve(FILE);
     return Files.exists(path) ? Json.read(Files.readAllBytes(path), RestorePoint.class) : null;
-  }
-
-  public void copyRegistryTo(Path identityFolder) throws IOException {
-    for (Backup.File file : backup.registryFiles()) {
-      file.copy(Path.of(folder), identityFolder);
-    }
   }
 
   public void write(Path identityFolder) throws IOException {

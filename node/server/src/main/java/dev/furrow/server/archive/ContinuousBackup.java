@@ -104,7 +104,7 @@ public final class ContinuousBackup implements AutoCloseable {
     if (!(turn instanceof Turn own)) {
       return new Standing(null, 0L, null);
     }
-    long through = own.writer.through();
+    long through = own.writer.promised();
     return new Standing(
         through == 0 ? null : Times.format(through),
         age(own) / Times.MILLISECOND,
@@ -112,7 +112,7 @@ public final class ContinuousBackup implements AutoCloseable {
   }
 
   private long age(Turn own) {
-    long through = own.writer.through();
+    long through = own.writer.promised();
     return Math.max(0, timeline.now() - (through == 0 ? own.began : through));
   }
 

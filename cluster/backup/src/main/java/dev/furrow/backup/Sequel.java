@@ -1,0 +1,118 @@
+package dev.furrow.backup;
+
+import dev.furrow.archive.ObjectStore;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.StreamSettings;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.backup.RestoreOptions;
+import dev.furrow.registry.LastingChanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an archive knows to have followed a restored instant. The cluster's own {@link
+ * LastingChanges} always hold. Those of its relatives, which share some of its history, hold if the
+ * operator says that they served, and not if they were drills. Where it matters, they must say.
+ *
+ * @param catalog the restored one, with the changes that hold
+ * @param doubt why the restore needs confirming, whatever its options say
+ */
+record Sequel(Catalog catalog, @Nullable String doubt) {
+  static Sequel of(Catalog restored, long time, ObjectStore store, RestoreOptions wish) {
+    Lineages all = new Lineages(store);
+    String self = restored.cluster().id();
+    Catalog own = restored;
+    Map<String, Catalog> relatives = new TreeMap<>();
+    List<String> doubts = new ArrayList<>();
+    for (String cluster : all.clusters) {
+      if (!cluster.equals(self) && wish.drills().contains(cluster)) {
+        continue;
+      }
+      Lineage.Newest newest = all.newestOf(cluster);
+      if (newest != null) {
+        // A restored cluster keeps the time at which its original was created.
+        if (newest.catalog().cluster().createdAt() != restored.cluster().createdAt()) {
+          continue;
+        } else if (cluster.equals(self)) {
+          own = newest.catalog();
+        } else {
+          relatives.put(cluster, newest.catalog());
+        }
+      }
+      if (newest == null || !newest.isWhole()) {
+        doubts.add(
+            "the archive has lost a record of cluster %s, which may have had an erasure or a revocation"
+                .formatted(cluster));
+      }
+    }
+    List<Catalog> served = new ArrayList<>();
+    for (String cluster : wish.served()) {
+      if (!all.clusters.contains(cluster)) {
+        throw FurrowException.refused(
+            "--served names %s, but the archive has only %s".formatted(cluster, all.clusters));
+      } else if (relatives.remove(cluster) instanceof Catalog relative) {
+        served.add(relative);
+      }
+    }
+    LastingChanges lasting = new LastingChanges(restored, time, own, served);
+    requireAnswers(lasting, relatives, all);
+    List<String> redefined =
+        Stream.concat(Stream.of(own), served.stream())
+            .flatMap(later -> redefinedTopics(restored, later))
+            .distinct()
+            .toList();
+    if (!redefined.isEmpty()) {
+      doubts.add("the Kafka tables %s were defined otherwise later".formatted(redefined));
+    }
+    return new Sequel(lasting.applied(), doubts.isEmpty() ? null : String.join(", and ", doubts));
+  }
+
+  private static void requireAnswers(
+      LastingChanges lasting, Map<String, Catalog> unanswered, Lineages all) {
+    List<String> questions = new ArrayList<>();
+    unanswered.forEach(
+        (cluster, relative) -> {
+          List<String> further = lasting.furtherIn(relative);
+          if (!further.isEmpty()) {
+            questions.add(all.describe(cluster) + " has " + String.join(" and ", further));
+          }
+        });
+    if (!questions.isEmpty()) {
+      throw FurrowException.refused(
+          "other clusters withdrew what this restore would bring back. For each, add `--drill ID` if that was a rehearsal, or `--served ID` if it holds: "
+              + String.join("; ", questions));
+    }
+  }
+
+  /** Their later records were written for the later definitions. */
+  private static Stream<String> redefinedTopics(Catalog restored, Catalog later) {
+    return restored.tables().stream()
+        .filter(table -> table.kafka() != null)
+        .filter(
+            table ->
+                later.tables().stream()
+                    .anyMatch(
+                        since ->
+                            since.name().equals(table.name())
+                                && !readingOf(since).equals(readingOf(table))))
+        .map(Table::name);
+  }
+
+  /** The rest of a stream's settings are learnt, and not declared. */
+  private static List<@Nullable Object> readingOf(Table table) {
+    return table.stream() instanceof StreamSettings stream
+        ? Arrays.<@Nullable Object>asList(
+            table.schema(),
+            stream.kafka(),
+            stream.optional(),
+            stream.watermark(),
+            stream.fixedEntity())
+        : Arrays.<@Nullable Object>asList(table.schema());
+  }
+}
