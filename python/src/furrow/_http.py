@@ -34,6 +34,15 @@ _LONGEST_PAUSE_SECONDS = 0.5
 _WRITE_SECONDS = 2.0
 _WRITE_SECONDS_PER_MIB = 2.0
 _WRITE_STRETCHES = (1, 1, 2, 4, 8, 16)
+_CHANGE_SECONDS = 15.0
+_CHANGE_STRETCHES = (1, 2, 4)
+_USUAL_WAIT = 60.0
+# The posts that the registry has no part in. Some must work while it is away.
+_BESIDE_THE_REGISTRY = re.compile(
+    "/v1/(read|history|training-sets|nightly|backups|simulation/.*|rejects/replay)"
+    "|/v1/.*/(score|search|keys|rows|events|heartbeat|scrub|read|renew)"
+    "|/v2/.*|/get-online-features|/push|/write-to-online-store"
+)
 
 
 def path(*segments: object) -> str:
@@ -106,8 +115,39 @@ class Connection:
     def get(self, target: str) -> Json:
         return loads(self.send("GET", target, None).content)
 
-    def post(self, target: str, body: Json, *, wait: float = 60, retry_for: float = 30) -> Json:
-        return loads(self.send("POST", target, _given(body), wait=wait, retry_for=retry_for).content)
+    def post(self, target: str, body: Json, *, wait: float = _USUAL_WAIT, retry_for: float = 30) -> Json:
+        if _BESIDE_THE_REGISTRY.fullmatch(target):
+            return loads(self.send("POST", target, _given(body), wait=wait, retry_for=retry_for).content)
+        return loads(self._change(target, dumps(_given(body)), wait, retry_for).content)
+
+    def _change(self, target: str, content: bytes, wait: float, retry_for: float) -> httpx.Response:
+        """Changes the registry so that no attempt can take effect once this has ended.
+
+        The registry's verdict binds every attempt, since they share a key. Without one, the deadline
+        of an unanswered attempt is waited out.
+        """
+        key = {"Idempotency-Key": str(uuid.uuid4())}
+        usual = _CHANGE_SECONDS + _WRITE_SECONDS_PER_MIB * len(content) / 2**20
+        failures: list[FurrowError] = []
+        for stretch in _CHANGE_STRETCHES:
+            # A call that is given longer, such as a gate's run, may need all of it.
+            seconds = wait if wait > _USUAL_WAIT else min(wait, stretch * usual)
+            deadline = self._time_in(seconds, retry_for)
+            passes_at = time.monotonic() + seconds
+            headers = key | {"Furrow-Deadline": deadline.isoformat()}
+            try:
+                return self._attempts(
+                    "POST", target, content, headers, failures, wait=wait, retry_for=retry_for
+                )
+            except BaseException as error:
+                code = error.code if isinstance(error, FurrowError) else None
+                if code == "expired":
+                    continue
+                in_doubt = code is None or any(failure.code == "outcome_unknown" for failure in failures)
+                if in_doubt and code != "refused" and seconds <= _USUAL_WAIT:
+                    self._wait_out(deadline, passes_at)
+                raise
+        raise _most_telling(failures)
 
     def look_up(self, target: str, body: Json, *, wait: float) -> Json:
         """A score, whose caller would rather hear a refusal than wait."""
@@ -169,9 +209,9 @@ class Connection:
             while self._time_in(0) < deadline:
                 time.sleep(_PAUSE_SECONDS)
 
-    def _time_in(self, seconds: float) -> datetime:
+    def _time_in(self, seconds: float, retry_for: float = 30) -> datetime:
         """The cluster's time after that much real time."""
-        now = self.get(path("time"))
+        now = loads(self.send("GET", path("time"), None, retry_for=retry_for).content)
         return datetime.fromisoformat(now["time"]) + timedelta(seconds=seconds / now["slowdown"])
 
     def _attempts(
@@ -187,11 +227,11 @@ class Connection:
         lookup: bool = False,
     ) -> httpx.Response:
         """Adds each attempt that fails to `failures`."""
-        headers = headers | {
+        headers = {
             "Content-Type": "application/json",
             "Idempotency-Key": str(uuid.uuid4()),
             "Furrow-Timeout": str(round(wait * 1_000)),
-        }
+        } | headers
         timeout = httpx.Timeout(wait, connect=_CONNECT_SECONDS)
         deadline = time.monotonic() + retry_for
         untrusted: set[str] = set()

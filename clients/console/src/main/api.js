@@ -51,12 +51,22 @@ export function get(path, { exact = false, token } = {}) {
  *   digits, because JavaScript would round a borrower's 64-bit integers and decimals
  * @returns {Promise<T>}
  */
-export function post(path, body, { exact = false, idempotencyKey } = {}) {
+export async function post(path, body, { exact = false, idempotencyKey } = {}) {
   const headers = {
     "content-type": "application/json",
-    ...(idempotencyKey && { "idempotency-key": idempotencyKey }),
+    ...(idempotencyKey && {
+      "idempotency-key": idempotencyKey,
+      "furrow-deadline": await deadline(),
+    }),
   };
   return call(path, { method: "POST", headers, body: JSON.stringify(body) }, exact);
+}
+
+/** A time of the cluster's, after which a change that this page has given up on can't be made. */
+async function deadline() {
+  /** @type {{time: string, slowdown: number}} */
+  const { time, slowdown } = await get("/v1/time");
+  return new Date(Date.parse(time) + TIMEOUT_MS / slowdown).toISOString();
 }
 
 /**

@@ -88,7 +88,15 @@ export function rollbackButton(model, readiness, moves, actor, live) {
   const obstacle = allowed
     ? readiness.targets.length === 0 && readinessDetail(readiness)
     : `Only a model owner of ${model.team} may`;
-  const click = () => openDialog(readiness, moves.length, live);
+  // The history is asked for apart, and may have moves that the readiness doesn't show yet.
+  const shown = moves.findLastIndex(
+    ({ alias, version, canary }) =>
+      alias === readiness.alias &&
+      version === readiness.version &&
+      canary?.version === readiness.canary?.version,
+  );
+  const click = () =>
+    openDialog(readiness, moves.slice(0, shown < 0 ? undefined : shown + 1), live);
   return h(
     "button",
     { type: "button", disabled: Boolean(obstacle), title: obstacle, click },
@@ -98,10 +106,10 @@ export function rollbackButton(model, readiness, moves, actor, live) {
 
 /**
  * @param {Readiness} readiness
- * @param {number} movesSeen how many of the model's moves the page showed
+ * @param {Move[]} seen the model's moves that the page showed
  * @param {Watch} live
  */
-function openDialog({ model, alias, version, canary, target, targets }, movesSeen, live) {
+function openDialog({ model, alias, version, canary, target, targets }, seen, live) {
   const expect = canary?.version ?? version;
   const path = url`/v1/models/${model}/rollback`;
   const to = select(
@@ -122,7 +130,15 @@ function openDialog({ model, alias, version, canary, target, targets }, movesSee
   const meanwhile = h("div");
   const plan = h("div");
   const problem = h("div");
-  const order = () => ({ alias, expect, to: Number(to.value), force: force.checked });
+  // `expect` alone would miss an alias that moved away and came back, or a canary that was promoted.
+  const unmoved_since = seen.findLast((move) => move.alias === alias)?.accepted_at;
+  const order = () => ({
+    alias,
+    expect,
+    unmoved_since,
+    to: Number(to.value),
+    force: force.checked,
+  });
   /**
    * The key of a request that may have moved the alias. Until the cluster says whether it did, only
    * that same request can be sent.
@@ -146,11 +162,10 @@ function openDialog({ model, alias, version, canary, target, targets }, movesSee
     dialog.setAttribute("closedby", sending ? "none" : "closerequest");
   }
 
-  // `expect` alone would miss an alias that moved away and came back.
   async function laterMoves() {
     /** @type {{moves: Move[]}} */
     const { moves } = await get(url`/v1/models/${model}/history`);
-    return moves.slice(movesSeen).filter((move) => move.alias === alias);
+    return moves.slice(seen.length).filter((move) => move.alias === alias);
   }
 
   function rehearse() {

@@ -130,3 +130,26 @@ test("an alias that moved away and back does not arm the dialog again", async ({
   await expect(dialog).toContainText(`leaving v2 (${MARKUP})`);
   await expect(confirm).toBeDisabled();
 });
+
+test("a dialog that offered to end a canary does not undo its promotion", async ({ page }) => {
+  await promoteEach("overtaken", [TOTAL, TOTAL, TOTAL]);
+  await api("/v1/models/overtaken/rollback", {});
+  await api("/v1/models/overtaken/versions/3/gate-results", { check: "review", passed: true });
+  await api("/v1/models/overtaken/promote", { version: 3, share: 0.05 });
+  const { dialog, confirm } = await openDialog(page, "overtaken");
+  await onFirstMove(page, async (route) => {
+    await api("/v1/models/overtaken/promote", { version: 3 });
+    await route.continue();
+  });
+  const answered = page.waitForResponse(
+    (response) =>
+      response.url().endsWith("/rollback") && !response.request().postDataJSON().dry_run,
+  );
+  await confirm.click();
+  const response = await answered;
+
+  expect((await api("/v1/models/overtaken/aliases/champion")).version).toBe(3);
+  expect(response.request().headers()).toHaveProperty("furrow-deadline");
+  await expect(dialog).toContainText("has moved since this dialog opened");
+  await expect(confirm).toBeDisabled();
+});

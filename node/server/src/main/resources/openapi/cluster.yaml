@@ -119,6 +119,7 @@ paths:
       security: [{token: [administrator]}]
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:
@@ -159,6 +160,7 @@ paths:
       security: [{token: [administrator]}]
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:
@@ -213,6 +215,7 @@ paths:
       security: [{token: [administrator]}]
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:
@@ -234,6 +237,7 @@ paths:
       security: [{token: [administrator]}]
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:
@@ -270,6 +274,7 @@ paths:
       security: [{token: [administrator]}]
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:
@@ -292,6 +297,7 @@ paths:
       security: [{token: [administrator]}]
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       responses:
         '200':
           description: The cluster is at that level.
@@ -313,6 +319,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:
@@ -333,6 +340,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       responses:
         '200':
           description: The change is committed.
@@ -468,7 +476,7 @@ paths:
       tags: [Access]
       summary: Create a token
       security: [{token: [administrator]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
       requestBody:
         required: true
         content:
@@ -526,6 +534,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:

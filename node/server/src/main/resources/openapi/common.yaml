@@ -97,7 +97,7 @@ components:
     Deadline:
       name: Furrow-Deadline
       in: header
-      description: No row is accepted later than this, by the cluster's time, which `GET /v1/time` gives.
+      description: No row or change is accepted later than this, by the cluster's time, which `GET /v1/time` gives.
       schema: {$ref: '#/components/schemas/Time'}
   responses:
     Error:

@@ -23,6 +23,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody: {$ref: '#/components/requestBodies/GapReason'}
       responses:
         '200':
@@ -37,6 +38,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody: {$ref: '#/components/requestBodies/GapReason'}
       responses:
         '200':
@@ -51,6 +53,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody: {$ref: '#/components/requestBodies/GapReason'}
       responses:
         '200':

@@ -29,6 +29,8 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: version, in: path, required: true, schema: {type: integer}}
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:
@@ -82,6 +84,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: version, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:

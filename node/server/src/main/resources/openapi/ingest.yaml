@@ -161,7 +161,7 @@ paths:
       tags: [Ingest]
       summary: Begin a load, import or patch
       security: [{token: [writer]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
       requestBody:
         required: true
         content:
@@ -229,6 +229,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:
@@ -272,6 +273,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       responses:
         '200':
           description: The change is committed.
@@ -290,6 +292,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:

@@ -5,7 +5,7 @@ paths:
       tags: [Models]
       summary: Register a model's next version
       security: [{token: [model_owner]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
       requestBody:
         required: true
         content:
@@ -223,6 +223,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:
@@ -234,6 +235,7 @@ paths:
                 version: {type: integer}
                 alias: {type: string, description: 'Default: champion.'}
                 expect: {type: integer, description: 'The version believed to hold the alias, or 0 for none.'}
+                unmoved_since: {type: string, format: date-time, description: 'Refuse if the alias has moved after this time of the cluster.'}
                 reason: {type: string}
                 share: {type: number, description: 'From 0 to 1: a canary for that share of the keys. Lowering it needs no gate.'}
                 accept_refusals:
@@ -253,6 +255,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         content:
           application/json:
@@ -261,7 +264,8 @@ paths:
               properties:
                 to: {type: integer, description: 'Default: the previous holder.'}
                 alias: {type: string, description: 'Default: champion.'}
-                expect: {type: integer, description: 'The version believed to hold the alias, or 0 for none.'}
+                expect: {type: integer, description: 'The version to take away: the canary if there is one, or else the holder.'}
+                unmoved_since: {type: string, format: date-time, description: 'Refuse if the alias has moved after this time of the cluster.'}
                 reason: {type: string}
                 force: {type: boolean}
                 dry_run: {type: boolean}
@@ -278,6 +282,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:
@@ -288,6 +293,7 @@ paths:
               properties:
                 alias: {type: string}
                 expect: {type: integer, description: The version believed to hold the alias.}
+                unmoved_since: {type: string, format: date-time, description: 'Refuse if the alias has moved after this time of the cluster.'}
                 reason: {type: string}
                 dry_run: {type: boolean}
       responses:
@@ -303,6 +309,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
       requestBody:
         required: true
         content:

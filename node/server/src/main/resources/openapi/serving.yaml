@@ -224,7 +224,7 @@ paths:
       tags: [Serving]
       summary: Audit a score set, and pin its version and times
       security: [{token: [scorer]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ScoreSet'}}}

@@ -2,6 +2,7 @@ package dev.furrow.cli;
 
 import dev.furrow.client.Body;
 import dev.furrow.client.Request;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,14 @@ abstract class AliasCommand extends Subcommand implements Runnable {
       names = "--expect",
       paramLabel = "VERSION",
       converter = Converters.ModelVersion.class,
-      description = "Refuse unless this version holds the alias.")
+      description = "Refuse unless this version holds the alias. To end a canary, name the canary.")
   @Nullable Integer expect;
+
+  @Option(
+      names = "--unmoved-since",
+      paramLabel = "TIME",
+      description = "Refuse if the alias has moved after this, such as the last move that you saw.")
+  @Nullable Instant unmovedSince;
 
   @Option(names = "--reason", description = "Why, for the model's history.")
   @Nullable String reason;
@@ -38,7 +45,18 @@ abstract class AliasCommand extends Subcommand implements Runnable {
   String idempotencyKey = UUID.randomUUID().toString();
 
   final void move(String action, ObjectNode body) {
-    body.setAll(object("alias", alias, "expect", expect, "reason", reason, "dry_run", dryRun));
+    body.setAll(
+        object(
+            "alias",
+            alias,
+            "expect",
+            expect,
+            "unmoved_since",
+            unmovedSince,
+            "reason",
+            reason,
+            "dry_run",
+            dryRun));
     Request request = Request.post(modelPath(model) + "/" + action, Body.json(body));
     JsonNode answer = client().send(request.withIdempotencyKey(idempotencyKey)).orThrow().json();
     output()

@@ -116,7 +116,7 @@ final class Call {
   }
 
   private void askNext() {
-    if (request.needsDeadline() && (maybeStored || anyPendingWasSent())) {
+    if (request.writesRows() && (maybeStored || anyPendingWasSent())) {
       // An abandoned write has to wait out its deadline.
       if (pending.stream().allMatch(attempt -> attempt.node.seemsDown())) {
         timeOut();
@@ -406,7 +406,7 @@ final class Call {
 
     /** A quick refusal costs nothing, and may be of a deadline that another node used up. */
     private boolean heldInVain(Response response) {
-      return request.needsDeadline()
+      return request.writesRows()
           && !response.succeeded()
           && System.nanoTime() - beganAt > PROBE_AFTER
           && (response.status() == ErrorCode.EXPIRED.httpStatus()

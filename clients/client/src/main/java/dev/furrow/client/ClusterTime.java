@@ -115,7 +115,7 @@ final class ClusterTime {
     return first;
   }
 
-  private synchronized CompletableFuture<Sample> refresh() {
+  synchronized CompletableFuture<Sample> refresh() {
     if (refresh == null || refresh.isDone()) {
       refresh = ask(ASK);
     }

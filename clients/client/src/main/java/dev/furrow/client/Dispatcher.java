@@ -59,7 +59,7 @@ final class Dispatcher implements AutoCloseable {
     if (request.node() == null) {
       budget.earn();
     }
-    if (request.isLookup() || request.needsDeadline()) {
+    if (request.isLookup() || request.writesRows()) {
       refreshSometimes();
     } else if (request.node() == null) {
       refreshLater();
@@ -67,10 +67,13 @@ final class Dispatcher implements AutoCloseable {
     Duration timeout =
         Objects.requireNonNullElse(
             request.timeout(), request.isLookup() ? config.lookupTimeout() : config.timeout());
-    if (request.needsDeadline()) {
+    if (request.writesRows()) {
       RowWrite write = new RowWrite(this, time, request, timeout);
       write.start();
       return write.result;
+    }
+    if (request.changesRegistry()) {
+      return new RegistryChange(this, time, request, timeout).start();
     }
     return call(request, timeout, Times.NEVER, null).result;
   }

@@ -174,7 +174,9 @@ public final class FurrowClient implements AutoCloseable {
   }
 
   private static <T> T await(Request request, CompletableFuture<T> answer) {
-    return request.needsDeadline() ? awaitWrite(answer) : Futures.await(answer);
+    boolean endsSoon =
+        request.writesRows() || (request.changesRegistry() && request.timeout() == null);
+    return endsSoon ? awaitWrite(answer) : Futures.await(answer);
   }
 
   public CompletableFuture<Response> sendAsync(Request request) {

@@ -98,7 +98,7 @@ final class Loop {
   }
 
   Pool pool(Endpoint node, Request request) {
-    Lane lane = new Lane(node, request.isLookup(), request.needsDeadline());
+    Lane lane = new Lane(node, request.isLookup(), request.writesRows());
     return pools.computeIfAbsent(lane, key -> newPool.apply(key.node()));
   }
 

@@ -34,6 +34,12 @@ public record Request(
   private static final Pattern WRITES_ROWS =
       Pattern.compile("/v1/(sources|views|loads)/[^/]+/(events|rows)|/push|/write-to-online-store");
 
+  /** The posts that the registry has no part in. Some must work while it is away. */
+  private static final Pattern BESIDE_THE_REGISTRY =
+      Pattern.compile(
+          "/v1/(read|history|training-sets|nightly|backups|simulation/.*|rejects/replay)|/v2/.*|/get-online-features"
+              + "|/v1/.*/(score|search|keys|rows|heartbeat|scrub|read|renew)");
+
   public static Request get(String path) {
     return new Request("GET", path, Body.EMPTY, null, null, null, null, null);
   }
@@ -96,8 +102,15 @@ public record Request(
   }
 
   /** A caller that names the node makes its own attempts. */
-  boolean needsDeadline() {
+  boolean writesRows() {
     return mayChangeState() && node == null && WRITES_ROWS.matcher(path).matches();
+  }
+
+  boolean changesRegistry() {
+    return mayChangeState()
+        && node == null
+        && !writesRows()
+        && !BESIDE_THE_REGISTRY.matcher(path).matches();
   }
 
   boolean mayChangeState() {

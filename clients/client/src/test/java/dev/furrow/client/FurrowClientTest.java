@@ -240,8 +240,48 @@ class FurrowClientTest {
   }
 
   @Test
+  void aChangeThatEndsWithoutAVerdictCanNoLongerLand() {
+    FurrowClient client = client(config().withTimeout(Duration.ofSeconds(3)));
+    for (Reply afterwards : List.of(Reply.HANG_UP, Reply.error(404, "not_found"))) {
+      AtomicInteger attempts = new AtomicInteger();
+      nodes.forEach(
+          node ->
+              node.answers =
+                  request -> attempts.getAndIncrement() == 0 ? Reply.HANG_UP : afterwards);
+
+      assertThat(failure(() -> client.promote("risk", Promotion.of(2)))).isNotNull();
+
+      long ended = Times.wallClock();
+      assertThat(received())
+          .isNotEmpty()
+          .allMatch(sent -> sent.deadline() != null && Times.parse(sent.deadline()) <= ended);
+    }
+  }
+
+  @Test
+  void aChangeThatExpiredIsSentAgainUnderItsKey() {
+    FurrowClient client = client(config());
+    AtomicInteger attempts = new AtomicInteger();
+    nodes.forEach(
+        node ->
+            node.answers =
+                request ->
+                    attempts.getAndIncrement() == 0
+                        ? Reply.error(408, "expired")
+                        : new Reply(200, "{}"));
+
+    client.promote("risk", Promotion.of(2));
+
+    assertThat(received().stream().map(Received::deadline).distinct()).hasSize(2);
+    assertThat(received().stream().map(Received::key).distinct()).hasSize(1);
+  }
+
+  @Test
   void aChangeLeavesAFrozenNode() {
     FurrowClient client = client(config());
+    // Or the question for the time would find the frozen node first.
+    client.rollback("risk", Rollback.toPrevious());
+    nodes.get(1).received.clear();
     nodes.get(1).freeze();
     for (int i = 0; i < 3; i++) {
       assertThat(client.rollback("risk", Rollback.toPrevious()).version()).isNotEqualTo(1);

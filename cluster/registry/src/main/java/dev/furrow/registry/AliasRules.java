@@ -29,6 +29,7 @@ final class AliasRules {
     Model model = ModelRules.owned(deliberation, command.model());
     ModelVersion version = model.version(command.version());
     Alias alias = model.alias(Names.require(command.alias()));
+    MoveConditions.require(deliberation, alias, command.from());
     int holder = alias.version();
     Canary canary = CanaryRules.askedBy(command);
     if (canary != null
@@ -95,11 +96,6 @@ final class AliasRules {
     List<String> warnings = new ArrayList<>(refusals);
     if (rehearsal != null) {
       warnings.addAll(rehearsal.warnings());
-      if (rehearsal.holder() != holder) {
-        warnings.add(
-            "the alias had just moved, so version %d was compared with version %d"
-                .formatted(version.version(), rehearsal.holder()));
-      }
     }
     if (canary == null
         && alias.canary() instanceof Canary other
@@ -154,6 +150,7 @@ final class AliasRules {
   static Result rollback(Deliberation deliberation, Command.Rollback command) {
     Model model = ModelRules.owned(deliberation, command.model());
     Alias alias = model.alias(Names.require(command.alias()));
+    MoveConditions.require(deliberation, alias, command.from());
     String summary = "alias %s of %s was not rolled back".formatted(command.alias(), model.name());
     if (alias.canary() instanceof Canary canary) {
       return CanaryRules.rollback(deliberation, alias, canary, command, summary);
@@ -234,6 +231,7 @@ final class AliasRules {
   static Result withdraw(Deliberation deliberation, Command.Withdraw command) {
     Model model = ModelRules.owned(deliberation, command.model());
     Alias alias = model.alias(Names.require(command.alias()));
+    MoveConditions.require(deliberation, alias, command.from());
     if (alias.moves().isEmpty()) {
       throw FurrowException.notFound(
           "no version of %s has held the alias %s".formatted(model.name(), command.alias()));

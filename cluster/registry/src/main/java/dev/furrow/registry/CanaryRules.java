@@ -5,6 +5,7 @@ import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.Canary;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,10 @@ final class CanaryRules {
         asked.version(), alias.version(), deliberation.time, List.of(), List.of(), asked.share());
   }
 
-  /** A caller may expect the candidate, so that a second run can't roll the holder back too. */
+  /**
+   * A caller who expects a version must name the candidate, so that a second run can't roll the
+   * holder back too.
+   */
   static Result rollback(
       Deliberation deliberation,
       Alias alias,
@@ -78,7 +82,11 @@ final class CanaryRules {
       Deliberation.failFor(
           ErrorCode.REFUSED,
           summary,
-          AliasRules.unexpectedHolder(command.expect(), alias.version()));
+          command.expect() != null && deliberation.since(Level.V0_5)
+              ? List.of(
+                  "a rollback would end the canary, %s, and version %d was expected (pass --expect %d to end it)"
+                      .formatted(canary.describe(), command.expect(), canary.version()))
+              : AliasRules.unexpectedHolder(command.expect(), alias.version()));
     }
     if (command.to() != null && command.to() != alias.version()) {
       Deliberation.failFor(

@@ -30,6 +30,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.backup.ArchiveSettings;
 import java.time.Duration;
@@ -484,6 +485,7 @@ public sealed interface Command {
    *
    * @param gateVersion the gate that was run
    * @param champion the version that it compared with, or {@link Alias#NONE}
+   * @param order a digest of what the caller sent, by which a retry is known
    */
   record RecordGateRun(
       String model,
@@ -491,7 +493,8 @@ public sealed interface Command {
       int gateVersion,
       int champion,
       List<Finding> findings,
-      List<OfPolicy> policies)
+      List<OfPolicy> policies,
+      @Nullable String order)
       implements Command {
     public RecordGateRun {
       policies = policies == null ? List.of() : policies;
@@ -500,6 +503,23 @@ public sealed interface Command {
     public RecordGateRun(
         String model, int version, int gateVersion, int champion, List<Finding> findings) {
       this(model, version, gateVersion, champion, findings, List.of());
+    }
+
+    public RecordGateRun(
+        String model,
+        int version,
+        int gateVersion,
+        int champion,
+        List<Finding> findings,
+        List<OfPolicy> policies) {
+      this(model, version, gateVersion, champion, findings, policies, null);
+    }
+
+    @Override
+    public Object request() {
+      return order == null
+          ? this
+          : new RecordGateRun(model, version, 0, Alias.NONE, List.of(), List.of(), order);
     }
 
     /** What the same run found for one version of a policy. */
@@ -514,6 +534,25 @@ public sealed interface Command {
         List<Chart> charts,
         @Nullable String holdout,
         Map<String, Integer> callers) {}
+  }
+
+  /**
+   * The state of an alias from which alone a move may start.
+   *
+   * @param unmovedSince the caller's condition: the alias has no later move
+   * @param checkedMoves how many moves it had when the node gathered the move's evidence
+   */
+  record From(@Micros @Nullable Long unmovedSince, @Nullable Integer checkedMoves) {
+    public From {
+      unmovedSince = Objects.equals(unmovedSince, Times.NEVER) ? null : unmovedSince;
+    }
+
+    /**
+     * Null without a condition, so that the requests of earlier releases keep their fingerprints.
+     */
+    static @Nullable From callersPart(@Nullable From from) {
+      return from == null || from.unmovedSince == null ? null : new From(from.unmovedSince, null);
+    }
   }
 
   /**
@@ -538,7 +577,8 @@ public sealed interface Command {
       @Nullable Double share,
       Map<Integer, Long> watermarks,
       @Nullable ArtifactCheck artifact,
-      @Nullable Rehearsal rehearsal)
+      @Nullable Rehearsal rehearsal,
+      @Nullable From from)
       implements Command {
     public Promote(
         String model,
@@ -560,13 +600,24 @@ public sealed interface Command {
           null,
           watermarks,
           artifact,
-          rehearsal);
+          rehearsal,
+          null);
     }
 
     @Override
     public Object request() {
       return new Promote(
-          model, version, alias, expect, reason, acceptRefusals, share, Map.of(), null, null);
+          model,
+          version,
+          alias,
+          expect,
+          reason,
+          acceptRefusals,
+          share,
+          Map.of(),
+          null,
+          null,
+          From.callersPart(from));
     }
   }
 
@@ -585,11 +636,25 @@ public sealed interface Command {
       @Nullable String reason,
       boolean force,
       @Nullable ArtifactCheck artifact,
-      @Nullable Rehearsal rehearsal)
+      @Nullable Rehearsal rehearsal,
+      @Nullable From from)
       implements Command {
+    public Rollback(
+        String model,
+        String alias,
+        @Nullable Integer to,
+        @Nullable Integer expect,
+        @Nullable String reason,
+        boolean force,
+        @Nullable ArtifactCheck artifact,
+        @Nullable Rehearsal rehearsal) {
+      this(model, alias, to, expect, reason, force, artifact, rehearsal, null);
+    }
+
     @Override
     public Object request() {
-      return new Rollback(model, alias, to, expect, reason, force, null, null);
+      return new Rollback(
+          model, alias, to, expect, reason, force, null, null, From.callersPart(from));
     }
   }
 
@@ -613,7 +678,12 @@ public sealed interface Command {
       implements Internal {}
 
   /** Leaves an alias without a holder. Yields {@link Result.Moved}. */
-  record Withdraw(String model, String alias, @Nullable Integer expect, @Nullable String reason)
+  record Withdraw(
+      String model,
+      String alias,
+      @Nullable Integer expect,
+      @Nullable String reason,
+      @Nullable From from)
       implements Command {}
 
   /** Replaces any earlier override; a length of zero ends it. Yields {@link Result.Overridden}. */

@@ -82,13 +82,18 @@ public final class Registry {
     List<Change> opening = Migrations.opening(catalog, at, level);
     Deliberation deliberation = new Deliberation(catalog.with(opening), at, entry.actor(), level);
     RememberedResults.Request request =
-        RememberedResults.Request.of(entry.actor(), entry.idempotencyKey(), command);
+        RememberedResults.Request.of(entry.actor(), entry.idempotencyKey(), command, level);
     if (request != null && remembered.find(request) instanceof Result earlier) {
       return applier.apply(earlier, deliberation.ruling(time, opening));
     }
+    if (at > entry.deadline()) {
+      return applier.apply(Result.Refused.TOO_LATE, deliberation.ruling(time, opening));
+    }
     Function<Result, T> conclude =
         result -> {
-          if (request != null && (command.keepsRefusal() || !(result instanceof Result.Refused))) {
+          if (request != null
+              && !result.equals(Result.Refused.CHECK_AGAIN)
+              && (command.keepsRefusal() || !(result instanceof Result.Refused))) {
             deliberation.remember(request.answered(result));
           }
           return applier.apply(result, deliberation.ruling(time, opening));

@@ -3,8 +3,10 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,16 +44,22 @@ final class RememberedResults {
     }
   }
 
-  /** Hashes of an actor's key and of what it asked for, so that neither's size matters. */
-  record Request(String key, String fingerprint) {
-    static @Nullable Request of(Actor actor, @Nullable String key, Command command) {
+  /**
+   * Hashes of an actor's key and of what it asked for, so that neither's size matters.
+   *
+   * @param formerKey under which levels before 5 stored it, with a person's username
+   */
+  record Request(String key, String formerKey, String fingerprint) {
+    static @Nullable Request of(Actor actor, @Nullable String key, Command command, Level level) {
       Object request = key == null ? null : command.request();
       if (request == null) {
         return null;
       }
       String fingerprint =
           command instanceof Command.Recall recall ? recall.fingerprint() : hash(request);
-      return new Request(hash(actor.name() + " " + key), fingerprint);
+      String sender =
+          level.isAtLeast(Level.V0_5) ? Identity.lastingPart(actor.name()) : actor.name();
+      return new Request(hash(sender + " " + key), hash(actor.name() + " " + key), fingerprint);
     }
 
     Answer answered(Result result) {
@@ -64,7 +72,7 @@ final class RememberedResults {
   }
 
   @Nullable Result find(Request request) {
-    Answer entry = entries.get(request.key());
+    Answer entry = entries.getOrDefault(request.key(), entries.get(request.formerKey()));
     if (entry == null) {
       return null;
     }

@@ -66,6 +66,19 @@ public sealed interface Result {
             "this idempotency key was used for a different request; use a new key",
             List.of());
 
+    /** No key keeps this, nor the next, since each asks for another attempt. */
+    public static final Refused TOO_LATE =
+        new Refused(
+            ErrorCode.EXPIRED,
+            "the change's deadline had passed by the cluster's time; send it again with a later one",
+            List.of());
+
+    public static final Refused CHECK_AGAIN =
+        new Refused(
+            ErrorCode.UNAVAILABLE,
+            "the alias moved while this move was being checked; see `furrow model history`, and try again",
+            List.of());
+
     public static Refused of(FurrowException e) {
       return new Refused(e.code(), e.getMessage(), e.reasons());
     }

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class CanariesTest {
   private static final String HOURLY = "spend@v1:purchases_1h";
-  private static final Command WITHDRAW = new Command.Withdraw("risk", Alias.CHAMPION, null, null);
+  private static final Command WITHDRAW =
+      new Command.Withdraw("risk", Alias.CHAMPION, null, null, null);
 
   private final Harness cluster = Harness.lending();
 
@@ -39,6 +40,7 @@ class CanariesTest {
         false,
         share,
         cluster.promoting(version).watermarks(),
+        null,
         null,
         null);
   }
@@ -108,6 +110,14 @@ class CanariesTest {
     cluster.refused(Harness.rollingBack(3, true));
     assertThat(cluster.run(Harness.rollingBack(null, false)).as(Result.Moved.class).version())
         .isEqualTo(1);
+  }
+
+  @Test
+  void aRollbackThatExpectsTheHolderDoesNotEndIt() {
+    cluster.run(sharing(3, 0.5));
+    Command ofTheHolder =
+        new Command.Rollback("risk", Alias.CHAMPION, null, 2, null, false, null, null);
+    assertThat(cluster.refused(ofTheHolder).message()).contains("--expect 3");
   }
 
   @Test

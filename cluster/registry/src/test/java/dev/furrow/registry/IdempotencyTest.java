@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,38 @@ class IdempotencyTest {
     cluster.run(passing(version, "load_test"));
     assertThat(cluster.submit(ADMIN, "key", cluster.promoting(version)).result())
         .isInstanceOf(Result.Refused.class);
+  }
+
+  private Outcome rollBackBy(long deadline) {
+    Proposal sent = new Proposal(0, ADMIN, "key", rollingBack(null, false), Level.NEWEST, deadline);
+    return cluster.registry.apply(Proposal.decode(sent.encode()));
+  }
+
+  @Test
+  void aDeadlineStopsALateAttemptButNeitherItsRetryNorTheFirstAnswer() {
+    long passed = cluster.now();
+    Outcome late = rollBackBy(passed);
+    assertThat(late.result()).isEqualTo(Result.Refused.TOO_LATE);
+    assertThat(late.changes()).isEmpty();
+
+    Result first = rollBackBy(passed + Times.SECOND).result(Result.Moved.class);
+    assertThat(rollBackBy(passed).result()).isEqualTo(first);
+  }
+
+  @Test
+  void aPersonsKeyOutlastsTheirUsernameAndAnUpgrade() {
+    RememberedResults results = new RememberedResults();
+    Result done = new Result.Done(1);
+    results.add(requestOf("ann", "old", Level.V0_4).answered(done));
+    results.add(requestOf("ann", "new", Level.V0_5).answered(done));
+
+    assertThat(results.find(requestOf("ann", "old", Level.V0_5))).isEqualTo(done);
+    assertThat(results.find(requestOf("anne", "new", Level.V0_5))).isEqualTo(done);
+  }
+
+  private static RememberedResults.Request requestOf(String username, String key, Level level) {
+    Actor person = new Actor(username + " oidc:4711", "cards", Set.of(Role.MODEL_OWNER));
+    return RememberedResults.Request.of(person, key, rollingBack(null, false), level);
   }
 
   @Test

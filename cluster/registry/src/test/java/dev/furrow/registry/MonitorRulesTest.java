@@ -94,6 +94,7 @@ class MonitorRulesTest {
             0.5,
             cluster.promoting(4).watermarks(),
             null,
+            null,
             null));
     fail("one", 3);
     assertThat(alias().serving()).containsExactly(3, 4);

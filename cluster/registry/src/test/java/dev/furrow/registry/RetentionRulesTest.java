@@ -91,7 +91,7 @@ class RetentionRulesTest {
     Map<Integer, Long> marks = cluster.promoting(version).watermarks();
     cluster.run(
         new Command.Promote(
-            "risk", version, Alias.CHAMPION, null, null, false, 0.1, marks, null, null));
+            "risk", version, Alias.CHAMPION, null, null, false, 0.1, marks, null, null, null));
     assertThat(cluster.refused(keeping("9d")).message()).contains("version 2", "`retention: 9d1h`");
   }
 

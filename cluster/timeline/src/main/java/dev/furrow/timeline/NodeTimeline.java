@@ -409,8 +409,8 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> submit(
-      Actor actor, @Nullable String idempotencyKey, Command command) {
-    return submitter.submit(actor, idempotencyKey, command);
+      Actor actor, @Nullable String idempotencyKey, Command command, long deadline) {
+    return submitter.submit(actor, idempotencyKey, command, deadline);
   }
 
   @Override

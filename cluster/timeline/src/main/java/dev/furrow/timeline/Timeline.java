@@ -6,6 +6,7 @@ import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
+import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.RegistryNews;
@@ -69,7 +70,17 @@ public interface Timeline {
    * @param idempotencyKey makes a caller's own retry happen once
    * @return the entry's time and its result; the changes and cuts are left out
    */
-  CompletableFuture<Outcome> submit(Actor actor, @Nullable String idempotencyKey, Command command);
+  default CompletableFuture<Outcome> submit(
+      Actor actor, @Nullable String idempotencyKey, Command command) {
+    return submit(actor, idempotencyKey, command, Times.NEVER);
+  }
+
+  /**
+   * The same, but it fails with EXPIRED rather than take effect after the cluster's time {@code
+   * deadline}.
+   */
+  CompletableFuture<Outcome> submit(
+      Actor actor, @Nullable String idempotencyKey, Command command, long deadline);
 
   /**
    * Completes with {@link #time} once the local catalog has everything that was committed before

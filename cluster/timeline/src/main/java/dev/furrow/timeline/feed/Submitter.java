@@ -6,6 +6,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
@@ -36,9 +37,16 @@ public final class Submitter {
     this.feed = feed;
   }
 
-  public CompletableFuture<Outcome> submit(Actor actor, @Nullable String key, Command command) {
+  public CompletableFuture<Outcome> submit(
+      Actor actor, @Nullable String key, Command command, long storeBy) {
     Proposal request =
-        new Proposal(0, actor, key != null ? key : UUID.randomUUID().toString(), command);
+        new Proposal(
+            0,
+            actor,
+            key != null ? key : UUID.randomUUID().toString(),
+            command,
+            Level.NEWEST,
+            storeBy);
     return CompletableFuture.supplyAsync(
         () -> commit(request.encode()), Thread::startVirtualThread);
   }

@@ -3,6 +3,8 @@ package dev.furrow.timeline.leader;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
@@ -37,10 +39,11 @@ final class Proposer {
   }
 
   CompletableFuture<Outcome> propose(Command command) {
-    return propose(Actor.CLUSTER, null, command);
+    return propose(Actor.CLUSTER, null, command, Times.NEVER);
   }
 
-  CompletableFuture<Outcome> propose(Actor actor, @Nullable String key, Command command) {
+  CompletableFuture<Outcome> propose(
+      Actor actor, @Nullable String key, Command command, long deadline) {
     if (!clock.isReady()) {
       return refuse(ErrorCode.UNAVAILABLE, "the registry's leader has yet to hear enough clocks");
     }
@@ -53,7 +56,7 @@ final class Proposer {
     }
     long time = clock.next(System.nanoTime() / 1_000);
     try {
-      return pipeline.add(new Proposal(time, actor, key, command));
+      return pipeline.add(new Proposal(time, actor, key, command, Level.NEWEST, deadline));
     } catch (RuntimeException e) {
       // A rule's failure is a refusal, so this is a migration's. The log stays as it was.
       LOG.error("The registry can't begin this release's level", e);

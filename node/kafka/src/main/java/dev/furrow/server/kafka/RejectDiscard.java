@@ -1,11 +1,12 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.registry.Command;
+import dev.furrow.server.http.Request;
+import dev.furrow.server.http.TimelyChanges;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +20,14 @@ record RejectDiscard(Timeline timeline, Quarantine quarantine, RejectMarks marks
    *
    * @param entity whose rejects to give up, or null for all
    */
-  Outcome run(Table table, @Nullable EntityKey entity, Actor actor, @Nullable String reason) {
+  Outcome run(Table table, @Nullable EntityKey entity, Request request, @Nullable String reason) {
     String detail = entity == null ? "all rejects" : "the rejects of one entity";
-    Futures.await(
-        timeline.submit(
-            actor, null, new Command.Note("discard_rejects", table.name(), detail, reason)));
+    TimelyChanges.submit(
+        timeline, request, null, new Command.Note("discard_rejects", table.name(), detail, reason));
     List<Long> closed =
         entity == null
-            ? new RejectGap(timeline, table.id()).closeAll(actor, "its rejects were discarded")
+            ? new RejectGap(timeline, table.id())
+                .closeAll(request.actor(), "its rejects were discarded")
             : List.of();
     long start = Futures.await(timeline.barrier());
     RejectPages rejectPages = new RejectPages(quarantine, table.id(), start);

@@ -180,7 +180,7 @@ final class RejectRoutes implements RouteGroup {
     Table table = ownTable(request, body.target());
     EntityKey entity =
         body.entity() == null || body.entity().isNull() ? null : EntityKey.of(body.entity());
-    RejectDiscard.Outcome outcome = discard.run(table, entity, request.actor(), body.reason());
+    RejectDiscard.Outcome outcome = discard.run(table, entity, request, body.reason());
     propagation.awaitAll(outcome.acceptedAt());
     return outcome;
   }

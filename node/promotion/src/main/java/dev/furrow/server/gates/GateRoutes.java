@@ -1,6 +1,7 @@
 package dev.furrow.server.gates;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
@@ -9,7 +10,9 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Field;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
@@ -26,6 +29,7 @@ import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.http.TimelyChanges;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.training.Labels;
 import dev.furrow.timeline.Timeline;
@@ -113,17 +117,24 @@ public final class GateRoutes implements RouteGroup {
     RowBatch rows =
         rows(largeBodies.parse(request, Order.class), schema, Contest.holdoutKeys(contests));
     Evidence.Gathered first = gather(contest, schema, rows, request.ticket());
+    // A leader of level 4 binds a key to the findings, and latencies never repeat.
+    boolean isOnce = contest.catalog().cluster().level().isAtLeast(Level.V0_5);
     Command command =
         command(
             contests,
+            isOnce ? Sha256.hex(request.body()) : null,
             one ->
                 findings(
                     one,
                     one.equals(contest) ? first : gather(one, schema, rows, request.ticket())));
-    // No idempotency key: a retry measures again, and latencies never repeat.
     Result.Recorded recorded =
-        Futures.await(timeline.submit(request.actor(), null, command))
-            .result(Result.Recorded.class);
+        TimelyChanges.submit(timeline, request, isOnce ? request.idempotencyKey() : null, command)
+            .as(Result.Recorded.class);
+    if (recorded.results().isEmpty()
+        && contests.stream().anyMatch(one -> !one.checks().isEmpty())) {
+      throw FurrowException.refused(
+          "a run under this key was recorded long ago; see `furrow gate show`");
+    }
     GateVerdict verdict =
         GateVerdict.of(timeline.catalog(), contest.candidate(), recorded.acceptedAt());
     boolean passed = verdict.passed().containsAll(recorded.results());
@@ -211,7 +222,8 @@ public final class GateRoutes implements RouteGroup {
         .toList();
   }
 
-  private static Command command(List<Contest> contests, Function<Contest, List<Finding>> measure) {
+  private static Command command(
+      List<Contest> contests, @Nullable String order, Function<Contest, List<Finding>> measure) {
     List<Finding> own = new ArrayList<>();
     List<Command.RecordGateRun.OfPolicy> policies = new ArrayList<>();
     for (Contest contest : contests) {
@@ -231,7 +243,8 @@ public final class GateRoutes implements RouteGroup {
         gate.version(),
         any.championVersion(),
         own,
-        policies);
+        policies,
+        order);
   }
 
   private static @Nullable RowBatch rows(Order order, TableSchema schema, List<String> keys) {

@@ -15,10 +15,13 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.registry.ArtifactCheck;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.Command.From;
+import dev.furrow.registry.MoveConditions;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Rehearsal;
 import dev.furrow.registry.Result;
@@ -49,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reading and moving aliases. It only gathers evidence: the registry decides every move. */
 public final class AliasRoutes implements RouteGroup {
+  private static final Duration CHECKS_AGAIN_FOR = Duration.ofSeconds(10);
+
   private record Promotion(
       @Nullable Integer version,
       @Nullable String alias,
@@ -56,12 +61,14 @@ public final class AliasRoutes implements RouteGroup {
       @Nullable String reason,
       boolean acceptRefusals,
       @Nullable Double share,
+      @Micros long unmovedSince,
       boolean dryRun) {
     Command command(
         String model,
         Map<Integer, Long> watermarks,
         @Nullable ArtifactCheck artifact,
-        @Nullable Rehearsal rehearsal) {
+        @Nullable Rehearsal rehearsal,
+        @Nullable From from) {
       return new Command.Promote(
           model,
           required(version, "version"),
@@ -72,12 +79,17 @@ public final class AliasRoutes implements RouteGroup {
           share,
           watermarks,
           artifact,
-          rehearsal);
+          rehearsal,
+          from);
     }
   }
 
   private record Withdrawal(
-      @Nullable String alias, @Nullable Integer expect, @Nullable String reason, boolean dryRun) {}
+      @Nullable String alias,
+      @Nullable Integer expect,
+      @Nullable String reason,
+      @Micros long unmovedSince,
+      boolean dryRun) {}
 
   private record Rollback(
       @Nullable Integer to,
@@ -85,16 +97,29 @@ public final class AliasRoutes implements RouteGroup {
       @Nullable Integer expect,
       @Nullable String reason,
       boolean force,
+      @Micros long unmovedSince,
       boolean dryRun) {
-    Command command(String model, @Nullable ArtifactCheck artifact, @Nullable Rehearsal rehearsal) {
+    Command command(
+        String model,
+        @Nullable ArtifactCheck artifact,
+        @Nullable Rehearsal rehearsal,
+        @Nullable From from) {
       return new Command.Rollback(
-          model, orChampion(alias), to, expect, reason, force, artifact, rehearsal);
+          model, orChampion(alias), to, expect, reason, force, artifact, rehearsal, from);
     }
 
     Rollback forced() {
-      return new Rollback(to, alias, expect, reason, true, dryRun);
+      return new Rollback(to, alias, expect, reason, true, unmovedSince, dryRun);
     }
   }
+
+  /**
+   * A move with its evidence.
+   *
+   * @param isChecked whether it rests on that evidence, which holds for one state of the alias
+   */
+  private record Prepared(
+      Function<From, Command> command, boolean isChecked, List<String> warnings) {}
 
   private record Leave(
       @Nullable Duration tolerateLag,
@@ -220,15 +245,22 @@ public final class AliasRoutes implements RouteGroup {
 
   private Object promote(Request request) {
     Promotion body = request.json(Promotion.class);
-    Catalog catalog = timeline.currentCatalog();
+    return move(
+        request,
+        orChampion(body.alias()),
+        body.unmovedSince(),
+        body.dryRun(),
+        catalog -> prepare(request, body, catalog));
+  }
+
+  private Prepared prepare(Request request, Promotion body, Catalog catalog) {
     String name = request.parameter("name");
     Model model = catalog.model(name);
     ModelVersion version = model.version(required(body.version(), "version"));
     String alias = orChampion(body.alias());
     double share = Objects.requireNonNullElse(body.share(), 1.0);
     if (share == 0) {
-      return move(
-          catalog, request, body.command(name, Map.of(), null, null), body.dryRun(), List.of());
+      return new Prepared(from -> body.command(name, Map.of(), null, null, from), false, List.of());
     }
     // By the time that the registry decides, a lower share may be a raise, which needs the
     // evidence.
@@ -238,15 +270,18 @@ public final class AliasRoutes implements RouteGroup {
     List<Table> tables = catalog.tablesBehind(version.spec().refs());
     if (catalog.archive() != null
         && !body.dryRun()
-        && preview(catalog, request, body.command(name, leastWatermarks(tables), artifact, null))
+        && preview(
+                catalog, request, body.command(name, leastWatermarks(tables), artifact, null, null))
             instanceof Result.Moved) {
       fetchFirst.accept(model, version.version());
     }
     Rehearsal rehearsal =
         rehearsals.rehearsePromotion(model, alias, version.version(), mayBeUntried);
-    Command command = body.command(name, leastWatermarks(tables), artifact, rehearsal);
-    List<String> marked = rejectWarnings.apply(tables);
-    return move(catalog, request, command, body.dryRun(), marked);
+    Map<Integer, Long> least = leastWatermarks(tables);
+    return new Prepared(
+        from -> body.command(name, least, artifact, rehearsal, from),
+        true,
+        rejectWarnings.apply(tables));
   }
 
   private Map<Integer, Long> leastWatermarks(List<Table> tables) {
@@ -263,46 +298,93 @@ public final class AliasRoutes implements RouteGroup {
 
   private Object rollBack(Request request) {
     Rollback body = request.json(Rollback.class);
-    String name = request.parameter("name");
-    Catalog catalog = timeline.currentCatalog();
-    ArtifactCheck artifact = body.force() ? null : ArtifactCheck.NOT_ASKED;
-    Rehearsal rehearsal = null;
-    // A refused preview is still submitted: the call may be the retry of one that went through.
-    if (preview(catalog, request, body.forced().command(name, null, null))
-        instanceof Result.Moved move) {
-      Model model = catalog.model(name);
-      if (!body.force() && !body.dryRun()) {
-        fetchFirst.accept(model, move.version());
-      }
-      if (!body.force()) {
-        artifact = models.loadEverywhere(model.version(move.version()));
-      }
-      rehearsal =
-          rehearsals.rehearse(
-              RollbackReadiness.of(
-                  catalog, model, orChampion(body.alias()), move.version(), timeline.time()));
-    }
     return move(
-        catalog, request, body.command(name, artifact, rehearsal), body.dryRun(), List.of());
+        request,
+        orChampion(body.alias()),
+        body.unmovedSince(),
+        body.dryRun(),
+        catalog -> prepare(request, body, catalog));
+  }
+
+  private Prepared prepare(Request request, Rollback body, Catalog catalog) {
+    String name = request.parameter("name");
+    if (!(preview(catalog, request, body.forced().command(name, null, null, null))
+        instanceof Result.Moved move)) {
+      // It is still submitted: the call may be the retry of one that went through.
+      ArtifactCheck unasked = body.force() ? null : ArtifactCheck.NOT_ASKED;
+      return new Prepared(
+          from -> body.command(name, unasked, null, from), !body.force(), List.of());
+    }
+    Model model = catalog.model(name);
+    if (!body.force() && !body.dryRun()) {
+      fetchFirst.accept(model, move.version());
+    }
+    ArtifactCheck artifact =
+        body.force() ? null : models.loadEverywhere(model.version(move.version()));
+    Rehearsal rehearsal =
+        rehearsals.rehearse(
+            RollbackReadiness.of(
+                catalog, model, orChampion(body.alias()), move.version(), timeline.time()));
+    return new Prepared(
+        from -> body.command(name, artifact, rehearsal, from), !body.force(), List.of());
   }
 
   private Object withdraw(Request request) {
     Withdrawal body = request.json(Withdrawal.class);
-    Command command =
-        new Command.Withdraw(
-            request.parameter("name"),
-            required(body.alias(), "alias"),
-            body.expect(),
-            body.reason());
-    return move(timeline.currentCatalog(), request, command, body.dryRun(), List.of());
+    String name = request.parameter("name");
+    String alias = required(body.alias(), "alias");
+    Prepared withdrawal =
+        new Prepared(
+            from -> new Command.Withdraw(name, alias, body.expect(), body.reason(), from),
+            false,
+            List.of());
+    return move(request, alias, body.unmovedSince(), body.dryRun(), _ -> withdrawal);
   }
 
+  /** Starts over if another move comes first, so that the two end as if they had come in turn. */
   private Object move(
-      Catalog catalog, Request request, Command command, boolean dryRun, List<String> ownWarnings) {
-    Result.Moved move =
-        dryRun
-            ? preview(catalog, request, command).as(Result.Moved.class)
-            : changes.submit(request, command, Result.Moved.class);
+      Request request,
+      String alias,
+      long unmovedSince,
+      boolean dryRun,
+      Function<Catalog, Prepared> prepare) {
+    long giveUpAt = System.nanoTime() + CHECKS_AGAIN_FOR.toNanos();
+    while (true) {
+      Catalog catalog = timeline.currentCatalog();
+      Alias before = catalog.model(request.parameter("name")).alias(alias);
+      Prepared prepared = prepare.apply(catalog);
+      From from = new From(unmovedSince, prepared.isChecked() ? before.moves().size() : null);
+      try {
+        Result.Moved move =
+            dryRun
+                ? preview(catalog, request, prepared.command().apply(from)).as(Result.Moved.class)
+                : submit(request, before, prepared, from);
+        return answer(move, dryRun, prepared.warnings());
+      } catch (FurrowException e) {
+        if (!Result.Refused.of(e).equals(Result.Refused.CHECK_AGAIN)
+            || System.nanoTime() - giveUpAt > 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Result.Moved submit(Request request, Alias before, Prepared prepared, From from) {
+    if (timeline.catalog().cluster().level().isAtLeast(Level.V0_5)
+        || !(from.unmovedSince() instanceof Long since)) {
+      return changes.submit(request, prepared.command().apply(from), Result.Moved.class);
+    }
+    // The leader may be of a release that would overlook the condition.
+    Command command = prepared.command().apply(new From(null, before.moves().size()));
+    try {
+      MoveConditions.requireUnmoved(before, since, timeline.time());
+    } catch (FurrowException moved) {
+      return changes.recall(request, command, Result.Moved.class, moved);
+    }
+    return changes.submit(request, command, Result.Moved.class);
+  }
+
+  private static Object answer(Result.Moved move, boolean dryRun, List<String> ownWarnings) {
     List<String> warnings = Stream.concat(move.warnings().stream(), ownWarnings.stream()).toList();
     return dryRun
         ? new DryRun(true, move.version(), move.previous(), move.resumed(), warnings, move.share())

@@ -1,8 +1,8 @@
 package dev.furrow.server.http;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.registry.CatalogBudget;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
@@ -38,7 +38,8 @@ public final class Changes {
       Request request, Command command, Class<R> type, FurrowException refusal) {
     if (request.idempotencyKey() == null
         || command.request() == null
-        || refusal.code().retryable()) {
+        || refusal.code().retryable()
+        || refusal.code() == ErrorCode.EXPIRED) {
       throw refusal;
     }
     changeRate.admit(request.actor());
@@ -53,8 +54,7 @@ public final class Changes {
   }
 
   private Result propose(Request request, Command command) {
-    return Futures.await(timeline.submit(request.actor(), request.idempotencyKey(), command))
-        .result();
+    return TimelyChanges.submit(timeline, request, request.idempotencyKey(), command);
   }
 
   /** See {@link CatalogBudget#admit}. */

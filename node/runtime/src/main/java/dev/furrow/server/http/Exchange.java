@@ -124,6 +124,8 @@ final class Exchange implements RequestDecoder.Sink {
       releaseAll();
     } else if (pass != null && (!route().changes || route().endsWithItsCaller)) {
       pass.ticket().cancel();
+    } else if (pass != null) {
+      pass.ticket().noteCallerLeft();
     }
   }
 

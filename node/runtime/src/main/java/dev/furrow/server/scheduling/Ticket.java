@@ -35,6 +35,7 @@ public final class Ticket {
   private final long deadline;
   private volatile @Nullable Account model;
   private volatile @Nullable End end;
+  private volatile boolean callerLeft;
 
   private Ticket(
       Account team,
@@ -104,6 +105,15 @@ public final class Ticket {
 
   public void cancel() {
     end = End.CANCELLED;
+  }
+
+  /** Unlike {@link #cancel}, this ends only the work that asks. */
+  public void noteCallerLeft() {
+    callerLeft = true;
+  }
+
+  public boolean hasCallerLeft() {
+    return callerLeft || end == End.CANCELLED;
   }
 
   /** Throws if the work should end. */

@@ -121,7 +121,7 @@ public final class ClusterRoutes implements RouteGroup {
     Catalog catalog = timeline.currentCatalog();
     if (catalog.findNode(name) != null && timeline.members().contains(name)) {
       Registry.preview(catalog, timeline.now(), request.actor(), remove).result(Result.Done.class);
-      Seats.vacate(timeline, request.actor(), name);
+      Seats.vacate(timeline, request, name);
     }
     return changes.submit(request, remove, Result.Done.class);
   }

@@ -1,10 +1,9 @@
 package dev.furrow.server.admin;
 
-import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
-import dev.furrow.registry.Result;
+import dev.furrow.server.http.Request;
+import dev.furrow.server.http.TimelyChanges;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +32,9 @@ final class Seats {
   }
 
   /** Drains a node, and waits until it has no seat. Throws REFUSED if that takes too long. */
-  static void vacate(Timeline timeline, Actor actor, String name) throws InterruptedException {
+  static void vacate(Timeline timeline, Request request, String name) throws InterruptedException {
     if (!timeline.catalog().node(name).draining()) {
-      Futures.await(timeline.submit(actor, null, new Command.DrainNode(name, true)))
-          .result(Result.Done.class);
+      TimelyChanges.submit(timeline, request, null, new Command.DrainNode(name, true));
     }
     long giveUpAt = System.nanoTime() + PATIENCE.toNanos();
     while (timeline.members().contains(name)) {

@@ -1,0 +1,75 @@
+package dev.furrow.server.http;
+
+import dev.furrow.catalog.ClockHistory;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
+import dev.furrow.registry.Result;
+import dev.furrow.timeline.Timeline;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a caller's change out of the registry once the caller may have given it up, since it could
+ * then undo what they did next. The leader enforces the deadline, so no pause on the way gets past
+ * it.
+ */
+public final class TimelyChanges {
+  private static final String HEADER = "Furrow-Deadline";
+
+  /** As long as {@link Timeline#submit} tries. */
+  private static final Duration TO_REACH_THE_LEADER = Duration.ofSeconds(10);
+
+  private TimelyChanges() {}
+
+  /** Waits for the result, and throws a refusal. */
+  public static Result submit(
+      Timeline timeline, Request request, @Nullable String key, Command command) {
+    long callers = callersDeadline(request);
+    long giveUpAt = System.nanoTime() + TO_REACH_THE_LEADER.toNanos();
+    while (true) {
+      long now = timeline.now();
+      long left = (giveUpAt - System.nanoTime()) / 1_000;
+      if (left <= 0) {
+        throw FurrowException.unavailable(
+            "the change took too long to reach the registry; send it again");
+      }
+      boolean isSlowed = timeline.catalog().cluster().clock().ahead(now) > 0;
+      long own = now + (isSlowed ? left / ClockHistory.SLOWDOWN : left);
+      // Asked second, so that no freeze can come between the answer and the deadline.
+      requireWanted(request);
+      try {
+        return Futures.await(timeline.submit(request.actor(), key, command, Math.min(callers, own)))
+            .result();
+      } catch (FurrowException e) {
+        // This node's own deadline passes early if the cluster's time has leapt.
+        if (e.code() != ErrorCode.EXPIRED || callers <= own) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Throws if this node can tell that the caller may have given up. */
+  private static void requireWanted(Request request) {
+    if (request.ticket().hasCallerLeft()) {
+      throw FurrowException.unavailable(
+          "the connection closed before the change was made; send it again");
+    }
+    if (request.mayPredateAThaw().getAsBoolean()) {
+      throw FurrowException.unavailable(
+          "this node was frozen while the change may have waited, and did not make it; send it again");
+    }
+  }
+
+  /** {@link Times#NEVER} if the request names none. */
+  private static long callersDeadline(Request request) {
+    try {
+      return request.header(HEADER) instanceof String given ? Times.parse(given) : Times.NEVER;
+    } catch (FurrowException e) {
+      throw FurrowException.badInput(HEADER + ": " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import httpx
+import pytest
+from conftest import Node
+
+import furrow
+
+
+class Hoarder(HTTPServer):
+    """A proxy before a node. It hangs up on the first post and keeps it, and turns the others away."""
+
+    def __init__(self, node: Node) -> None:
+        super().__init__(("127.0.0.1", 0), Keeper)
+        self.node = httpx.Client(base_url=node.url)
+        self.kept: list[httpx.Request] = []
+
+
+class Keeper(BaseHTTPRequestHandler):
+    server: Hoarder
+
+    def do_GET(self) -> None:
+        self.reply(self.server.node.get(self.path, headers=dict(self.headers)))
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.server.kept:
+            self.reply(httpx.Response(403, json={"error": {"code": "forbidden", "message": "no"}}))
+        else:
+            request = self.server.node.build_request(
+                "POST", self.path, headers=dict(self.headers), content=body
+            )
+            self.server.kept.append(request)
+
+    def reply(self, answer: httpx.Response) -> None:
+        self.send_response(answer.status_code)
+        self.end_headers()
+        self.wfile.write(answer.content)
+
+
+@pytest.fixture
+def hoarder(node: Node) -> Iterator[Hoarder]:
+    with Hoarder(node) as server, server.node:
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def approve_two_versions(client: furrow.Client, name: str) -> None:
+    view = {
+        "name": "asked",
+        "version": 1,
+        "team": "risk",
+        "inputs": {"x": "double"},
+        "features": {"a": {"expr": "x"}},
+    }
+    client.apply(
+        {"views": [view], "gates": [{"model": name, "team": "risk", "checks": {"recorded": ["review"]}}]}
+    )
+    for version in (1, 2):
+        model = f"model: {{kind: linear, weights: [{version}], missing: 0}}"
+        client.post(
+            "/v1/models", {"text": f"{{name: {name}, team: risk, features: ['asked@v1:a'], {model}}}"}
+        )
+        client.record(name, version, "review", passed=True)
+
+
+def test_a_promotion_that_failed_does_not_land_later(
+    client: furrow.Client, node: Node, hoarder: Hoarder
+) -> None:
+    approve_two_versions(client, "abandoned")
+    with (
+        furrow.Client(f"http://127.0.0.1:{hoarder.server_port}", node.token) as distant,
+        pytest.raises(furrow.FurrowError),
+    ):
+        distant.promote("abandoned", 1)
+
+    assert hoarder.node.send(hoarder.kept[0]).status_code == 408
