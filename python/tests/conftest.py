@@ -1,4 +1,5 @@
 import json
+import os
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -11,6 +12,8 @@ import pytest
 import furrow
 
 ROOT = Path(__file__).parents[2]
+_FIRST_SEED = int(os.environ.get("FURROW_FIRST_SEED", "1"))
+SEEDS = range(_FIRST_SEED, _FIRST_SEED + int(os.environ.get("FURROW_SEEDS", "1")))
 
 
 class Node(NamedTuple):

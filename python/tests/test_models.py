@@ -83,7 +83,10 @@ def test_a_null_that_python_would_not_score_is_refused(client: furrow.Client, mo
         client.score("nulls", NO_INCOME)
 
 
-def test_an_export_that_gets_nulls_wrong_is_not_registered(client: furrow.Client) -> None:
+def test_an_export_that_gets_nulls_wrong_is_not_registered(
+    client: furrow.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("furrow._export.trees", dict)  # That leaves the trees to skl2onnx.
     model = BaggingClassifier(DecisionTreeClassifier(), 3, random_state=1).fit(SAMPLE, LABELS)
 
     with pytest.raises(furrow.FurrowError, match="which has a null"):
@@ -120,7 +123,7 @@ def test_a_model_that_is_registered_again_shares_its_failures(client: furrow.Cli
 
 
 def test_the_order_in_which_a_converter_lists_its_opsets_makes_no_other_file() -> None:
-    exported = export(LogisticRegression().fit(SAMPLE, LABELS), list(FEATURES))
+    exported = export(LogisticRegression().fit(SAMPLE, LABELS), SAMPLE)
     before, _, _ = exported.checked_on(SAMPLE)
 
     exported.graph.opset_import.reverse()

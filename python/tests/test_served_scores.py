@@ -163,7 +163,7 @@ def test_a_model_need_not_score_a_row_of_zeros(client: furrow.Client) -> None:
 
     assert_served_as_its_own(client, model, sample, rows, accept_refusals=True)
 
-    graph, _, _ = export(model, list(FEATURES)).checked_on(sample)
+    graph, _, _ = export(model, sample).checked_on(sample)
     scorer = {"kind": "onnx", "output": "probabilities", "index": 1}
     manifest = {"name": "served", "team": "risk", "features": list(FEATURES.values()), "model": scorer}
     with pytest.raises(furrow.FurrowError, match="show with --verify"):

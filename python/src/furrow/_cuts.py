@@ -9,6 +9,9 @@ from typing import Any
 
 import numpy as np
 
+from furrow._parts import convert_as_usual
+from furrow._short import is_short
+
 
 def converters() -> dict[type, Any]:
     from sklearn.preprocessing import Binarizer, KBinsDiscretizer, OneHotEncoder
@@ -33,39 +36,50 @@ def _bins(scope: Any, operator: Any, container: Any) -> None:
 
 def _binarize(scope: Any, operator: Any, container: Any) -> None:
     binarizer = operator.raw_operator
-    above = np.nextafter(float(binarizer.threshold), np.inf)
+    # NumPy compares a 32-bit value with a Python number in 32 bits.
+    threshold = binarizer.threshold + np.float32(0) if is_short(binarizer) else binarizer.threshold
+    above = np.nextafter(float(threshold), np.inf)
     _mark(scope, operator, container, [(at, above, np.inf) for at in range(binarizer.n_features_in_)])
 
 
 def _one_hot(scope: Any, operator: Any, container: Any) -> None:
-    from skl2onnx.operator_converters.one_hot_encoder import convert_sklearn_one_hot_encoder
-
     encoder = operator.raw_operator
-    if encoder.handle_unknown == "error":
-        convert_sklearn_one_hot_encoder(scope, operator, container)
+    is_strict = encoder.handle_unknown == "error"
+    if is_strict and np.all(np.concatenate(encoder.categories_).astype(float) % 1 == 0):
+        # That operator is known only to copy, so trees may follow it inside an ensemble.
+        convert_as_usual(scope, operator, container)
         return
-    ranges = [
-        (column, category, np.nextafter(float(category), np.inf))
+    graph = Graph(scope, operator, container)
+    marks, owners = _match(graph, encoder)
+    if is_strict:
+        marks = graph.node(
+            "Mul", marks, graph.one_or_fail(graph.node("MatMul", marks, graph.constant(owners)))
+        )
+    kept = [
+        encoder.drop_idx_ is None or place != encoder.drop_idx_[column]
         for column, categories in enumerate(encoder.categories_)
-        for place, category in enumerate(categories)
-        if encoder.drop_idx_ is None or place != encoder.drop_idx_[column]
+        for place in range(len(categories))
     ]
-    _mark(scope, operator, container, ranges)
+    graph.give(graph.node("Gather", marks, graph.constant(np.flatnonzero(kept), np.int64), axis=1))
+
+
+def _match(graph: "Graph", encoder: Any) -> tuple[str, Any]:
+    """A 1 or a 0 for each category of each column, null among them; and which column each belongs to."""
+    from onnx import TensorProto
+
+    columns = [column for column, known in enumerate(encoder.categories_) for _ in known]
+    categories = graph.constant(np.concatenate(encoder.categories_).astype(float))
+    values = graph.columns(columns)
+    nulls = graph.node("And", graph.node("IsNaN", values), graph.node("IsNaN", categories))
+    found = graph.node("Or", graph.node("Equal", values, categories), nulls)
+    return graph.node("Cast", found, to=TensorProto.DOUBLE), np.eye(len(encoder.categories_))[columns]
 
 
 def encode_targets(scope: Any, operator: Any, container: Any) -> None:
     """Gives each column its category's number exactly, and the mean for an unknown one."""
-    from onnx import TensorProto
-
     encoder = operator.raw_operator
-    columns = [column for column, known in enumerate(encoder.categories_) for _ in known]
-    categories = np.concatenate(encoder.categories_).astype(float)
-    owners = np.eye(len(encoder.categories_))[columns]
     graph = Graph(scope, operator, container)
-    values = graph.columns(columns)
-    nulls = graph.node("And", graph.node("IsNaN", values), graph.node("IsNaN", graph.constant(categories)))
-    found = graph.node("Or", graph.node("Equal", values, graph.constant(categories)), nulls)
-    marks = graph.node("Cast", found, to=TensorProto.DOUBLE)
+    marks, owners = _match(graph, encoder)
     known = graph.node("Greater", graph.node("MatMul", marks, graph.constant(owners)), graph.constant(0))
     numbers = graph.constant(owners * np.concatenate(encoder.encodings_)[:, None])
     mean = graph.constant(encoder.target_mean_)
@@ -123,6 +137,23 @@ class Graph:
         row = concatenate_variables(self.scope, self.operator.inputs, self.container)
         doubles = self.node("Cast", row, to=TensorProto.DOUBLE)
         return self.node("Gather", doubles, self.constant(places, np.int64), axis=1)
+
+    def rounded(self, values: str) -> str:
+        from onnx import TensorProto
+
+        return self.node("Cast", self.node("Cast", values, to=TensorProto.FLOAT), to=TensorProto.DOUBLE)
+
+    def one_or_fail(self, counts: str) -> str:
+        """A 1 for each row. The run fails, for an unknown category, unless all of the counts are 1."""
+        from onnx import TensorProto
+
+        ones: str = self.scope.get_unique_variable_name("known")
+        whole = self.node("Cast", counts, to=TensorProto.INT64)
+        self.container.add_node(
+            "OneHotEncoder", [whole], [ones], name=ones, op_domain="ai.onnx.ml", cats_int64s=[1], zeros=0
+        )
+        first = self.node("Gather", self.node("Flatten", ones), self.constant([0], np.int64), axis=1)
+        return self.node("Cast", first, to=TensorProto.DOUBLE)
 
     def give(self, values: str) -> None:
         from skl2onnx.common.data_types import guess_proto_type

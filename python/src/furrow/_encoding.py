@@ -3,7 +3,7 @@
 import json
 import math
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from typing import Any, TypeAlias
@@ -17,6 +17,7 @@ from furrow.errors import FurrowError
 from furrow.results import Json
 
 Table: TypeAlias = pd.DataFrame | pa.Table
+Column: TypeAlias = pd.Series | pa.ChunkedArray
 
 # `json` can't write a number with given digits, so this marks the quotes to take off a text.
 _BARE = uuid.uuid4().hex
@@ -61,30 +62,70 @@ def _spell(value: object) -> object:
 
 
 def without_nan(row: Json) -> Json:
+    return {
+        name: without_nan(value) if isinstance(value, dict) else None if is_null(value) else value
+        for name, value in row.items()
+    }
+
+
+def is_null(value: object) -> bool:
     """NaN, NaT and NA are how NumPy and pandas spell null."""
-    return {name: None if _is_nan(value) else value for name, value in row.items()}
-
-
-def _is_nan(value: object) -> bool:
     if isinstance(value, np.datetime64 | np.timedelta64):
         return bool(np.isnat(value))
-    return value is pd.NA or value is pd.NaT or (isinstance(value, float | np.floating) and math.isnan(value))
+    if isinstance(value, float | np.floating):
+        return math.isnan(value)
+    return value is None or value is pd.NA or value is pd.NaT
 
 
 def to_arrow(table: Table) -> pa.Table:
+    if isinstance(table, pa.Table):
+        return table.replace_schema_metadata()
+    return pa.table({name: arrow_column(name, column) for name, column in columns_of(table).items()})
+
+
+def columns_of(table: Table) -> dict[str, Column]:
+    """With the levels of a named index, and with no value converted."""
     if isinstance(table, pd.DataFrame):
         named_index = any(name is not None for name in table.index.names)
-        plain = _with_index_last(table) if named_index else table
-        for name, column in plain.items():
-            _require_one_kind_of_time(name, column)
-        # Arrow drops the zone of times that are categories.
-        zoned = {
-            name: kind.categories.dtype for name, kind in plain.dtypes.items() if _is_zoned_category(kind)
-        }
-        table = pa.Table.from_pandas(plain.astype(zoned) if zoned else plain, preserve_index=False)
-    elif not isinstance(table, pa.Table):
+        frame = _with_index_last(table) if named_index else table.reset_index(drop=True)
+        columns = [
+            (str(name), arrow_column(str(name), one) if isinstance(one.dtype, pd.ArrowDtype) else one)
+            for name, one in frame.items()
+        ]
+    elif isinstance(table, pa.Table):
+        columns = named_columns(table.schema, table.columns)
+    else:
         raise TypeError(f"rows must be a pandas DataFrame or an Arrow Table, not a {type(table).__name__}")
-    return table.replace_schema_metadata()
+    if len(dict(columns)) < len(columns):
+        raise ValueError(f"two columns have one name, among {[name for name, _ in columns]}")
+    return dict(columns)
+
+
+def named_columns(fields: Iterable[pa.Field], columns: list[pa.ChunkedArray]) -> list[tuple[str, Column]]:
+    return [(field.name, _with_periods(field, one)) for field, one in zip(fields, columns, strict=True)]
+
+
+def _with_periods(field: pa.Field, column: pa.ChunkedArray) -> Column:
+    """Until pandas has registered that type, only the field's metadata tells its values from counts."""
+    noted = field.metadata or {}
+    if noted.get(b"ARROW:extension:name") != b"pandas.period":
+        return column
+    frequency = json.loads(noted.get(b"ARROW:extension:metadata", b'{"freq": "D"}'))["freq"]
+    return pd.Series(
+        pd.arrays.PeriodArray(column.fill_null(pd.NaT.value).to_numpy(), pd.PeriodDtype(frequency))
+    )
+
+
+def arrow_column(name: str, column: Column) -> pa.ChunkedArray:
+    if not isinstance(column, pd.Series):
+        return column
+    _require_one_kind(name, column)
+    kind: Any = column.dtype
+    if _is_zoned_category(kind):
+        column = column.astype(kind.categories.dtype)  # Arrow would drop the zone.
+    elif column.dtype == object and pd.api.types.infer_dtype(column) == "period":
+        column = column.infer_objects()
+    return pa.Table.from_pandas(column.to_frame(name), preserve_index=False)[0]
 
 
 def _with_index_last(frame: pd.DataFrame) -> pd.DataFrame:
@@ -98,11 +139,11 @@ def _is_zoned_category(kind: Any) -> bool:
     return isinstance(kind, pd.CategoricalDtype) and isinstance(kind.categories.dtype, pd.DatetimeTZDtype)
 
 
-def _require_one_kind_of_time(name: object, column: Any) -> None:
-    """Arrow reads every value of such a column like the first: in its zone, or as a date."""
+def _require_one_kind(name: str, column: Any) -> None:
+    """Arrow reads every time of such a column like the first, in its zone or as a date, and widens floats."""
     values = column.dtype.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
     if values.dtype == object:
-        kinds = {_kind_of_time(value) for value in values.dropna()}
+        kinds = {_kind_of(value) for value in values.dropna()}
         if len(kinds) > 1:
             raise FurrowError(
                 "bad_input",
@@ -110,39 +151,20 @@ def _require_one_kind_of_time(name: object, column: Any) -> None:
             )
 
 
-def _kind_of_time(value: object) -> str:
+def _kind_of(value: object) -> str:
     if isinstance(value, datetime):
         return "times without a zone" if value.utcoffset() is None else "times with a zone"
+    if isinstance(value, np.float16 | np.float32):
+        return f"{8 * value.itemsize}-bit floats"
     return "dates" if isinstance(value, date) else "other values"
 
 
-def nested(table: pa.Table, paths: dict[str, str]) -> pa.Table:
-    """Moves each column that has a path there, unless the table is nested already."""
-    starts = {path.partition(".")[0] for path in paths.values()} & set(table.column_names)
-    if not paths or any(start not in paths or pa.types.is_struct(table[start].type) for start in starts):
-        return table
-    record: dict[str, Any] = {}
-    for name in table.column_names:
-        *outer, last = paths[name].split(".") if name in paths else [name]
-        place = record
-        for step in outer:
-            place = place.setdefault(step, {})
-        place[last] = _by_shortest_digits(table[name]).combine_chunks()
-    return pa.table({name: _as_struct(member) for name, member in record.items()})
-
-
-def _as_struct(member: Any) -> pa.Array:
-    if not isinstance(member, dict):
-        return member
-    return pa.StructArray.from_arrays([_as_struct(inner) for inner in member.values()], list(member))
-
-
 def records(table: pa.Table) -> list[Json]:
-    columns = [_by_shortest_digits(column) for column in table.columns]
+    columns = [by_shortest_digits(column) for column in table.columns]
     return [without_nan(row) for row in pa.table(columns, table.column_names).to_pylist()]
 
 
-def _by_shortest_digits(column: pa.ChunkedArray) -> pa.ChunkedArray:
+def by_shortest_digits(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """A 32-bit 0.1 is 0.1, as it is in a file or a topic, and not 0.10000000149."""
     kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     return column.cast(kind).cast(pa.string()).cast(pa.float64()) if kind == pa.float32() else column

@@ -12,8 +12,8 @@ import pandas as pd
 
 from furrow._cuts import converters, encode_targets, shape_targets
 from furrow._imputers import impute, shape_imputed
-from furrow._joins import OPSETS, calibrated, chained
-from furrow._nulls import refuse_nulls, route_nulls, try_nulls
+from furrow._joins import OPSETS, calibrated, chained, give_margins
+from furrow._nulls import refuse_nulls, trees, try_nulls
 from furrow._parts import (
     by_position,
     cuts_into_bins,
@@ -32,6 +32,8 @@ from furrow._precision import (
     refuse_fractions,
     truncate_categories,
 )
+from furrow._scalers import scalers
+from furrow._short import as_floats, require_followed, round_columns, short_columns, traced
 
 _OPSET = OPSETS[""]
 _CLASSIFIER_OUTPUT = {"output": "probabilities", "index": 1}
@@ -48,60 +50,83 @@ class Exported:
 
     def checked_on(self, sample: pd.DataFrame) -> tuple[bytes, pd.DataFrame, pd.DataFrame]:
         """The file, and rows with a `prediction` to verify it by: the sample's, and copies with nulls."""
-        served = sample.astype(float)
-        # The library gets the sample's own types, since it may read a category as its code.
-        own = sample.astype(
-            {name: float for name, kind in sample.dtypes.items() if kind != "category" and kind != "float32"}
-        )
-        given = served.assign(prediction=np.ravel(self.predict(own)).astype(float))
-        tried, refused = try_nulls(served.sample(frac=1, random_state=0), self.predict)
+        numbers, are_short = as_floats(sample), short_columns(sample)
+        given = numbers.assign(prediction=np.ravel(self.predict(_own(sample))).astype(float))
+        tried, refused = try_nulls(numbers.sample(frac=1, random_state=0), self.predict)
+        # In these types the rows are sent with the values that they are stored with.
+        stored = {name: np.float32 if short else float for name, short in zip(sample, are_short, strict=True)}
         graph = copy.deepcopy(self.graph)
+        round_columns(graph, are_short)
         if refused:
             refuse_nulls(graph, self.selection.get("output", graph.graph.output[0].name), refused)
         # Only equal files are twins, and converters leave these two to chance.
         graph.graph.name = "model"
         graph.opset_import.sort(key=lambda opset: opset.domain)
-        return graph.SerializeToString(), given, tried
+        return graph.SerializeToString(), given.astype(stored), tried.astype(stored)
 
 
-def export(model: object, columns: list[str]) -> Exported:
+def _own(sample: pd.DataFrame) -> pd.DataFrame:
+    """The library gets the sample's categories as they are, since it may read one as its code."""
+    return as_floats(sample).assign(
+        **{str(name): one for name, one in sample.items() if one.dtype == "category"}
+    )
+
+
+def export(model: object, sample: pd.DataFrame) -> Exported:
+    """The sample has the manifest's columns, in the types that the model was trained on."""
     if isinstance(model, str | os.PathLike):
-        return _mlflow(os.fspath(model), columns)
-    for library, convert in [("xgboost", _xgboost), ("lightgbm", _lightgbm), ("sklearn", _sklearn)]:
-        if library in libraries(model):
-            return convert(model, columns)
+        return _mlflow(os.fspath(model), sample)
+    if libraries(model) & {"xgboost", "lightgbm"}:
+        return _boosted(model, list(sample.columns))
+    if "sklearn" in libraries(model):
+        return _sklearn(model, sample)
     raise TypeError(f"a {type(model).__name__} is no scikit-learn, XGBoost or LightGBM model")
 
 
-def _mlflow(folder: str, columns: list[str]) -> Exported:
+def _boosted(model: Any, columns: list[str]) -> Exported:
+    return (_xgboost if "xgboost" in libraries(model) else _lightgbm)(model, columns)
+
+
+def _mlflow(folder: str, sample: pd.DataFrame) -> Exported:
     from mlflow.models import Model
 
     description = Model.load(folder)
     inputs = description.get_input_schema()
     if inputs and inputs.has_input_names() and not inputs.is_tensor_spec():
-        _require_order(inputs.input_names(), columns)
+        _require_order(inputs.input_names(), list(sample.columns))
     for flavor in ("xgboost", "lightgbm", "sklearn"):
         if flavor in description.flavors:
             model = importlib.import_module(f"mlflow.{flavor}").load_model(folder)
-            return replace(export(model, columns), mlflow_run=description.run_id)
+            return replace(export(model, sample), mlflow_run=description.run_id)
     raise TypeError(f"{folder} has none of the flavors sklearn, xgboost and lightgbm")
 
 
-def _sklearn(model: Any, columns: list[str]) -> Exported:
+def _sklearn(model: Any, sample: pd.DataFrame) -> Exported:
+    _require_order(getattr(model, "feature_names_in_", None), list(sample.columns))
+    require_faithful(model, _steps(model)[-1])
+    marked = traced(model, lambda twin: _estimate(twin, _own(sample.head(1))))
+    return _exported(_graph(marked, len(sample.columns)), lambda rows: _estimate(model, rows))
+
+
+def _graph(model: Any, width: int, margins: bool = False) -> Any:
+    """With `margins`, a classifier gives its decision function in place of probabilities."""
     from skl2onnx.sklapi import CastTransformer
     from sklearn.pipeline import make_pipeline
 
-    _require_order(getattr(model, "feature_names_in_", None), columns)
     *before, last = _steps(model)
-    require_faithful(model, last)
     if has_boosting(model):
-        return _exported(_around_boosting(model, len(columns)), lambda rows: _estimate(model, rows))
+        graph = _around_boosting(model, width)
+        if margins:
+            give_margins(graph)
+        return graph
+    if _is_sigmoid(last):
+        return _calibrated(before, last, width)
     if has_fine_categories(last):
         raise ValueError(
             f"a {type(last).__name__} that encodes large categories itself would be served with other scores;"
             " put the encoder first in a Pipeline"
         )
-    graph = _convert(model, len(columns), np.float32)
+    graph = _convert(model, width, np.float32, margins)
     bins = hasattr(last, "_predictors")
     _require_no_categories(getattr(last, "is_categorical_", None) is not None)
     if bins or cuts_into_bins(model) or has_fine_categories(before) or computes_before_trees(graph):
@@ -111,15 +136,30 @@ def _sklearn(model: Any, columns: list[str]) -> Exported:
                 " with other scores; put the transformers first in a Pipeline"
             )
         require_doubles(model)
+        require_followed(before)
         # As scikit-learn does, transform in doubles and only then round for the last step.
         graph = _convert(
-            make_pipeline(*before, CastTransformer(dtype=np.float32), last), len(columns), np.float64
+            make_pipeline(*before, CastTransformer(dtype=np.float32), last), width, np.float64, margins
         )
         if bins:
             compare_in_doubles(graph, histogram_splits(last))
-    route_nulls(graph, last)
     refuse_fractions(graph)
-    return _exported(graph, lambda rows: _estimate(model, rows))
+    return graph
+
+
+def _is_sigmoid(estimator: Any) -> bool:
+    return hasattr(estimator, "calibrated_classifiers_") and estimator.method == "sigmoid"
+
+
+def _calibrated(before: list[Any], calibration: Any, width: int) -> Any:
+    """scikit-learn calibrates margins, and not probabilities, wherever a classifier has them."""
+    from sklearn.pipeline import make_pipeline
+
+    folds = calibration.calibrated_classifiers_
+    classifiers = [make_pipeline(*before, *_steps(fold.estimator)) for fold in folds]
+    return calibrated(
+        folds, [_graph(one, width, hasattr(one, "decision_function")) for one in classifiers], width
+    )
 
 
 def _around_boosting(model: Any, width: int) -> Any:
@@ -127,22 +167,20 @@ def _around_boosting(model: Any, width: int) -> Any:
     from sklearn.pipeline import make_pipeline
 
     *before, last = _steps(model)
-    folds = getattr(last, "calibrated_classifiers_", None)
-    if has_boosting(before) or not (
-        last.method == "sigmoid" if folds else libraries(last) & {"xgboost", "lightgbm"}
-    ):
+    if has_boosting(before) or not (_is_sigmoid(last) or libraries(last) & {"xgboost", "lightgbm"}):
         raise ValueError(
             "XGBoost and LightGBM are exported only by themselves, as a Pipeline's last step,"
             ' or calibrated with method="sigmoid"'
         )
     inner = last.n_features_in_
-    if folds:
-        graph = calibrated(folds, [_around_boosting(fold.estimator, inner) for fold in folds], inner)
+    if _is_sigmoid(last):
+        graph = _calibrated([], last, inner)
     else:
-        graph = export(last, list(getattr(last, "feature_names_in_", [""] * inner))).graph
+        graph = _boosted(last, list(getattr(last, "feature_names_in_", [""] * inner))).graph
     if not before:
         return graph
     require_doubles(before)
+    require_followed(before)
     require_dense(before, last)
     transformers = _convert(make_pipeline(*before, CastTransformer(dtype=np.float64)), width, np.float64)
     refuse_fractions(transformers)
@@ -163,20 +201,21 @@ def _hides_arithmetic(estimator: Any) -> bool:
     return computes_before_trees(_convert(estimator, estimator.n_features_in_, np.float32))
 
 
-def _convert(model: Any, width: int, row_type: type) -> Any:
+def _convert(model: Any, width: int, row_type: type, margins: bool = False) -> Any:
     from skl2onnx import convert_sklearn
     from skl2onnx.common.data_types import DoubleTensorType, FloatTensorType
     from sklearn.impute import SimpleImputer
     from sklearn.preprocessing import TargetEncoder
 
     doubles = row_type is np.float64
-    for_doubles = {TargetEncoder: encode_targets} if doubles else {}
+    for_doubles = scalers() | {TargetEncoder: encode_targets} if doubles else {}
+    options = {"zipmap": False} if hasattr(model, "predict_proba") else {}
     return convert_sklearn(
         by_position(model),
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
-        options={"zipmap": False} if hasattr(model, "predict_proba") else None,
+        options={type(_steps(model)[-1]): options | {"raw_scores": True}} if margins else options or None,
         target_opset=dict(OPSETS),
-        custom_conversion_functions=converters() | {SimpleImputer: impute} | for_doubles,
+        custom_conversion_functions=converters() | trees() | {SimpleImputer: impute} | for_doubles,
         custom_shape_calculators={TargetEncoder: shape_targets, SimpleImputer: shape_imputed},
     )
 

@@ -8,19 +8,20 @@ from typing import Any
 import numpy as np
 
 from furrow._cuts import Graph
+from furrow._parts import convert_as_usual
+from furrow._short import is_short
 
 
 def impute(scope: Any, operator: Any, container: Any) -> None:
     from onnx import TensorProto
     from skl2onnx.common.data_types import FloatTensorType
-    from skl2onnx.operator_converters.imputer_op import convert_sklearn_imputer
 
     imputer = operator.raw_operator
     kept, marked = _columns(imputer)
     same_columns = len(kept) == imputer.n_features_in_ and not marked
     if same_columns and isinstance(operator.inputs[0].type, FloatTensorType):
         # That operator is known only to copy, so trees may follow it inside an ensemble.
-        convert_sklearn_imputer(scope, operator, container)
+        convert_as_usual(scope, operator, container)
         return
     graph = Graph(scope, operator, container)
 
@@ -32,7 +33,7 @@ def impute(scope: Any, operator: Any, container: Any) -> None:
     parts = []
     if kept:
         values = graph.columns(kept)
-        fills = graph.constant(imputer.statistics_[kept])
+        fills = graph.constant(imputer.statistics_[kept].astype(np.float32 if is_short(imputer) else float))
         parts.append(graph.node("Where", is_missing(values), fills, values))
     if marked:
         parts.append(graph.node("Cast", is_missing(graph.columns(marked)), to=TensorProto.DOUBLE))

@@ -10,10 +10,6 @@ from furrow._encoding import without_nan
 from furrow.errors import FurrowError
 
 
-def has_suspects(table: pa.Table) -> bool:
-    return any(_is_period(field) or _is_short_float(field) for field in table.schema)
-
-
 def require_intact(table: pa.Table, types: Mapping[str, str]) -> None:
     """Checks the columns that `types` gives a Furrow type for."""
     for field in table.schema:

@@ -1,4 +1,4 @@
-"""Joins exported graphs, so that a boosted model keeps its own conversion inside a larger one."""
+"""Joins exported graphs, so that a model keeps its own conversion inside a larger one."""
 
 from typing import Any
 
@@ -67,9 +67,7 @@ def calibrated(folds: list[Any], graphs: list[Any], width: int) -> Any:
     whole = Assembly(width)
     total = whole.constant(0.0)
     for fold, graph in zip(folds, graphs, strict=True):
-        if hasattr(fold.estimator, "decision_function"):
-            _give_margins(graph)
-        second = whole.node("Gather", whole.feed(whole.row, graph).name, whole.constant([1]), axis=1)
+        second = whole.node("Gather", whole.feed(whole.row, graph).name, whole.constant([-1]), axis=1)
         score = whole.node("Cast", second, to=TensorProto.DOUBLE)
         (sigmoid,) = fold.calibrators
         scaled = whole.node("Mul", score, whole.constant(-float(sigmoid.a_)))
@@ -80,7 +78,7 @@ def calibrated(folds: list[Any], graphs: list[Any], width: int) -> Any:
     return whole.finish(both, "probabilities")
 
 
-def _give_margins(graph: Any) -> None:
-    """scikit-learn calibrates these, and not probabilities, wherever a classifier has them."""
+def give_margins(graph: Any) -> None:
+    """Makes a boosted classifier give those in place of its probabilities."""
     (ensemble,) = ensembles(graph)
     next(one for one in ensemble.attribute if one.name == "post_transform").s = b"NONE"

@@ -1,11 +1,11 @@
 """The features that a caller names, for a training set and for the model that is trained on it."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from furrow._encoding import dumps
+from furrow._encoding import dumps, is_null
 from furrow.results import Json
 
 Feature = str | Json
@@ -17,7 +17,16 @@ Features = Mapping[str, Feature] | Sequence[str]
 def manifest_entry(column: str, feature: Feature) -> str | Json:
     if isinstance(feature, str):
         return feature if column == feature else {"name": column, "ref": feature}
-    return {**feature, "name": column}
+    texts = {"categories": _texts(feature["categories"])} if "categories" in feature else {}
+    return {**feature, "name": column, **texts}
+
+
+def _texts(categories: Iterable[object]) -> list[str]:
+    """As a string field stores them. pandas holds the code 7995 as 7995.0 if a null is beside it."""
+    listed = list(categories)
+    if any(map(is_null, listed)):
+        raise ValueError("a null is no category, and reaches the model as a null; leave it out")
+    return [one if isinstance(one, str) else dumps(one).decode().removesuffix(".0") for one in listed]
 
 
 def spelled(feature: Feature) -> str:
@@ -39,7 +48,7 @@ def with_categories(values: pa.Table, features: Features) -> pa.Table:
             continue
         if not pa.types.is_string(values[name].type):
             raise ValueError(f"{name} is no string, so it takes no categories")
-        texts = [one if isinstance(one, str) else dumps(one).decode() for one in feature["categories"]]
+        texts = _texts(feature["categories"])
         indexes = pc.index_in(values[name], pa.array(texts, pa.string())).cast(pa.int64())
         values = values.set_column(values.column_names.index(name), name, indexes)
     return values

@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from furrow._precision import ensembles, require_opset
+from furrow._parts import convert_as_usual
+from furrow._precision import require_opset
 
 _TRIED_ROWS = 1_000
 _MOST_FOR_A_COLUMN = 20
@@ -17,7 +18,9 @@ def try_nulls(rows: pd.DataFrame, predict: Callable[[pd.DataFrame], Any]) -> tup
     """Copies of some rows with nulls put in, each with its `prediction`, which is null if the library
     gives none; and the places of the columns in which it takes no null."""
     some = rows.head(max(1, min(_MOST_FOR_A_COLUMN, _TRIED_ROWS // len(rows.columns))))
-    tried = [_predicted(some.assign(**{column: np.nan}), predict) for column in rows.columns]
+    tried = [
+        _predicted(some.assign(**{column: np.nan}).astype(some.dtypes), predict) for column in rows.columns
+    ]
     refused = [place for place, frame in enumerate(tried) if frame["prediction"].isna().all()]
     holes = np.random.default_rng(0).random(some.shape) < 0.5
     holes[0] = True
@@ -32,19 +35,36 @@ def _predicted(rows: pd.DataFrame, predict: Callable[[pd.DataFrame], Any]) -> pd
         return rows.assign(prediction=np.nan)
 
 
-def route_nulls(graph: Any, model: Any) -> None:
-    """Tells each split of a scikit-learn tree or forest where a null goes, which skl2onnx leaves out."""
-    members = list(getattr(model, "estimators_", [model]))
-    trees = ensembles(graph)
-    if len(trees) != 1 or not all(hasattr(member, "tree_") for member in members):
-        return  # The verification refuses it, if that matters.
-    attributes = {attribute.name: attribute.ints for attribute in trees[0].attribute}
-    leftwards: list[Any] = [getattr(member.tree_, "missing_go_to_left", None) for member in members]
-    if all(directions is not None for directions in leftwards):
-        places = zip(attributes["nodes_treeids"], attributes["nodes_nodeids"], strict=True)
-        attributes["nodes_missing_value_tracks_true"][:] = [
-            int(leftwards[tree][node]) for tree, node in places
-        ]
+def trees() -> dict[type, Any]:
+    """Converters for skl2onnx, which it uses however deep in a model a tree or a forest lies."""
+    from sklearn import ensemble, tree
+
+    families = [
+        (tree, "DecisionTree"),
+        (tree, "ExtraTree"),
+        (ensemble, "RandomForest"),
+        (ensemble, "ExtraTrees"),
+    ]
+    return {
+        getattr(module, family + task): _route_nulls
+        for module, family in families
+        for task in ("Classifier", "Regressor")
+    }
+
+
+def _route_nulls(scope: Any, operator: Any, container: Any) -> None:
+    """Tells each split where a null goes, which skl2onnx leaves out."""
+    earlier = len(container.nodes)
+    convert_as_usual(scope, operator, container)
+    members = getattr(operator.raw_operator, "estimators_", [operator.raw_operator])
+    leftwards = [member.tree_.missing_go_to_left for member in members]
+    for added in container.nodes[earlier:]:
+        if added.op_type.startswith("TreeEnsemble"):
+            attributes = {attribute.name: attribute.ints for attribute in added.attribute}
+            places = zip(attributes["nodes_treeids"], attributes["nodes_nodeids"], strict=True)
+            attributes["nodes_missing_value_tracks_true"][:] = [
+                int(leftwards[tree][node]) for tree, node in places
+            ]
 
 
 def refuse_nulls(graph: Any, output: str, columns: list[int]) -> None:

@@ -7,26 +7,33 @@ from typing import Any
 import numpy as np
 
 
-def _parts(model: Any) -> Iterator[Any]:
+def parts(model: Any) -> Iterator[Any]:
     """The model, and each fitted estimator inside it."""
     if isinstance(model, list | tuple):
         for item in model:
-            yield from _parts(item)
+            yield from parts(item)
     elif hasattr(model, "get_params") or type(model).__name__ == "_CalibratedClassifier":
         yield model
-        yield from _parts(list(vars(model).values()))
+        yield from parts(list(vars(model).values()))
+
+
+def convert_as_usual(scope: Any, operator: Any, container: Any) -> None:
+    """Runs skl2onnx's own converter, from within one that stands in for it."""
+    from skl2onnx.common._registration import get_converter
+
+    get_converter(operator.type)(scope, operator, container)
 
 
 def cuts_into_bins(model: Any) -> bool:
     """A bin's edge decides as a tree's threshold does, so it must be compared in doubles."""
-    return any(type(part).__name__ in ("KBinsDiscretizer", "Binarizer") for part in _parts(model))
+    return any(type(part).__name__ in ("KBinsDiscretizer", "Binarizer") for part in parts(model))
 
 
 def has_fine_categories(model: Any) -> bool:
     """Whether 32 bits would round an encoder's category, or another whole number to it."""
     return any(
         np.any((np.abs(known) >= 2**24) | (np.abs(known - known.astype(np.float32)) > 0))
-        for part in _parts(model)
+        for part in parts(model)
         for known in getattr(part, "categories_", ())
         if known.dtype.kind in "iuf"
     )
@@ -38,7 +45,7 @@ def _pools(encoder: Any) -> bool:
 
 def require_doubles(model: Any) -> None:
     """In doubles, a Normalizer's converter divides a row of zeros by zero."""
-    if any(type(part).__name__ == "Normalizer" for part in _parts(model)):
+    if any(type(part).__name__ == "Normalizer" for part in parts(model)):
         raise ValueError(
             "with trees, bins or large categories, a Normalizer would be served with other scores"
         )
@@ -49,12 +56,12 @@ def libraries(model: object) -> set[str]:
 
 
 def has_boosting(model: Any) -> bool:
-    return any(libraries(part) & {"xgboost", "lightgbm"} for part in _parts(model))
+    return any(libraries(part) & {"xgboost", "lightgbm"} for part in parts(model))
 
 
 def require_dense(transformers: list[Any], last: Any) -> None:
     """XGBoost takes the zeros that a sparse matrix leaves out for nulls."""
-    if any("xgboost" in libraries(part) for part in _parts(last)) and any(map(_is_sparse, transformers)):
+    if any("xgboost" in libraries(part) for part in parts(last)) and any(map(_is_sparse, transformers)):
         raise ValueError(
             "XGBoost was trained on a sparse matrix, and would be served with other scores; pass"
             " sparse_output=False to the encoder, or sparse_threshold=0 to the ColumnTransformer"
@@ -64,13 +71,13 @@ def require_dense(transformers: list[Any], last: Any) -> None:
 def _is_sparse(step: Any) -> bool:
     if hasattr(step, "sparse_output_"):
         return bool(step.sparse_output_)
-    return any(getattr(part, "sparse_output", False) for part in _parts(step))
+    return any(getattr(part, "sparse_output", False) for part in parts(step))
 
 
 def by_position(model: Any) -> Any:
     """A copy whose ColumnTransformers pick by position, since a served row has no names."""
     placed = copy.deepcopy(model)
-    for part in _parts(placed):
+    for part in parts(placed):
         if "transformers_" in vars(part):
             part.transformers_ = [
                 (name, step, [int(place) for place in part._transformer_to_input_indices[name]])
@@ -81,7 +88,7 @@ def by_position(model: Any) -> Any:
 
 def require_faithful(model: Any, last: Any) -> None:
     """Refuses what converts to a graph with other scores, on rows that a sample may well lack."""
-    for part in _parts(model):
+    for part in parts(model):
         name = type(part).__name__
         if hasattr(part, "_predictors") and part is not last:
             advice = "use it by itself, or as a Pipeline's last step"

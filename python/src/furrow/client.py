@@ -15,11 +15,12 @@ import pandas as pd
 import pyarrow as pa
 from tqdm.auto import tqdm
 
-from furrow._encoding import Table, dumps, nested, pieces, records, require_columns, to_arrow, without_nan
+from furrow._encoding import Table, dumps, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
 from furrow._http import Connection, path
-from furrow._intact import has_suspects, intact_key, intact_keys, require_intact, short_floats
+from furrow._intact import intact_key, intact_keys, require_intact, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
+from furrow._paths import flatten
 from furrow.errors import FurrowError
 from furrow.results import (
     Erasure,
@@ -363,7 +364,7 @@ class Client:
         `reasons` has a `baseline`, `codes` and `adverse`, as in a model file.
         """
         manifest = by_name(features)
-        exported = export(model, list(manifest))
+        exported = export(model, sample[list(manifest)])
         onnx, verified, with_nulls = exported.checked_on(sample[list(manifest)])
         spec = {
             "name": name,
@@ -558,14 +559,14 @@ class Client:
                     self._cluster.post(load + "/abandon", {}, retry_for=0)
 
     def _rows_for(self, target: str, rows: Table) -> pa.Table:
-        table = to_arrow(rows)
-        schema = self.get(path("tables", target))["schema"]
-        if has_suspects(table):
-            entity = schema.get("key_parts", [schema["entity_column"]])
-            keys = dict.fromkeys([*entity, schema.get("id_column")], "string")
-            times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
-            require_intact(table, times | _types(schema["fields"]) | keys)
-        return nested(table, schema.get("paths", {}))
+        described = self.get(path("tables", target))
+        schema, omissible = described["schema"], described["omissible"]
+        keys = filter(None, [*schema.get("key_parts", [schema["entity_column"]]), schema.get("id_column")])
+        times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
+        types = times | _types(schema["fields"]) | dict.fromkeys(keys, "string")
+        flat = flatten(rows, types, schema.get("paths", {}), omissible["optional"] + omissible["awaited"])
+        require_intact(flat.declared(), types)
+        return flat.nested()
 
     def _send_rows(self, route: str, table: pa.Table, label: str) -> list[Json]:
         receipts = []

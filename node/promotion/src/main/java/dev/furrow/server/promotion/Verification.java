@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -110,7 +111,8 @@ final class Verification {
 
   /**
    * Throws REFUSED if a score differs from the row's prediction by more than the tolerance, which
-   * is relative for predictions over 1.
+   * is relative to the greatest of 1, the prediction and the mean of all predictions. An amount
+   * near zero may be a sum of large terms, and has their rounding.
    *
    * @param rows each has the prediction, and a number or a null under each feature's name. A null
    *     prediction means that the model must give no score.
@@ -127,6 +129,7 @@ final class Verification {
     if (!(allowed >= 0 && allowed < 1)) {
       throw FurrowException.badInput("tolerance must be at least 0 and under 1");
     }
+    double usual = Math.max(1, meanPrediction(rows));
     List<String> differences = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
       JsonNode row = rows.get(index);
@@ -137,7 +140,7 @@ final class Verification {
       boolean agrees =
           Double.isNaN(predicted)
               ? !Double.isFinite(score)
-              : Math.abs(score - predicted) <= allowed * Math.max(1, Math.abs(predicted));
+              : Math.abs(score - predicted) <= allowed * Math.max(usual, Math.abs(predicted));
       if (!agrees) {
         differences.add(
             "row %d%s scores %s, and its prediction is %s"
@@ -156,6 +159,14 @@ final class Verification {
               .formatted(spec.name(), differences.size(), rows.size(), String.join("; ", examples)),
           examples);
     }
+  }
+
+  private static double meanPrediction(JsonNode rows) {
+    return IntStream.range(0, rows.size())
+        .mapToDouble(index -> Math.abs(cell(rows.get(index), index + 1, PREDICTION)))
+        .filter(Double::isFinite)
+        .average()
+        .orElse(0);
   }
 
   private static double cell(JsonNode row, int number, String column) {

@@ -1,0 +1,164 @@
+"""Finds a table's columns in a data frame, whether that is nested, flattened or has them by name.
+
+The frame is made flat before any value is checked or converted, and nested again only to be sent.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import pandas as pd
+import pyarrow as pa
+
+from furrow._encoding import Column, Table, arrow_column, by_shortest_digits, columns_of, is_null
+from furrow.errors import FurrowError
+
+Place: TypeAlias = tuple[str, ...]
+
+_FLAGS = ("_deleted", "__deleted")
+_OTHER_SEPARATORS = ("_", "__", "/")
+
+
+@dataclass(frozen=True)
+class Flat:
+    columns: dict[Place, pa.ChunkedArray]
+    """By where a record has them, declared or not."""
+    places: dict[str, Place]
+
+    def declared(self) -> pa.Table:
+        return pa.table({name: self.columns[at] for name, at in self.places.items() if at in self.columns})
+
+    def nested(self) -> pa.Table:
+        record: dict[str, Any] = {}
+        for (*outer, last), column in self.columns.items():
+            members = record
+            for step in outer:
+                members = members.setdefault(step, {})
+            members[last] = by_shortest_digits(column).combine_chunks() if outer else column
+        return pa.table({name: _as_struct(member) for name, member in record.items()})
+
+
+def flatten(rows: Table, names: Collection[str], paths: Mapping[str, str], optional: Collection[str]) -> Flat:
+    """`names` are the declared columns, of which a row may leave out the `optional` ones."""
+    places = {name: tuple(paths[name].split(".")) if name in paths else (name,) for name in names}
+    ways = {way for at in places.values() for way in _ways_to(at)}
+    needed = {way for name, at in places.items() if name not in optional for way in [*_ways_to(at), at]}
+    given = columns_of(rows)
+
+    def spread(place: Place, column: Column) -> Iterator[tuple[Place, Column]]:
+        if place in ways and _has_objects(column):
+            for step, inner in _members(place, column, needed, given):
+                yield from spread((*place, step), inner)
+        else:
+            yield place, column
+
+    found: dict[Place, Column] = {}
+    objects = set()
+    for name, column in given.items():
+        steps = tuple(name.split("."))
+        place = steps if name not in names and steps[:-1] in ways else (name,)
+        if place in ways and (name not in names or _has_objects(column)):
+            objects.add(place)
+        for at, inner in spread(place, column):
+            if found.setdefault(at, inner) is not inner:
+                raise FurrowError("bad_input", f"the table has {'.'.join(at)} twice")
+
+    by_name = _by_name(places, found.keys() - objects)
+    for name in by_name:
+        _require_no_namesake(name, places, by_name, found, objects)
+    columns = {at: arrow_column(".".join(at), column) for at, column in found.items()}
+    nulls = {at: columns.pop(at) for at in objects & columns.keys() if _is_all_null(columns[at])}
+    within_nulls = {at: nulls[way] for at in places.values() for way in _ways_to(at) if way in nulls}
+    moved = {places[name]: columns.pop((name,)) for name in by_name if places[name] not in within_nulls}
+    if values := ways & columns.keys():
+        raise _no_object(min(values))
+    return Flat(within_nulls | columns | moved, places)
+
+
+def _ways_to(place: Place) -> list[Place]:
+    return [place[:length] for length in range(1, len(place))]
+
+
+def _by_name(places: dict[str, Place], found: set[Place]) -> list[str]:
+    """The columns that are there under their names, and not at their paths."""
+    left = {name for name in places if (name,) in found}
+
+    def is_claimed(place: Place) -> bool:
+        """A path of one step may be the name of another column."""
+        return len(place) == 1 and place[0] in left
+
+    while at_paths := {name for name in left if places[name] in found and not is_claimed(places[name])}:
+        left -= at_paths
+    return sorted(name for name in left if places[name] != (name,))
+
+
+def _require_no_namesake(
+    name: str, places: dict[str, Place], by_name: list[str], found: dict[Place, Column], objects: set[Place]
+) -> None:
+    """In a frame that has the records' own shape, a column of a field's name may be anything."""
+    place = places[name]
+    if any(way in objects and way in found and _is_all_null(found[way]) for way in _ways_to(place)):
+        return
+    signs = [*objects]
+    signs += [
+        at
+        for other, at in places.items()
+        if at in found and (other,) not in found and ".".join(at) not in by_name
+    ]
+    signs += [
+        (joined,)
+        for separator in _OTHER_SEPARATORS
+        if (joined := separator.join(place)) not in places and (joined,) in found
+    ]
+    if signs:
+        path = ".".join(place)
+        raise FurrowError(
+            "bad_input",
+            f"field '{name}': beside {'.'.join(min(signs))}, the column {name} may not be the one at its"
+            f" path; if it is, rename it to {path}, and otherwise drop it",
+        )
+
+
+def _has_objects(column: Column) -> bool:
+    if isinstance(column, pd.Series):
+        return column.dtype == object and any(isinstance(value, Mapping) for value in column)
+    return bool(pa.types.is_struct(column.type))
+
+
+def _is_all_null(column: Column) -> bool:
+    return bool(column.isna().all() if isinstance(column, pd.Series) else column.null_count == len(column))
+
+
+def _members(
+    place: Place, column: Column, needed: set[Place], given: dict[str, Column]
+) -> Iterator[tuple[str, Column]]:
+    if not isinstance(column, pd.Series):
+        yield from zip([field.name for field in column.type], column.flatten(), strict=True)
+        return
+    objects = [None if is_null(value) else value for value in column]
+    if not all(one is None or isinstance(one, Mapping) for one in objects):
+        raise _no_object(place)
+    for step in dict.fromkeys(step for one in objects for step in one or ()):
+        for row, one in enumerate(objects if (*place, step) in needed else ()):
+            if one is not None and step not in one and not _is_deletion(one, given, row):
+                raise FurrowError(
+                    "bad_input",
+                    f"row {row + 1} does not name {'.'.join(place)}.{step}; give it None, or declare the"
+                    " field `optional`",
+                )
+        yield str(step), pd.Series([None if one is None else one.get(step) for one in objects], dtype=object)
+
+
+def _is_deletion(members: Mapping[str, object], given: dict[str, Column], row: int) -> bool:
+    flags = [members.get(flag, given[flag][row] if flag in given else None) for flag in _FLAGS]
+    return any(str(flag).lower() in ("true", "t", "yes", "y", "1", "1.0") for flag in flags)
+
+
+def _no_object(place: Place) -> FurrowError:
+    return FurrowError("bad_input", f"{'.'.join(place)} is no dict or struct, but a path leads into it")
+
+
+def _as_struct(member: Any) -> pa.Array:
+    if not isinstance(member, dict):
+        return member
+    return pa.StructArray.from_arrays([_as_struct(inner) for inner in member.values()], list(member))
