@@ -19,6 +19,7 @@ import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Seed;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
+import dev.furrow.replication.SupersededException;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.protocol.Environment;
 import dev.furrow.replication.protocol.Journal;
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -104,6 +106,11 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final Replicas replicas;
   private final WriteRouter router;
   private final Detours detours;
+  private final Inquiries inquiries;
+
+  /** A receipt can come before its cut does, and a later write must not be taken for that one. */
+  private final AtomicLong newestReceipt = new AtomicLong();
+
   private final ReadWaiters readers;
   private final Map<Integer, StoreFolder> folders = new ConcurrentHashMap<>();
   private final ShardBudget queuedStreamed;
@@ -141,6 +148,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     auditor = new Auditor(peers, folders, lender, options.auditInterval());
     router = new WriteRouter(peers, this::attempt, turns);
     detours = new Detours(peers);
+    inquiries = new Inquiries(peers);
     readers = new ReadWaiters(peers, this::local);
     jobs = new Jobs(turns, readers::check);
     Path walFolder = dataFolder.resolve("wal");
@@ -174,6 +182,7 @@ public final class ShardHost implements Shards, AutoCloseable {
       peers.answer(kind.messageType(), request -> onForwardedWrite(kind, request));
     }
     detours.listen();
+    inquiries.listen(this, folders);
     lender.listen();
     auditor.listen();
   }
@@ -275,14 +284,36 @@ public final class ShardHost implements Shards, AutoCloseable {
       return refuseForWaiting(shard);
     }
     Executor way = HELD_WRITES.isBound() ? HELD_WRITES.get()::add : turns::handOver;
+    long sentAfter = Math.max(peers.time(), newestReceipt.get());
+    long deadline = write.deadline();
     return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, caller))
         .whenComplete((_, _) -> queued.add(shard, -weight))
         .exceptionallyCompose(
-            failure ->
-                peers.hasSplit(shard) && FurrowException.of(failure).code() == ErrorCode.UNAVAILABLE
-                    ? DividedWrite.send(
-                        this, peers.catalog().shardMap(), shard, ShardWrite.decode(payload))
-                    : CompletableFuture.failedFuture(failure));
+            failure -> carryOn(shard, payload, deadline, sentAfter, FurrowException.of(failure)))
+        .thenApply(
+            receipt -> {
+              newestReceipt.accumulateAndGet(receipt.acceptedAt(), Math::max);
+              return receipt;
+            });
+  }
+
+  /** Sends a failed write again, but only once it is known that no cut has accepted it or will. */
+  private CompletableFuture<Receipt> carryOn(
+      int shard, byte[] payload, long deadline, long sentAfter, FurrowException failure) {
+    if (failure.code() == ErrorCode.UNAVAILABLE && peers.hasSplit(shard)) {
+      return DividedWrite.send(this, peers.catalog().shardMap(), shard, ShardWrite.decode(payload));
+    }
+    if (!(failure instanceof SupersededException) || deadline == Times.NEVER) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return inquiries
+        .ask(shard, RecentReceipts.Fingerprint.of(deadline, payload), sentAfter)
+        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
+        .thenCompose(
+            found ->
+                found
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> write(shard, ShardWrite.decode(payload))));
   }
 
   /** Watermarks and Furrow's own tables may use the reserve. */
@@ -299,19 +330,12 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
     Bytes.Writer request =
         Peers.body(payload.length).varint(shard).varint(epoch.epoch()).sized(payload);
-    return detours
-        .write(epoch.primary(), kind, request)
-        .thenApply(reply -> new Receipt(reply.int64(), reply.int8() == 1, reply.count()));
+    return detours.write(epoch.primary(), kind, request).thenApply(Inquiries::decode);
   }
 
   private CompletableFuture<Bytes.Writer> onForwardedWrite(WriteKind kind, Bytes.Reader request) {
     return writeAsPrimary(request.count(), request.count(), kind, request.sized())
-        .thenApply(
-            done ->
-                Peers.body(0)
-                    .int64(done.acceptedAt())
-                    .int8(done.applied() ? 1 : 0)
-                    .varint(done.hiddenRows()));
+        .thenApply(Inquiries::encode);
   }
 
   private CompletableFuture<Receipt> writeAsPrimary(

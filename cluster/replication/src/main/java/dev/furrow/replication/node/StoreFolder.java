@@ -7,6 +7,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Seed;
@@ -62,6 +63,7 @@ final class StoreFolder implements CopyStore {
   private final class Generation {
     final Path path;
     final ShardStore store;
+    final RecentReceipts receipts;
     volatile boolean damaged;
     volatile boolean mustReopen;
     volatile CompletableFuture<?> flush = CompletableFuture.completedFuture(null);
@@ -82,6 +84,7 @@ final class StoreFolder implements CopyStore {
                   Rounds.of(shard),
                   heritage,
                   cause -> condemn(cause.getMessage()));
+      receipts = new RecentReceipts(store.readableAt());
     }
 
     void condemn(String why) {
@@ -147,6 +150,14 @@ final class StoreFolder implements CopyStore {
     if (generation != null && generation.store == store) {
       generation.condemn(why);
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  RecentReceipts receiptsOf(ShardStore store) {
+    if (serving instanceof Generation generation && generation.store == store) {
+      return generation.receipts;
+    }
+    throw FurrowException.unavailable("this copy of shard " + shard + " has just been replaced");
   }
 
   CompletableFuture<Snapshot> snapshotAt(long time) {
@@ -240,8 +251,12 @@ final class StoreFolder implements CopyStore {
       ShardStore store = generation.store;
       long hiddenBefore = store.hiddenRows(write.tableId());
       boolean stored = store.apply(position, acceptedAt, inTime ? write : write.emptied());
-      return new Receipt(
-          acceptedAt, stored && inTime, (int) (store.hiddenRows(write.tableId()) - hiddenBefore));
+      int hidden = (int) (store.hiddenRows(write.tableId()) - hiddenBefore);
+      Receipt receipt = new Receipt(acceptedAt, stored && inTime, hidden);
+      if (write.deadline() != Times.NEVER) {
+        generation.receipts.add(RecentReceipts.Fingerprint.of(write.deadline(), payload), receipt);
+      }
+      return receipt;
     } catch (RuntimeException | Error e) {
       // Only a refusal promises that nothing was stored. Otherwise go back to the last flush.
       generation.mustReopen = !(e instanceof FurrowException refusal && refusal.code().retryable());

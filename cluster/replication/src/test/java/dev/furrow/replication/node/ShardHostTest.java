@@ -640,6 +640,32 @@ class ShardHostTest {
   }
 
   @Test
+  void aWriteWithADeadlineIsStoredOnceWhetherOrNotItsDeposedPrimaryHadAcceptedIt()
+      throws IOException {
+    cluster.found(1, 3, "a", "b", "c", "d");
+    write("d", 10);
+    cluster.deaf.add("a");
+    CompletableFuture<Receipt> accepted = sendWithDeadline("d");
+    await().atMost(PATIENCE).until(() -> amountsAt("b", cluster.time()).size() == 20);
+    long deposedAfter = cluster.time();
+    cluster.deaf.add("d");
+    cluster.makePrimary(0, "b");
+    CompletableFuture<Receipt> cutOff = sendWithDeadline("d");
+    Futures.await(cluster.host("d").logEnd());
+
+    cluster.deaf.remove("d");
+
+    assertThat(Futures.await(accepted).acceptedAt()).isLessThanOrEqualTo(deposedAfter);
+    assertThat(Futures.await(cutOff).acceptedAt()).isGreaterThan(deposedAfter);
+    assertHoldEverything("b");
+  }
+
+  private CompletableFuture<Receipt> sendWithDeadline(String node) {
+    ShardWrite write = ShardWrite.streamed(TABLE, nextRows(10), List.of());
+    return cluster.host(node).write(0, write.withDeadline(cluster.time() + Times.MINUTE));
+  }
+
+  @Test
   void aPrimaryThatMissedAWholeSplitNeitherDeniesNorRepeatsAnAcceptedWrite() throws IOException {
     cluster.found(1, 3, "a", "b", "c");
     write("a", 10);

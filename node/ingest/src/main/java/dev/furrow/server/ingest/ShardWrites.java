@@ -9,7 +9,6 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
-import dev.furrow.replication.SupersededException;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,39 +47,10 @@ public final class ShardWrites {
     for (int shard = 0; shard < parts.size(); shard++) {
       if (parts.get(shard).size() > 0) {
         ShardWrite write = toWrite.apply(parts.get(shard)).withDeadline(deadline.time());
-        writes.put(
-            shard,
-            deadline.chosen()
-                ? writeThroughFailover(shards, shard, write)
-                : shards.write(shard, write));
+        writes.put(shard, shards.write(shard, write));
       }
     }
     return writes;
-  }
-
-  /**
-   * A caller that sets a deadline would send the rows again itself, and then have to wait that
-   * deadline out. Only this node knows that the first attempt has ended with its epoch.
-   */
-  private static CompletableFuture<Receipt> writeThroughFailover(
-      Shards shards, int shard, ShardWrite write) {
-    return shards
-        .write(shard, write)
-        .exceptionallyCompose(
-            failure -> {
-              FurrowException doubt = FurrowException.of(failure);
-              if (!(doubt instanceof SupersededException)) {
-                throw doubt;
-              }
-              return writeThroughFailover(shards, shard, write)
-                  .handle(
-                      (receipt, failedAgain) -> {
-                        if (failedAgain != null || receipt.acceptedAt() > write.deadline()) {
-                          throw doubt;
-                        }
-                        return receipt;
-                      });
-            });
   }
 
   public static Receipt await(Timeline timeline, Collection<CompletableFuture<Receipt>> writes) {
