@@ -211,6 +211,7 @@ components:
         time_rules: {type: object, additionalProperties: {type: string}}
         optional: {type: array, items: {type: string}, description: 'The fields that rows may leave out, or `*` for all.'}
         max_future: {$ref: '#/components/schemas/Duration'}
+        whole_deletions: {type: boolean, description: A change feed's deletion has its row's real entity.}
     Stream:
       type: object
       required: [complete_from, watermark]
@@ -226,6 +227,7 @@ components:
             schema_registry: {type: string}
             start_from: {type: string}
             keyed_by_entity: {type: boolean}
+            keyed_by_row: {type: boolean}
             partitioner: {enum: [furrow]}
             skip_without_key: {type: boolean}
             max_lateness: {type: string}

@@ -145,6 +145,7 @@ public final class DefinitionDiff {
     put("time_format", schema.timeRules().format());
     put("max_future", schema.maxFuture());
     put("optional", schema.optional());
+    put("whole_deletions", schema.wholeDeletions());
     put("origin", table.origin() == Times.BEGINNING ? null : Times.format(table.origin()));
     put("max_lag", table.maxLag());
     put("retention", catalog.retentionOf(table.id()));

@@ -116,6 +116,7 @@ final class TableChanges {
     if (!table.equals(before)) {
       requireOwnSecrets(table);
       requireNamedFields(table);
+      requireFitKeying(table);
       if (deliberation.since(Level.V0_4)) {
         requireZoneOfFormat(before, table);
         requireOwnPlaces(table.schema());
@@ -196,11 +197,30 @@ final class TableChanges {
     NameIndex fields = NameIndex.ofFields(table.schema());
     for (String name : names) {
       boolean isAll = name.equals(TableSchema.EVERY_FIELD) && deliberation.since(Level.V0_4);
-      if (fields.of(name) < 0 && !isAll) {
+      if (fields.of(name) < 0 && !isAll && !isKeyThatMayVary(table, name)) {
         throw FurrowException.badInput(
             "%s has no field '%s'; write `renamed: {NEW_NAME: FIELD}`, `optional: [FIELD]` or `required: [FIELD]`"
                 .formatted(table.name(), name));
       }
+    }
+  }
+
+  private static boolean isKeyThatMayVary(Table table, String name) {
+    return table.schema().keyColumns().contains(name)
+        && table.kafka() instanceof KafkaSettings kafka
+        && (kafka.skipWithoutKey() || kafka.renamed().containsValue(name));
+  }
+
+  private void requireFitKeying(Table table) {
+    boolean saysKeys = table.kafka() instanceof KafkaSettings kafka && kafka.keyedByRow() != null;
+    if ((saysKeys || table.schema().wholeDeletions() != null) && !deliberation.since(Level.V0_5)) {
+      plan.conflicts(
+          table.name(),
+          "`keyed_by_row` and `whole_deletions` can't be set during an upgrade; run `furrow upgrade finish` first");
+    }
+    if (saysKeys && table.kind() == Table.Kind.SOURCE) {
+      plan.invalid(
+          table.name(), "a source's rows are told apart by their ids; remove `keyed_by_row`");
     }
   }
 
@@ -396,6 +416,8 @@ final class TableChanges {
             rules,
             Objects.requireNonNull(setting("max_future", before.maxFuture(), maxFuture, edits)))
         .withOptional(setting("optional", before.optional(), declared.optional(), edits))
+        .withWholeDeletions(
+            setting("whole_deletions", before.wholeDeletions(), declared.wholeDeletions(), edits))
         .withPaths(editPaths(before, declared, edits));
   }
 
@@ -486,6 +508,7 @@ final class TableChanges {
         maxFuture,
         schema.optional(),
         schema.keyParts(),
-        schema.paths());
+        schema.paths(),
+        schema.wholeDeletions());
   }
 }

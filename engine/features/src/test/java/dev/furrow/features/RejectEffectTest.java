@@ -127,7 +127,7 @@ class RejectEffectTest {
         id == null ? null : RejectMark.Identity.of(new Row(0).entity(ENTITY).time(latest).id(id));
     int tableId = shard.catalog().table(target).id();
     return new RejectMark(
-            tableId, ENTITY, 1, earliest, latest, false, row, shard.now(), Times.NEVER)
+            tableId, ENTITY, 1, earliest, latest, false, row, shard.now(), Times.NEVER, null)
         .toRow();
   }
 

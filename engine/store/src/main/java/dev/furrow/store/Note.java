@@ -9,4 +9,9 @@ public record Note(long time, RowId id, long acceptedAt, Provenance provenance) 
   public boolean covers(Provenance record) {
     return provenance.sharesPartitionWith(record) && !record.follows(provenance);
   }
+
+  /** See {@link Provenance#precedes}. */
+  public boolean precedes(Note other) {
+    return provenance.precedes(acceptedAt, other.provenance, other.acceptedAt);
+  }
 }

@@ -123,14 +123,15 @@ public interface StoreReader {
   boolean hasHadDeletion();
 
   /**
-   * Whether what {@link #latest} has just found depends on the order of a deletion and something
-   * else, which is not known.
+   * Whether what {@link #latest} has just found depends on an order of records, or on a meaning of
+   * their keys, that is not known.
    */
   boolean isOrderInDoubt();
 
   /**
    * The last time in {@code [from, to)} at which a batch shows an event that a change feed has
-   * moved away, or hides one that it has moved there; or {@code Times.BEGINNING}.
+   * moved away, or hides one that it has moved there, or at which the order of changes is in doubt;
+   * or {@code Times.BEGINNING}.
    */
   long newestMoved(
       ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight);

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param properties for the Kafka client, within what {@link KafkaProperties} allows
  * @param startFrom {@code earliest}, {@code latest} or an RFC 3339 time
  * @param keyedByEntity whether all of an entity's events are in one partition
+ * @param keyedByRow whether a record's key names one row of a database; null if undeclared
  * @param partitioner absent unless producers say that they place records by Furrow's hash ranges
- * @param skipWithoutKey whether a record whose key is null or absent is no row of this table
+ * @param skipWithoutKey whether a record whose key is null is no row of this table
  * @param maxLateness the most by which an event is behind the watermark when it is written, which
  *     bounds a gap; absent if there is no such limit
  * @param renamed the field that each of these names in a record stands for
@@ -33,6 +34,7 @@ public record KafkaSettings(
     @Nullable String schemaRegistry,
     String startFrom,
     boolean keyedByEntity,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean keyedByRow,
     @Nullable Partitioner partitioner,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean skipWithoutKey,
     @Nullable Duration maxLateness,

@@ -28,7 +28,15 @@ final class TableParser {
       List.of("kafka", "complete_from", "watermark", "fixed_entity");
 
   private static final List<String> COLUMN_KEYS =
-      List.of("entity", "time", "time_zone", "time_unit", "time_format", "max_future", "optional");
+      List.of(
+          "entity",
+          "time",
+          "time_zone",
+          "time_unit",
+          "time_format",
+          "max_future",
+          "optional",
+          "whole_deletions");
   private static final Set<String> RESERVED_COLUMNS = Set.of("_deleted", "available_at");
   private static final int MAX_COLUMN_NAME = 128;
 
@@ -135,7 +143,8 @@ final class TableParser {
             maxFuture,
             table.orNull("optional", TableParser::optional),
             key.size() > 1 ? key : null,
-            null)
+            null,
+            table.orNull("whole_deletions", Element::flag))
         .withPaths(paths(table, declaredFields));
   }
 
@@ -207,6 +216,7 @@ final class TableParser {
         "schema_registry",
         "start_from",
         "keyed_by_entity",
+        "keyed_by_row",
         "partitioner",
         "skip_without_key",
         "max_lateness",
@@ -267,6 +277,7 @@ final class TableParser {
         // holds up only its own entities; that gain was not measured. Turn it on if each entity
         // keeps to one partition. See journal/bugs/019-added-partitions-hid-lag.md.
         partitioner != null || Boolean.TRUE.equals(isKeyed),
+        kafka.orNull("keyed_by_row", Element::flag),
         partitioner,
         // Off by default: a record that has lost its key would go unnoticed, where a reject is
         // counted. Turn it on if some records rightly have none. See journal/entities.md.

@@ -9,6 +9,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
@@ -61,6 +62,27 @@ abstract class Converter {
   private static boolean isBlank(byte[] text, int offset, int length) {
     return length == 0
         || (text[offset] <= ' ' && new String(text, offset, length, UTF_8).isBlank());
+  }
+
+  /** Hears of a text, and ignores any other single value. */
+  static final class Word extends Converter {
+    private final Consumer<String> target;
+
+    Word(Consumer<String> target) {
+      super("text");
+      this.target = target;
+    }
+
+    @Override
+    void text(byte[] text, int offset, int length) {
+      target.accept(new String(text, offset, length, UTF_8));
+    }
+
+    @Override
+    void decimal(BigDecimal value) {}
+
+    @Override
+    void bool(boolean value) {}
   }
 
   /** Text, for which a whole number stands with its digits. */

@@ -20,8 +20,12 @@ public final class Member {
     this.path = path;
   }
 
-  /** A place that is taken, or that lies within a value, stays as it is. */
-  void add(List<String> steps, Cell target, int field) {
+  /**
+   * A place that is taken, or that lies within a value, stays as it is.
+   *
+   * @param silent at how many of the first steps a null does not name the field
+   */
+  void add(List<String> steps, Cell target, int field, int silent) {
     Member at = this;
     List<Member> passed = new ArrayList<>();
     for (String step : steps) {
@@ -35,7 +39,7 @@ public final class Member {
     if (at.members.isEmpty()) {
       at.cell = target;
       if (field >= 0) {
-        passed.forEach(member -> member.fields.set(field));
+        passed.stream().skip(silent).forEach(member -> member.fields.set(field));
       }
     }
   }

@@ -15,9 +15,18 @@ import java.util.function.IntToLongFunction;
  *     watermark
  * @param key a hash of its key, or {@link #NO_KEY}. A reject of release 0.3.0 has only a {@link
  *     Stamp}'s.
+ * @param role what the definition said of that key, when the record was read
  */
 public record Provenance(
-    Kind kind, int topic, int partition, int epoch, long offset, long writtenAt, long key) {
+    Kind kind,
+    int topic,
+    int partition,
+    int epoch,
+    long offset,
+    long writtenAt,
+    long key,
+    Clock clock,
+    KeyRole role) {
   /** What the record does. Their order is stored. */
   public enum Kind {
     ROW,
@@ -26,7 +35,35 @@ public record Provenance(
     /** Deletes all the rows that its entity has in a view. */
     ENTITY_DELETED,
     /** Replaces a source's event of the same id, whatever its time. */
-    CHANGE
+    CHANGE,
+    /** Takes a change feed's row away at one time only. */
+    RETRACTION
+  }
+
+  /** What {@link #writtenAt} is worth. Their order is stored. */
+  public enum Clock {
+    /** Level 4 did not ask, and let the record that was stored last win. */
+    UNJUDGED,
+    /** It may have been written at any time from then until it was accepted. */
+    DOUBTED,
+    /** That is its timestamp, which nothing contradicts. */
+    TRUSTED
+  }
+
+  /** What a view's record has to do with the others under its key. Their order is stored. */
+  public enum KeyRole {
+    /** Nothing, as the topic is no change feed. */
+    NONE,
+    /** They are versions of one row of a database. */
+    ROW,
+    /** They may be. */
+    UNKNOWN,
+    /** They are of rows that each keep their time. */
+    SHARED;
+
+    public boolean mayNameRow() {
+      return this == ROW || this == UNKNOWN;
+    }
   }
 
   public static final long NO_KEY = 0;
@@ -37,9 +74,12 @@ public record Provenance(
   /** How many numbers it is stored as. */
   public static final int CELLS = 7;
 
-  /** For a change that came from no topic. */
+  /** For a change that came from no topic, as a client sends it. */
   public static final Provenance POSTED =
       new Provenance(Kind.CHANGE, 0, -1, 0, 0, Times.BEGINNING, NO_KEY);
+
+  /** The same as a node stores it, from level 5 on. */
+  public static final Provenance POSTED_NOW = POSTED.judged(Clock.DOUBTED, KeyRole.NONE);
 
   /** Puts each partition's records together, in the order in which they were written. */
   public static final Comparator<Provenance> BY_PARTITION =
@@ -49,31 +89,89 @@ public record Provenance(
           .thenComparingLong(Provenance::offset);
 
   private static final List<Kind> KINDS = List.of(Kind.values());
+  private static final List<Clock> CLOCKS = List.of(Clock.values());
+  private static final List<KeyRole> ROLES = List.of(KeyRole.values());
   private static final int OFFSET_BITS = 44;
+
+  /** By how much two writers' clocks may differ. */
+  private static final long SKEW = 2 * Times.SECOND;
+
+  public Provenance(
+      Kind kind, int topic, int partition, int epoch, long offset, long writtenAt, long key) {
+    this(kind, topic, partition, epoch, offset, writtenAt, key, Clock.UNJUDGED, KeyRole.NONE);
+  }
 
   /** The reverse of {@link #cells}. */
   public static Provenance of(IntToLongFunction cell) {
-    long kind = cell.applyAsLong(0);
-    if (kind < 0 || kind >= KINDS.size()) {
-      throw RowCodec.damaged("an unknown kind of record");
-    }
+    long traits = cell.applyAsLong(0);
     return new Provenance(
-        KINDS.get((int) kind),
+        stored(KINDS, traits & 0xf),
         (int) cell.applyAsLong(1),
         (int) cell.applyAsLong(2),
         (int) cell.applyAsLong(3),
         cell.applyAsLong(4),
         cell.applyAsLong(5),
-        cell.applyAsLong(6));
+        cell.applyAsLong(6),
+        stored(CLOCKS, (traits >>> 4) & 0xf),
+        stored(ROLES, traits >>> 8));
   }
 
-  @SuppressWarnings("EnumOrdinal") // Kind promises its order.
+  private static <T> T stored(List<T> all, long index) {
+    if (index >= all.size()) {
+      throw RowCodec.damaged("an unknown kind of record");
+    }
+    return all.get((int) index);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Each promises its order.
   public long[] cells() {
-    return new long[] {kind.ordinal(), topic, partition, epoch, offset, writtenAt, key};
+    long traits = kind.ordinal() | clock.ordinal() << 4 | role.ordinal() << 8;
+    return new long[] {traits, topic, partition, epoch, offset, writtenAt, key};
   }
 
   public Provenance as(Kind other) {
-    return new Provenance(other, topic, partition, epoch, offset, writtenAt, key);
+    return new Provenance(other, topic, partition, epoch, offset, writtenAt, key, clock, role);
+  }
+
+  public Provenance judged(Clock worth, KeyRole meaning) {
+    return new Provenance(kind, topic, partition, epoch, offset, writtenAt, key, worth, meaning);
+  }
+
+  /** For a row of a log entry. Only a shard itself gives a view a {@link Kind#RETRACTION}. */
+  public boolean isOfSource() {
+    return kind == Kind.CHANGE || kind == Kind.RETRACTION;
+  }
+
+  public boolean isJudged() {
+    return clock != Clock.UNJUDGED;
+  }
+
+  /**
+   * Whether this record is known to have been written before another. This is the one comparison of
+   * a row's versions. Where it holds neither way, their order is in doubt.
+   *
+   * @param acceptedAt when the shard got this one
+   */
+  public boolean precedes(long acceptedAt, Provenance other, long otherAcceptedAt) {
+    if (sharesPartitionWith(other)) {
+      return other.follows(this);
+    }
+    boolean cameFirst = acceptedAt <= otherAcceptedAt;
+    if (other.isPosted() ? cameFirst : acceptedAt < other.writtenAt) {
+      return true;
+    }
+    return (cameFirst && clock == Clock.TRUSTED && other.clock == Clock.TRUSTED)
+        ? writtenAt < other.writtenAt
+        : writtenBy() < (other.isPosted() ? otherAcceptedAt : other.writtenAt);
+  }
+
+  /** The latest that it can have been written by any writer's clock, or {@link Times#NEVER}. */
+  public long writtenBy() {
+    return clock == Clock.TRUSTED ? writtenAt + SKEW : Times.NEVER;
+  }
+
+  public boolean isPosted() {
+    return partition < 0;
   }
 
   public boolean isDeletion() {

@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param row the identity of the row, if that could be read
  * @param writtenAt as in the record's {@link Provenance}
  * @param acceptedAt {@link Times#NEVER} until it is stored
+ * @param record null before level 5
  */
 public record RejectMark(
     int tableId,
@@ -31,7 +33,8 @@ public record RejectMark(
     boolean isDeletion,
     @Nullable Identity row,
     long writtenAt,
-    long acceptedAt) {
+    long acceptedAt,
+    @Nullable Provenance record) {
 
   /** A row's identity, with a hash in place of an id that is text. */
   public record Identity(long entityHash, long time, long id) {
@@ -51,12 +54,17 @@ public record RejectMark(
   public static final int ROW_ID = 4;
   public static final int WRITTEN_AT = 5;
 
+  /** The first of the record's {@link Provenance#cells}. */
+  public static final int RECORD = 6;
+
   public static final TableSchema SCHEMA =
       TableSchema.source(
           TableSchema.REJECT_MARKS_ID,
           "reject_marks",
           "entity",
-          Stream.of("table", "earliest", "deletion", "row_time", "row_id", "written_at")
+          Stream.concat(
+                  Stream.of("table", "earliest", "deletion", "row_time", "row_id", "written_at"),
+                  IntStream.range(0, Provenance.CELLS).mapToObj(cell -> "record_" + cell))
               .map(name -> new Field(name, FieldType.LONG))
               .toList());
 
@@ -74,6 +82,10 @@ public record RejectMark(
             .set(DELETION, isDeletion ? 1 : 0);
     if (row != null) {
       mark.set(ROW_TIME, row.time()).set(ROW_ID, row.id());
+    }
+    long[] cells = record == null ? new long[0] : record.cells();
+    for (int cell = 0; cell < cells.length; cell++) {
+      mark.set(RECORD + cell, cells[cell]);
     }
     return mark;
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +168,26 @@ public final class RowBatch {
 
   public @Nullable Provenance provenance(int row) {
     return provenances == null ? null : provenances[row];
+  }
+
+  /** The same rows, with other provenances. */
+  public RowBatch withProvenances(IntFunction<@Nullable Provenance> ofRow) {
+    @Nullable Provenance[] all = new Provenance[size];
+    for (int row = 0; row < size; row++) {
+      all[row] = ofRow.apply(row);
+    }
+    return new RowBatch(
+        types,
+        size,
+        entities,
+        hashes,
+        times,
+        numericIds,
+        textIds,
+        retractions,
+        availableAt,
+        all,
+        columns);
   }
 
   public boolean hasNulls(int field) {

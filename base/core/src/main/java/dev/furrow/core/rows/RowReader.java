@@ -1,5 +1,7 @@
 package dev.furrow.core.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -37,11 +39,14 @@ public final class RowReader {
 
   /** Ends the refusal of a deletion that does not say which row it means. */
   public static final String PLACEHOLDER =
-      "is only a placeholder; the database must log whole deleted rows (REPLICA IDENTITY FULL)";
+      "is only a placeholder, unless the database logs whole deleted rows (REPLICA IDENTITY FULL) and the definition says `whole_deletions: true`";
+
+  private static final String IN_ENVELOPE =
+      "a deletion in Debezium's envelope is not read; have the connector flatten rows and rewrite deletions";
 
   /** The refusal of an {@linkplain #isUpdate update} by a table whose rows may change entity. */
   public static final String MAY_MOVE =
-      "a row with `__deleted: false` may be an update that takes it from another entity, which it"
+      "a change feed's row may be an update that takes it from another entity, which it"
           + " does not name; add `fixed_entity: true` to the definition if a row changes its entity"
           + " only by a deletion and an insertion";
 
@@ -52,6 +57,7 @@ public final class RowReader {
 
   private final TableSchema schema;
   private final Scope scope;
+  private final int rowDepth;
   private final boolean isTimed;
   private final TimeReader times;
   private final Row row;
@@ -59,7 +65,7 @@ public final class RowReader {
   private boolean mayLackKey;
   private final Map<String, Cell> cells = new LinkedHashMap<>();
 
-  /** By name or alias, the position of each field that is read. */
+  /** By name or alias, the position of each field, or in {@link Scope#ENTITY} of each key part. */
   private final Map<String, Integer> fieldsByName = new HashMap<>();
 
   /** The aliases of columns that have a path, which are paths too. */
@@ -78,8 +84,11 @@ public final class RowReader {
    */
   private boolean timeWasSpelt;
 
-  /** Whether the current row is a deletion of entity 0 with no values. */
-  private boolean isBareZero;
+  /** Whether the current row is a deletion whose entity may be made up. */
+  private boolean mayBePlaceholder;
+
+  /** Why the current record can't be applied, though it says that something was deleted. */
+  private @Nullable String unclearDeletion;
 
   /** Which columns a reader takes. It ignores the others, whatever they hold. */
   public enum Scope {
@@ -107,6 +116,7 @@ public final class RowReader {
   private RowReader(TableSchema schema, Scope scope, List<String> keyFields) {
     this.schema = schema;
     this.scope = scope;
+    rowDepth = schema.stepsToRow().size();
     isTimed = !schema.timeColumn().equals(TableSchema.NO_TIME);
     times = new TimeReader(schema.timeRules());
     row = new Row(schema.fields().size());
@@ -117,6 +127,9 @@ public final class RowReader {
     if (scope != Scope.FLAGS) {
       for (int part = 0; part < schema.keyColumns().size(); part++) {
         add(schema.keyColumns().get(part), key.converter(part));
+        if (scope == Scope.ENTITY) {
+          fieldsByName.put(schema.keyColumns().get(part), part);
+        }
       }
       if (schema.idColumn() != null && takesId()) {
         add(schema.idColumn(), new Converter.Key(row.textId, RowBatch.MAX_ID_BYTES));
@@ -136,9 +149,13 @@ public final class RowReader {
               : converter(field, index));
       fieldsByName.put(field.name(), index);
     }
-    if (scope != Scope.UNFLAGGED && scope != Scope.ENTITY) {
+    if (takesFlags()) {
       addFlags();
     }
+  }
+
+  private boolean takesFlags() {
+    return scope != Scope.UNFLAGGED && scope != Scope.ENTITY;
   }
 
   private boolean takesId() {
@@ -165,7 +182,7 @@ public final class RowReader {
 
   private void addFlags() {
     add(DELETED, new Converter.Flag(flag -> row.retraction = flag != 0));
-    if (!requiredColumns().contains(DELETED_UPSTREAM) && schema.indexOf(DELETED_UPSTREAM) < 0) {
+    if (schema.columns().noneMatch(DELETED_UPSTREAM::equals)) {
       add(DELETED_UPSTREAM, new Converter.Flag(this::setDeletedUpstream));
     }
   }
@@ -220,8 +237,56 @@ public final class RowReader {
             record.add(
                 pathAliases.contains(name) ? TableSchema.stepsOf(name) : schema.stepsTo(name),
                 cell,
-                fieldOf(cell)));
+                fieldOf(cell),
+                // A null in place of the whole row says nothing of its key.
+                scope == Scope.ENTITY ? rowDepth : 0));
+    if (takesFlags() && schema.paths() != null) {
+      schema
+          .columns()
+          .map(schema::stepsTo)
+          .flatMap(steps -> IntStream.range(1, steps.size()).mapToObj(end -> steps.subList(0, end)))
+          .distinct()
+          .forEach(object -> addFlagsOf(object, record));
+    }
     return record;
+  }
+
+  /**
+   * A flag counts in each object that holds the whole row. In any other, nobody knows what it
+   * deletes.
+   */
+  private void addFlagsOf(List<String> object, Member record) {
+    if (object.size() <= rowDepth) {
+      Stream.of(DELETED, DELETED_UPSTREAM)
+          .filter(flag -> schema.columns().noneMatch(flag::equals))
+          .forEach(flag -> place(requireNonNull(cells.get(flag)), object, record));
+    } else {
+      String stray =
+          "`%s.__deleted` is true, but some of the row's columns lie elsewhere"
+              .formatted(String.join(".", object));
+      Converter flag =
+          new Converter.Flag(isSet -> unclearDeletion = isSet != 0 ? stray : unclearDeletion);
+      place(new Cell(DELETED_UPSTREAM, flag, null), object, record);
+    }
+    int last = object.size() - 1;
+    if (object.get(last).equals("after")) {
+      place(
+          new Cell("op", new Converter.Word(this::takeOperation), null),
+          object.subList(0, last),
+          record);
+    }
+  }
+
+  private static void place(Cell flag, List<String> object, Member record) {
+    record.add(Stream.concat(object.stream(), Stream.of(flag.name())).toList(), flag, -1, 0);
+  }
+
+  /** What Debezium's envelope says beside the row. */
+  private void takeOperation(String op) {
+    hasUpstreamFlag |= op.equals("u");
+    if (op.equals("d") || op.equals("t")) {
+      unclearDeletion = IN_ENVELOPE;
+    }
   }
 
   /** The position of the field that a cell fills, or -1 for any other column. */
@@ -264,9 +329,9 @@ public final class RowReader {
     return mayLackKey && key.lacksAPart();
   }
 
-  /** Whether the finished row's key may be Debezium's placeholder. */
-  public boolean hasZeroKey() {
-    return key.hasZero();
+  /** Whether Debezium may have made the finished row's key up, if it is a deletion's. */
+  public boolean mayHaveMadeUpKey() {
+    return !schema.hasWholeDeletions() && (key.hasZero() || key.lacksAPart());
   }
 
   public void begin() {
@@ -274,7 +339,8 @@ public final class RowReader {
     row.clear().time(isTimed ? Times.NEVER : 0);
     deletedUpstream = false;
     hasUpstreamFlag = false;
-    isBareZero = false;
+    mayBePlaceholder = false;
+    unclearDeletion = null;
   }
 
   /** Whether the current row is one that Debezium marked as deleted. */
@@ -299,7 +365,7 @@ public final class RowReader {
 
   /** Whether either mark of a deletion has been read in the current row. */
   public boolean isDeletion() {
-    return deletedUpstream || row.retraction;
+    return deletedUpstream || row.retraction || unclearDeletion != null;
   }
 
   /** Whether the marks read so far make the current row a retraction. */
@@ -311,6 +377,9 @@ public final class RowReader {
   public Row finish() {
     if (scope == Scope.FLAGS) {
       return row;
+    }
+    if (unclearDeletion != null) {
+      throw FurrowException.badInput(unclearDeletion);
     }
     if (!lacksKey()) {
       key.finish();
@@ -346,12 +415,12 @@ public final class RowReader {
     if (Math.abs(row.eventTime) < Times.DAY) {
       throw RowChecks.inField(schema.timeColumn(), PLACEHOLDER);
     }
-    if (key.hasZero()) {
-      int[] given = IntStream.range(0, row.present.length).filter(i -> row.present[i]).toArray();
-      if (given.length > 0 && IntStream.of(given).allMatch(this::isBlank)) {
-        throw placeholderEntity();
-      }
-      isBareZero = given.length == 0;
+    mayBePlaceholder = mayHaveMadeUpKey();
+    if (lacksKey()
+        || scope != Scope.ALL
+        || row.present.length == 0
+        || IntStream.range(0, row.present.length).anyMatch(i -> row.present[i])) {
+      requireRealEntity();
     }
     if (schema.hasIds()) {
       row.retraction = true;
@@ -362,26 +431,13 @@ public final class RowReader {
   }
 
   /**
-   * For a row that names some field. Debezium makes up a null for each nullable column, so a
-   * deletion of entity 0 with only nulls may be any entity's.
+   * For a row that names some field. Debezium makes up 0, a default or a null for each column that
+   * was not logged, so only a deletion without fields is sure not to be such a one.
    */
   public void requireRealEntity() {
-    if (isBareZero) {
-      throw placeholderEntity();
+    if (mayBePlaceholder) {
+      throw RowChecks.inField(schema.entityColumn(), PLACEHOLDER);
     }
-  }
-
-  private FurrowException placeholderEntity() {
-    return RowChecks.inField(schema.entityColumn(), PLACEHOLDER);
-  }
-
-  /** Whether the value is such as Debezium makes up for a NOT NULL column. */
-  private boolean isBlank(int field) {
-    return switch (schema.fields().get(field).type().kind()) {
-      case STRING -> row.texts[field].length == 0;
-      case TIMESTAMP -> Math.abs(row.values[field]) < Times.DAY;
-      case LONG, DECIMAL, DOUBLE, BOOLEAN -> row.values[field] == 0;
-    };
   }
 
   private static void require(boolean given, String column) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param optional the fields that rows may leave out, or {@link #EVERY_FIELD}; null if undeclared
  * @param keyParts the columns of a composite key; else null
  * @param paths by column, the dotted path at which a record has it; null if none is declared
+ * @param wholeDeletions whether a {@code __deleted} row has its real entity; null if undeclared
  */
 public record TableSchema(
     int id,
@@ -35,7 +36,8 @@ public record TableSchema(
     Duration maxFuture,
     @Nullable List<String> optional,
     @Nullable List<String> keyParts,
-    @Nullable Map<String, String> paths) {
+    @Nullable Map<String, String> paths,
+    @Nullable Boolean wholeDeletions) {
   public static final String EVERY_FIELD = "*";
 
   /** The time column of rows that have none, such as keys to score. */
@@ -80,6 +82,7 @@ public record TableSchema(
         maxFuture,
         null,
         null,
+        null,
         null);
   }
 
@@ -117,7 +120,8 @@ public record TableSchema(
         maxFuture,
         optional,
         keyParts,
-        paths);
+        paths,
+        wholeDeletions);
   }
 
   public TableSchema withOptional(@Nullable List<String> names) {
@@ -132,7 +136,8 @@ public record TableSchema(
         maxFuture,
         names,
         keyParts,
-        paths);
+        paths,
+        wholeDeletions);
   }
 
   public TableSchema withPaths(Map<String, String> byColumn) {
@@ -147,7 +152,43 @@ public record TableSchema(
         maxFuture,
         optional,
         keyParts,
-        byColumn.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(byColumn)));
+        byColumn.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(byColumn)),
+        wholeDeletions);
+  }
+
+  public TableSchema withWholeDeletions(@Nullable Boolean areWhole) {
+    return new TableSchema(
+        id,
+        name,
+        entityColumn,
+        idColumn,
+        timeColumn,
+        fields,
+        timeRules,
+        maxFuture,
+        optional,
+        keyParts,
+        paths,
+        areWhole);
+  }
+
+  public boolean hasWholeDeletions() {
+    return Boolean.TRUE.equals(wholeDeletions);
+  }
+
+  /** The names that lead to the innermost object that has all of a record's columns. */
+  List<String> stepsToRow() {
+    List<List<String>> all = columns().map(this::stepsTo).toList();
+    List<String> shared = all.get(0);
+    for (List<String> steps : all) {
+      int length = 0;
+      while (length < Math.min(shared.size(), steps.size() - 1)
+          && shared.get(length).equals(steps.get(length))) {
+        length++;
+      }
+      shared = shared.subList(0, length);
+    }
+    return shared;
   }
 
   /** The names that lead to a column in a record. A dot in a column's own name is no step. */

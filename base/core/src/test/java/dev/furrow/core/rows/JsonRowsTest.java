@@ -82,9 +82,12 @@ class JsonRowsTest {
   }
 
   @Test
-  void soIsOneOfEntityZeroWhoseFieldsAreAllGivenAsNull() {
+  void soIsOneOfEntityZeroWhateverItsFieldsUnlessDeletionsAreWhole() {
     String bare = event(",\"__deleted\":true").replace("\"borrower\":7", "\"borrower\":0");
-    assertThat(read(bare).isRetraction(0)).isTrue();
+    JsonRows trusting = new JsonRows(new RowReader(EVENTS.withWholeDeletions(true)));
+    assertThat(trusting.readAll(bare.getBytes(UTF_8)).isRetraction(0)).isTrue();
+    assertThatThrownBy(() -> read(bare.replace("}", ",\"type\":\"pending\"}")))
+        .hasMessageContaining("whole_deletions: true");
     assertThatThrownBy(() -> read(bare.replace("}", ",\"type\":null,\"days\":null}")))
         .hasMessageContaining("is only a placeholder");
   }
@@ -236,6 +239,7 @@ class JsonRowsTest {
                     Duration.ZERO,
                     null,
                     columns,
+                    null,
                     null)));
     Function<List<String>, EntityKey> stored =
         parts ->

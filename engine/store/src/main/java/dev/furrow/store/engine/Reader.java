@@ -381,9 +381,13 @@ public final class Reader implements StoreReader {
   public long newestMoved(
       ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
-    return table.has(Companion.MOVED)
-        ? judging(moved).newest(table, entity, from, to, sight)
-        : Times.BEGINNING;
+    long stuck =
+        table.has(Companion.MOVED)
+            ? judging(moved).newest(table, entity, from, to, sight)
+            : Times.BEGINNING;
+    return table.has(Companion.DOUBTED)
+        ? Math.max(stuck, judging(moved).newestDoubted(table, entity, from, to, sight))
+        : stuck;
   }
 
   @Override

@@ -11,7 +11,9 @@ import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the times at which a batch keeps a change feed from moving an event. */
+/**
+ * Finds the times at which a batch keeps a change feed from moving a row, or its order is in doubt.
+ */
 public final class MovedRows {
   /** What a note in {@link Companion#MOVED} says of its event and time. */
   public enum Move {
@@ -58,6 +60,35 @@ public final class MovedRows {
                   : isOwnedSinceBefore(slice.acceptedAt(row), time, loads, sight)
                       && loadOf(table, entity, time, id, sight) == null;
           newest = isStuck ? time : newest;
+        }
+      }
+    }
+    return newest;
+  }
+
+  /**
+   * The greatest time in {@code [from, to)} that is in {@link Companion#DOUBTED}, if no batch has
+   * settled it.
+   */
+  public long newestDoubted(Table table, EntityKey entity, long from, long to, Sight sight) {
+    long newest = Times.BEGINNING;
+    Sight known = Sight.at(sight.acceptedBy(), Loads.NONE);
+    int slices = notes.find(table.companion(Companion.DOUBTED), entity, from, to, known);
+    for (int i = 0; i < slices; i++) {
+      BlockSlice slice = (BlockSlice) notes.slice(i);
+      for (int row = slice.to() - 1; row >= slice.from(); row--) {
+        long time = slice.block().time(row);
+        if (time >= from && time > newest && slice.isLive(row)) {
+          long notedAt = slice.acceptedAt(row);
+          RowId id = RowId.of(slice.block().columns(), row);
+          boolean isSettled =
+              table
+                      .loads(sight.loads())
+                      .ownersOf(time, sight.acceptedBy())
+                      .anyMatch(load -> load.publishedAt() > notedAt)
+                  || (loadOf(table, entity, time, id, sight) instanceof Long load
+                      && load != LoadState.STREAMED);
+          newest = isSettled ? newest : time;
         }
       }
     }

@@ -47,6 +47,14 @@ final class Outcome {
   /** By the hash of their keys, the deletions of rows that no record has answered. */
   private final Map<Long, List<Deletion>> unanswered = new HashMap<>();
 
+  /**
+   * By time, the keys of the rows that a change feed's database may still have, beneath nulls or
+   * not.
+   */
+  private final NavigableMap<Long, Long> held = new TreeMap<>();
+
+  private final Map<Long, Long> heldAt = new HashMap<>();
+
   private @Nullable Deletion ofEntity;
   private boolean isGone;
 
@@ -85,6 +93,20 @@ final class Outcome {
     };
   }
 
+  /**
+   * Whether a row is served in place of a later one, which only another row's deletion has taken.
+   */
+  boolean buriesRow() {
+    return last() instanceof Put put && held.higherKey(put.time()) != null;
+  }
+
+  private void release(RecordKey key, long time) {
+    if (key.role() == Provenance.KeyRole.ROW && heldAt.remove(key.hash()) instanceof Long former) {
+      held.remove(former, key.hash());
+    }
+    held.remove(time);
+  }
+
   private @Nullable Step last() {
     return rows.isEmpty() ? null : rows.lastEntry().getValue();
   }
@@ -92,9 +114,11 @@ final class Outcome {
   private void delete(Deletion deletion, long at) {
     clearThrough(deletion.isOfEntity() ? Times.NEVER : deletion.time());
     rows.put(deletion.time(), deletion);
+    release(deletion.key(), deletion.time());
     applied.add(new Applied(deletion, at));
     if (deletion.isOfEntity()) {
       ofEntity = deletion;
+      held.clear();
     } else if (deletion.key().hash() != Provenance.NO_KEY) {
       unanswered.computeIfAbsent(deletion.key().hash(), _ -> new ArrayList<>()).add(deletion);
     }
@@ -104,6 +128,14 @@ final class Outcome {
     Version version = put.version();
     if (put.key() instanceof RecordKey key && (version == null || !version.isRetraction())) {
       answer(key, put.time());
+      release(key, put.time());
+      if (key.role() != Provenance.KeyRole.NONE
+          && owned.stream().noneMatch(range -> range.contains(put.time()))) {
+        held.put(put.time(), key.hash());
+        heldAt.put(key.hash(), put.time());
+      }
+    } else if (put.key() == null || put.key().role() == Provenance.KeyRole.NONE) {
+      held.remove(put.time());
     }
     if (version != null
         && (version.precedence() > 0
@@ -118,16 +150,21 @@ final class Outcome {
       ofEntity = null;
     }
     if (trustsShortKeys) {
-      liftAll(key.shortHash(), time);
+      liftAll(key.shortHash(), time, false);
     }
     if (!Stamp.isShortKey(key.hash())) {
-      liftAll(key.hash(), time);
+      liftAll(key.hash(), time, key.role() == Provenance.KeyRole.ROW);
     }
   }
 
-  private void liftAll(long key, long returnTime) {
-    if (unanswered.remove(key) instanceof List<Deletion> deletions) {
+  /**
+   * @param mayGoBack whether the row may yet be dated back, beneath the nulls that it stays above
+   *     now
+   */
+  private void liftAll(long key, long returnTime, boolean mayGoBack) {
+    if (unanswered.get(key) instanceof List<Deletion> deletions) {
       deletions.forEach(deletion -> lift(deletion, returnTime));
+      deletions.removeIf(deletion -> !mayGoBack || !deletion.equals(rows.get(deletion.time())));
     }
   }
 
@@ -165,6 +202,7 @@ final class Outcome {
     }
     winners.subMap(range.from(), range.to()).clear();
     owned.add(range);
+    held.subMap(range.from(), range.to()).clear();
     brought.forEach(this::place);
   }
 

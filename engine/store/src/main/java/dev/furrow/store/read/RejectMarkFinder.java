@@ -1,19 +1,26 @@
 package dev.furrow.store.read;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.Note;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.RowId;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds an entity's {@link RejectMark}s, and what has made up for them. */
 public final class RejectMarkFinder {
@@ -21,10 +28,12 @@ public final class RejectMarkFinder {
 
   private final EventFinder marks;
   private final EventFinder rows;
+  private final NoteFinder records;
 
   public RejectMarkFinder(boolean residentOnly) {
     marks = new EventFinder(residentOnly);
     rows = new EventFinder(residentOnly);
+    records = new NoteFinder(residentOnly);
   }
 
   /** See {@link StoreReader#anyRejectMark}. */
@@ -56,7 +65,7 @@ public final class RejectMarkFinder {
 
   /** See {@link EventFinder#release}. */
   public long release() {
-    return marks.release() + rows.release();
+    return marks.release() + rows.release() + records.release();
   }
 
   private static RejectMark markAt(EntityKey entity, BlockSlice slice, int row) {
@@ -75,7 +84,10 @@ public final class RejectMarkFinder {
                 block.value(RejectMark.ROW_TIME, row),
                 block.value(RejectMark.ROW_ID, row)),
         block.value(RejectMark.WRITTEN_AT, row),
-        slice.acceptedAt(row));
+        slice.acceptedAt(row),
+        block.isNull(RejectMark.RECORD, row)
+            ? null
+            : Provenance.of(cell -> block.value(RejectMark.RECORD + cell, row)));
   }
 
   /**
@@ -103,6 +115,16 @@ public final class RejectMarkFinder {
       return false;
     }
     Table table = tables.apply(mark.tableId());
+    if (mark.record() instanceof Provenance record && record.role().mayNameRow()) {
+      // Only its own key's next version also undoes what this one would have.
+      long from = record.role() == Provenance.KeyRole.ROW ? Times.BEGINNING : wanted.time();
+      return notes(table, mark, new TimeRange(from, Times.NEVER), sight)
+          .anyMatch(
+              note ->
+                  note.provenance().key() == record.key()
+                      && note.provenance().role().mayNameRow()
+                      && isLater(note, mark));
+    }
     int slices = winners(table, mark.entity(), wanted.time(), sight);
     for (int i = 0; i < slices; i++) {
       BlockSlice slice = rows.winners(i);
@@ -112,15 +134,39 @@ public final class RejectMarkFinder {
             return notedIn.isEmpty();
           }
           long acceptedAt = slice.acceptedAt(row);
+          RowId id = RowId.of(slice.block().columns(), row);
           Predicate<Table> hasNote =
               notes -> isNoted(notes, mark.entity(), wanted.time(), acceptedAt, sight);
           return acceptedAt > mark.acceptedAt()
+              && (mark.record() == null
+                  || notes(table, mark, new TimeRange(wanted.time(), wanted.time() + 1), sight)
+                      .filter(note -> note.id().equals(id) && note.acceptedAt() == acceptedAt)
+                      .map(note -> isLater(note, mark))
+                      .reduce(Boolean::logicalOr)
+                      .orElse(true))
               && !hasNote.test(tables.apply(TableSchema.REPLAYED_ID))
               && (notedIn.isEmpty() || notedIn.stream().map(table::companion).anyMatch(hasNote));
         }
       }
     }
     return false;
+  }
+
+  /** A record that was read later may have been written earlier, in another partition. */
+  private static boolean isLater(Note note, RejectMark mark) {
+    return note.provenance().kind() != Provenance.Kind.RETRACTION
+        && requireNonNull(mark.record())
+            .precedes(mark.acceptedAt(), note.provenance(), note.acceptedAt());
+  }
+
+  private Stream<Note> notes(Table table, RejectMark mark, TimeRange times, Sight sight) {
+    return Stream.of(Companion.RECORDS, Companion.DELETIONS, Companion.CHANGES)
+        .map(kind -> List.of(table.companion(kind).parts()))
+        .flatMap(
+            parts ->
+                records
+                    .find(table, parts, mark.entity(), times, sight.acceptedBy(), () -> {})
+                    .stream());
   }
 
   private boolean isNoted(Table table, EntityKey entity, long time, long acceptedAt, Sight sight) {

@@ -135,15 +135,21 @@ public final class Scans {
 
   /** See {@link ShardStore#notes}. */
   public List<Note> notes(EntityKey entity, TimeRange range, long acceptedBy) {
-    NoteFinder finder = new NoteFinder(false);
     List<Note> all = new ArrayList<>();
     for (Companion kind : List.of(Companion.RECORDS, Companion.DELETIONS, Companion.CHANGES)) {
-      try (Table.Pinned pinned =
-          table.companion(kind).pin(health, part -> part.overlaps(range.from(), range.to()))) {
-        all.addAll(finder.find(table, pinned.parts(), entity, range, acceptedBy, health::check));
-      }
+      all.addAll(notes(kind, entity, range, acceptedBy));
     }
     return all;
+  }
+
+  public List<Note> notes(Companion kind, EntityKey entity, TimeRange range, long acceptedBy) {
+    try (Table.Pinned pinned =
+        table.companion(kind).pin(health, part -> part.overlaps(range.from(), range.to()))) {
+      return pinned.parts().isEmpty()
+          ? List.of()
+          : new NoteFinder(false)
+              .find(table, pinned.parts(), entity, range, acceptedBy, health::check);
+    }
   }
 
   /** Visits those of some ids that some local batches have for an entity at one event time. */

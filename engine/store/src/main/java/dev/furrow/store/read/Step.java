@@ -14,11 +14,13 @@ sealed interface Step {
    * @param hash the short one, if no other was stored
    * @param shortHash as a {@link Stamp} has it
    */
-  record RecordKey(long hash, long shortHash) {
+  record RecordKey(long hash, long shortHash, Provenance.KeyRole role) {
     static RecordKey of(Provenance record) {
       long hash = record.key();
       return new RecordKey(
-          hash, Stamp.isShortKey(hash) ? hash : Stamp.key(hash + record.partition()));
+          hash,
+          Stamp.isShortKey(hash) ? hash : Stamp.key(hash + record.partition()),
+          record.role());
     }
   }
 

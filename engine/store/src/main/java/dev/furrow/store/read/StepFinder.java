@@ -86,6 +86,9 @@ final class StepFinder {
     for (int i = 0; i < noted.length; i++) {
       Note note = notes.get(i);
       Provenance record = note.provenance();
+      if (record.kind() == Provenance.Kind.RETRACTION && noted[i] == null) {
+        continue; // It was made twice in one instant.
+      }
       boolean isOfEntity = record.kind() == Provenance.Kind.ENTITY_DELETED;
       steps.add(
           record.isDeletion()
@@ -116,7 +119,9 @@ final class StepFinder {
     rows.sort(AS_STAMPED);
     for (Bare one : rows) {
       Arrival row = one.arrival();
-      RecordKey key = new RecordKey(Stamp.keyOf(row.stamp()), Stamp.keyOf(row.stamp()));
+      RecordKey key =
+          new RecordKey(
+              Stamp.keyOf(row.stamp()), Stamp.keyOf(row.stamp()), Provenance.KeyRole.NONE);
       if (Stamp.isDeletion(row.stamp())) {
         boolean isOfEntity = !Stamp.is(Stamp.Kind.ROW_DELETED, row.stamp());
         Deletion deletion = new Deletion(arrivals.timeOf(row), isOfEntity, key, one.version());

@@ -1,5 +1,6 @@
 package dev.furrow.store.read;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,8 +40,8 @@ final class Steps {
           .thenComparingLong(one -> one.writtenAt)
           .thenComparingInt(one -> -one.partition);
 
-  /** What each order leaves. */
-  record Served(@Nullable Version asWritten, @Nullable Version asAccepted) {}
+  /** What each order leaves. See also {@link Outcome#buriesRow}. */
+  record Served(@Nullable Version asWritten, @Nullable Version asAccepted, boolean buriesRow) {}
 
   private final List<Timed> all = new ArrayList<>();
   private final List<Placed> records = new ArrayList<>();
@@ -56,6 +57,7 @@ final class Steps {
 
   /** Call it once, after all are added. */
   Served settle() {
+    keepKnownOrder();
     records.sort(Comparator.comparing(Placed::record, Provenance.BY_PARTITION));
     // A replayed record was written before those that follow it were accepted.
     for (int i = records.size() - 1; i > 0; i--) {
@@ -80,7 +82,25 @@ final class Steps {
     all.stream().sorted(AS_WRITTEN).forEach(one -> written.apply(one.step, one.writtenAt));
     Outcome accepted = new Outcome(false);
     all.stream().sorted(AS_ACCEPTED).forEach(one -> accepted.apply(one.step, one.acceptedAt));
-    return new Served(written.served(), accepted.served());
+    return new Served(written.served(), accepted.served(), written.buriesRow());
+  }
+
+  /** A record counts as accepted no later than any that it is known to precede. */
+  private void keepKnownOrder() {
+    records.sort(Comparator.comparingLong(one -> one.record().writtenAt()));
+    long[] firstAccepted = new long[records.size() + 1];
+    firstAccepted[records.size()] = Times.NEVER;
+    for (int i = records.size() - 1, later = records.size(); i >= 0; i--) {
+      Placed one = records.get(i);
+      firstAccepted[i] = Math.min(firstAccepted[i + 1], one.timed().acceptedAt);
+      long writtenBy = one.record().writtenBy();
+      if (writtenBy != Times.NEVER) {
+        while (records.get(later - 1).record().writtenAt() > writtenBy) {
+          later--;
+        }
+        one.timed().acceptedAt = Math.min(one.timed().acceptedAt, firstAccepted[later]);
+      }
+    }
   }
 
   private boolean continuesPartition(int index) {

@@ -23,6 +23,7 @@ public final class ValueFinder {
   private final StampedDeletions stamped;
   private final NoteFinder notes;
   private final StepFinder steps;
+  private final MovedRows doubts;
   private final BlockSet expired;
   private List<Note> noted = List.of();
   private boolean hasMetDeletion;
@@ -40,6 +41,7 @@ public final class ValueFinder {
     stamped = new StampedDeletions(residentOnly);
     notes = new NoteFinder(residentOnly);
     steps = new StepFinder(residentOnly);
+    doubts = new MovedRows(residentOnly);
     expired = new BlockSet(residentOnly, null);
   }
 
@@ -54,6 +56,12 @@ public final class ValueFinder {
     Slice row = findAmongKept(table, entity, eventTime, sight, onLongWork);
     if (hasMissedExpired(row, table, entity, sight)) {
       throw FurrowException.gone("this needs a row that its view's retention has ended");
+    }
+    if (!isInDoubt && table.has(Companion.DOUBTED)) {
+      long from = row == null ? Times.BEGINNING : row.block().time(row.from());
+      long to = eventTime == Times.NEVER ? eventTime : eventTime + 1;
+      hasSoughtDeletions = true;
+      isInDoubt = doubts.newestDoubted(table, entity, from, to, sight) != Times.BEGINNING;
     }
     return row;
   }
@@ -114,7 +122,8 @@ public final class ValueFinder {
             ? stamped.find(top, oldNulls, table, entity, eventTime, sight, onLongWork)
             : asWritten;
     isInDoubt =
-        !haveSameValues(found, asWritten, table)
+        served.buriesRow()
+            || !haveSameValues(found, asWritten, table)
             || !haveSameValues(found, sliceOf(served.asAccepted()), table);
     return found;
   }
@@ -209,7 +218,7 @@ public final class ValueFinder {
       searchHolds = latest.release();
     }
     if (hasSoughtDeletions) {
-      deletionsHold = stamped.release() + notes.release() + steps.release();
+      deletionsHold = stamped.release() + notes.release() + steps.release() + doubts.release();
     }
     hasSearched = false;
     hasSoughtDeletions = false;

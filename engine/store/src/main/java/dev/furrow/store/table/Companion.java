@@ -18,7 +18,9 @@ public enum Companion {
   /** The times from and to which a change feed has moved its events. */
   MOVED,
   /** One row for each entity, of what this copy has given up to a retention. No log has them. */
-  EXPIRED;
+  EXPIRED,
+  /** The times at which nobody can tell which of a row's records has the last word. */
+  DOUBTED;
 
   private static final Companion[] ALL = values();
 

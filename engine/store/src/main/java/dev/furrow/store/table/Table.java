@@ -91,10 +91,13 @@ public final class Table {
 
   /**
    * A copy that has dropped an abandoned load notes none of its rows as moved. One that missed a
-   * purge notes other rows as expired.
+   * purge notes other rows as expired. One that has yet to trim its sibling's doubts ends more of
+   * its own.
    */
   public boolean mayDiffer() {
-    return Companion.of(id) == Companion.MOVED || Companion.of(id) == Companion.EXPIRED;
+    return Companion.of(id) == Companion.MOVED
+        || Companion.of(id) == Companion.EXPIRED
+        || Companion.of(id) == Companion.DOUBTED;
   }
 
   /** That of the table on whose rows it keeps notes, or else its own. */

@@ -2,6 +2,7 @@ package dev.furrow.store.write;
 
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
@@ -16,6 +17,7 @@ import dev.furrow.store.manifest.StreamState;
 import dev.furrow.store.memory.Allowance;
 import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.memory.SpilledBatch;
+import dev.furrow.store.read.IdFinder;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.LoadIndex;
@@ -29,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,20 +187,34 @@ public final class LogApplier {
     RowBatch rows = write.rows();
     boolean isStreamed = write.loadId() == LoadState.STREAMED;
     if (isStreamed && rows.hasProvenances()) {
-      recordAppender(table, rows, acceptedAt).stream(write.replay() != null, acceptedAt);
+      NotedWrite noted = new NotedWrite(table, rows, acceptedAt);
+      List<Provenance> records =
+          IntStream.range(0, rows.size())
+              .boxed()
+              .flatMap(row -> Stream.ofNullable(rows.provenance(row)))
+              .toList();
+      boolean isJudged = records.stream().anyMatch(Provenance::isJudged);
+      if (records.stream().anyMatch(Provenance::isOfSource)) {
+        changeAppender(noted).stream(isJudged, write.replay() != null);
+      } else {
+        new ViewAppender(noted, new Scans(table, health)).stream(isJudged, write.replay() != null);
+      }
+      noted.appendTo(tables, appender);
       return;
     }
     if (!isStreamed && table.has(Companion.CHANGES)) {
-      recordAppender(table, rows, acceptedAt).checkStaged(acceptedAt);
+      NotedWrite noted = new NotedWrite(table, rows, acceptedAt);
+      changeAppender(noted).checkStaged();
+      noted.appendTo(tables, appender);
     }
     appender.append(table, write.loadId(), rows, acceptedAt);
   }
 
-  private RecordAppender recordAppender(Table table, RowBatch rows, long now) {
-    LoadIndex index = table.loads(loads);
+  private ChangeAppender changeAppender(NotedWrite write) {
+    LoadIndex index = write.table.loads(loads);
     LongUnaryOperator publishedAt =
         id -> index.find(id) instanceof LoadState load ? load.publishedAt() : Times.NEVER;
-    return new RecordAppender(tables, appender, table, rows, health, publishedAt, now);
+    return new ChangeAppender(write, new IdFinder(health, publishedAt, write.acceptedAt));
   }
 
   /** Every copy has the same versions at a position, however it has flushed and merged them. */

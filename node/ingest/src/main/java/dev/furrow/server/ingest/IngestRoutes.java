@@ -9,10 +9,12 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
@@ -189,7 +191,8 @@ public final class IngestRoutes implements RouteGroup {
             ? List.of(stream.mark(0, watermark))
             : List.of();
     Map<Integer, CompletableFuture<Receipt>> writes =
-        ShardWrites.stream(timeline, shards, table.schema(), rows, marks, deadline);
+        ShardWrites.stream(
+            timeline, shards, table.schema(), asChanges(table, rows), marks, deadline);
     Map<Integer, CompletableFuture<Receipt>> others = Map.of();
     if (watermark > spread.getOrDefault(table.id(), Times.BEGINNING) + SPREAD_STEP) {
       spread.merge(table.id(), watermark, Math::max);
@@ -225,6 +228,20 @@ public final class IngestRoutes implements RouteGroup {
             : HiddenRows.warning(rows, timeline.catalog().history(table.id()), acceptedAt);
     return new WriteReply(
         acceptedAt, rows.size(), body.undeclared(), receipt.hiddenRows(), warning);
+  }
+
+  /** A posted change takes its place among a topic's by its acceptance. */
+  private RowBatch asChanges(Table table, RowBatch rows) {
+    if (table.kind() != Table.Kind.SOURCE
+        || !(table.hasFixedEntity() || rows.hasProvenances())
+        || !timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
+      return rows;
+    }
+
+    return rows.withProvenances(
+        row ->
+            table.asChange(
+                Provenance.POSTED_NOW, rows.provenance(row) != null, rows.isRetraction(row)));
   }
 
   /** Rows sent over HTTP say nothing about a topic, nor about what a producer still holds. */

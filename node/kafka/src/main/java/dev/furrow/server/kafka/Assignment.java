@@ -7,6 +7,7 @@ import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.net.LocalNode;
 import dev.furrow.timeline.Timeline;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onTrial whether the partitions are still another node's, and this one runs a {@link Trial}
  * @param isRanged whether each partition is trusted to have only its range of hashes
+ * @param level the cluster's
  */
 record Assignment(
     Table table,
@@ -28,8 +30,20 @@ record Assignment(
     Watermark rule,
     List<Integer> partitions,
     boolean onTrial,
-    boolean isRanged) {
+    boolean isRanged,
+    Level level) {
   private static final long SCOUTS_TURN = 10 * Times.SECOND;
+
+  /** In a cluster that is not being upgraded. */
+  Assignment(
+      Table table,
+      KafkaSettings kafka,
+      Watermark rule,
+      List<Integer> partitions,
+      boolean onTrial,
+      boolean isRanged) {
+    this(table, kafka, rule, partitions, onTrial, isRanged, Level.NEWEST);
+  }
 
   /** Null if the node has no business with the table's topic. */
   static @Nullable Assignment of(LocalNode self, Timeline timeline, int tableId) {
@@ -45,13 +59,25 @@ record Assignment(
     if (own.isEmpty() && !tried.isEmpty()) {
       // Under this rule a watermark says how far behind the reader is, whatever the producers do.
       return new Assignment(
-          table, stream.kafka(), Watermark.CAUGHT_UP, tried, true, catalog.isRanged(table));
+          table,
+          stream.kafka(),
+          Watermark.CAUGHT_UP,
+          tried,
+          true,
+          catalog.isRanged(table),
+          catalog.cluster().level());
     }
     boolean scout = (all == null || all.owners().isEmpty()) && scouts(self, timeline, table);
     return own.isEmpty() && !scout
         ? null
         : new Assignment(
-            table, stream.kafka(), stream.watermark(), own, false, catalog.isRanged(table));
+            table,
+            stream.kafka(),
+            stream.watermark(),
+            own,
+            false,
+            catalog.isRanged(table),
+            catalog.cluster().level());
   }
 
   /**
@@ -69,7 +95,8 @@ record Assignment(
   long earliestEventAfter(long watermark) {
     long completeFrom = Objects.requireNonNull(table.stream()).completeFrom();
     Duration lateness = kafka.maxLateness();
-    return lateness == null || watermark <= completeFrom
+    // A change may be of a row of any age, whatever its own time.
+    return lateness == null || table.hasFixedEntity() || watermark <= completeFrom
         ? completeFrom
         : Math.max(completeFrom, watermark - Times.of(lateness));
   }

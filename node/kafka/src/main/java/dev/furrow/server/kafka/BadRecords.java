@@ -79,7 +79,7 @@ final class BadRecords {
     // A view serves a row of any age.
     boolean isView = context.assignment().table().kind() == Table.Kind.STORED_VIEW;
     if (mark == null) {
-      if (reject.mayMoveRow() || (isView && reject.isDeletion()) || !isBeforeTheTable(record)) {
+      if (reject.mayMoveRow() || (isView && mayDelete(reject)) || !isBeforeTheTable(record)) {
         noteUntraced(reject, watermark, now);
       }
       return reject;
@@ -98,14 +98,23 @@ final class BadRecords {
     return reject.markedBy(mark);
   }
 
+  /** Whether it may be meant for a stored row, which may have any time. */
+  private boolean mayDelete(Reject reject) {
+    return reject.isDeletion()
+        || reject.mayMoveRow()
+        || context.assignment().table().hasFixedEntity();
+  }
+
   private void noteUntraced(Reject reject, long watermark, long now) {
     // A whole change feed lacks its declaration after an upgrade, which must not stop its scores.
     boolean isFlood =
         !reject.mayMoveRow() && tally.countUntraced(reject.partition(), reject.offset());
-    // A deletion is meant for a stored row, which may have any time.
-    boolean mayDelete = reject.isDeletion() || reject.mayMoveRow();
-    long from = mayDelete ? Times.BEGINNING : context.assignment().earliestEventAfter(watermark);
-    Gap.Cause cause = mayDelete && !isFlood ? Gap.Cause.DELETION : Gap.Cause.REJECTS;
+    long from =
+        mayDelete(reject) ? Times.BEGINNING : context.assignment().earliestEventAfter(watermark);
+    Gap.Cause cause =
+        (reject.isDeletion() || reject.mayMoveRow()) && !isFlood
+            ? Gap.Cause.DELETION
+            : Gap.Cause.REJECTS;
     long last =
         cause == Gap.Cause.DELETION
             ? now + Times.of(context.assignment().table().schema().maxFuture())

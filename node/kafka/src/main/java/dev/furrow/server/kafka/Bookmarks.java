@@ -319,15 +319,15 @@ final class Bookmarks implements AutoCloseable {
   }
 
   private void crossHole(int partition, long from, long to, long nextWrittenAt, long now) {
-    long watermark = watermark(partition);
-    if (context.assignment().table().kind() == Table.Kind.STORED_VIEW
-        && !mayLackTombstone(watermark, now)) {
-      return;
-    }
-    Loss loss = removal(Gap.Cause.COMPACTION, partition, to, nextWrittenAt);
+    boolean leavesLast =
+        context.assignment().table().kind() == Table.Kind.STORED_VIEW
+            && !mayLackTombstone(watermark(partition), now);
+    Loss loss = removal(Gap.Cause.COMPACTION, partition, to, nextWrittenAt).leavingLast(leavesLast);
     if (context.destination().minds(loss) && context.holes().isCompaction(partition, from, to)) {
       long time = context.sampler().appendedFrom(partition, to);
-      context.destination().lose(removal(Gap.Cause.COMPACTION, partition, to, time));
+      context
+          .destination()
+          .lose(removal(Gap.Cause.COMPACTION, partition, to, time).leavingLast(leavesLast));
     }
   }
 
@@ -337,7 +337,7 @@ final class Bookmarks implements AutoCloseable {
   }
 
   /**
-   * Compaction keeps each key's newest record, which is all that a stored view is read for. But it
+   * Compaction keeps each key's last record, which is usually the one that a view serves. But it
    * keeps a tombstone only for a while, and a value that was read before it would then stay.
    */
   private boolean mayLackTombstone(long watermark, long now) {

@@ -9,6 +9,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.server.ingest.Heartbeat;
+import dev.furrow.server.kafka.Provenances.Form;
 import dev.furrow.server.node.Watermarks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -28,7 +30,7 @@ final class Cursor implements AutoCloseable {
   /** What the cursors of one reader share. */
   record Context(
       Assignment assignment,
-      TopicWatch watch,
+      TopicFacts watch,
       RecordDecoder decoder,
       LogSampler sampler,
       Holes holes,
@@ -68,8 +70,9 @@ final class Cursor implements AutoCloseable {
   private ShardMap map;
   private @Nullable ShardFeed[] byShard;
 
-  Cursor(Context context, PinnedConsumer consumer, ShardMap map) {
-    fetches = consumer.fetches();
+  Cursor(
+      Context context, Consumer<ByteBuffer, ByteBuffer> consumer, Fetches fetches, ShardMap map) {
+    this.fetches = fetches;
     this.context = context;
     topic = context.topic();
     clocks =
@@ -200,8 +203,10 @@ final class Cursor implements AutoCloseable {
     place.reach(record, now);
     if (record.offset() <= lastRead[record.partition()]) {
       rejectedKeys[record.partition()] = null;
-      deletedKeys[record.partition()] =
-          record.value() == null ? deletedKeyBefore(record, now) : null;
+      deletedKeys[record.partition()] = null;
+      if (record.value() == null) {
+        recallDeletionBefore(record, now);
+      }
     }
     lastRead[record.partition()] = record.offset();
     Row row = decode(record, now);
@@ -227,8 +232,9 @@ final class Cursor implements AutoCloseable {
     if (Provenances.isNeeded(table, row)) {
       Provenance source =
           Provenances.of(record, topic.identity(), feed.watermark(record.partition()), now);
-      Provenances.give(
-          table, row, source, record.value() == null || context.decoder().saidDeleted(), now);
+      Form form =
+          record.value() == null ? Form.TOMBSTONE : Form.of(row, context.decoder().saidDeleted());
+      Provenances.give(context.assignment(), row, source, LogSampler.timeOf(record), form, now);
     }
     feed.add(row);
     if (feed.holdsLargeWrite()) {
@@ -314,12 +320,22 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Reading may start between Debezium's two records. */
-  private @Nullable ByteBuffer deletedKeyBefore(ConsumerRecord<?, ?> tombstone, long now) {
+  private void recallDeletionBefore(ConsumerRecord<?, ?> tombstone, long now) {
     ConsumerRecord<ByteBuffer, ByteBuffer> before =
         context.sampler().recordBefore(tombstone.partition(), tombstone.offset());
-    return before != null && context.decoder().saysDeleted(before.value(), now)
-        ? before.key()
-        : null;
+    if (before == null || before.value() == null) {
+      return;
+    }
+    try {
+      var _ = context.decoder().row(before.value(), now);
+      deletedKeys[before.partition()] = context.decoder().saidDeleted() ? before.key() : null;
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      rejectedKeys[before.partition()] =
+          e.getMessage().startsWith(Reject.DELETION) ? before.key() : null;
+    }
   }
 
   private boolean hasOtherKeys(int partition) {

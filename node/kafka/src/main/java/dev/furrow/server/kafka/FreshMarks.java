@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The marks of one feed that its shard has not confirmed. A row that is sent again right after its
@@ -39,18 +41,27 @@ final class FreshMarks {
     }
   }
 
-  /** Another key's record does not bring a deleted entity back, so it clears nothing. */
   void clearFor(Row row) {
     if (!byRow.isEmpty() && byRow.get(RejectMark.Identity.of(row)) instanceof List<Keyed> marks) {
       Provenance record = row.provenance();
       for (Keyed one : List.copyOf(marks)) {
-        if (record == null || record.key() == one.key()) {
+        if (makesUp(record, one)) {
           RejectMark mark = one.mark();
           changes.add(RejectMark.retraction(mark.entity(), mark.latest(), mark.recordId()));
           forget(one);
         }
       }
     }
+  }
+
+  /** A plain row moves nothing, and another key's record does not bring a deleted entity back. */
+  private static boolean makesUp(@Nullable Provenance record, Keyed one) {
+    RejectMark mark = one.mark();
+    if (record == null || record.kind() == Provenance.Kind.RETRACTION) {
+      return mark.earliest() == mark.latest();
+    }
+    return record.key() == one.key()
+        && (mark.record() == null || mark.record().precedes(Times.NEVER, record, Times.NEVER));
   }
 
   private void forget(Keyed one) {

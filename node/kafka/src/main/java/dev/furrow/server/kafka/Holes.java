@@ -10,14 +10,14 @@ import java.util.BitSet;
 final class Holes {
   private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private final TopicWatch watch;
+  private final TopicFacts watch;
   private final LogSampler sampler;
   private final BitSet transactional = new BitSet();
-  private TopicWatch.Cleanup cleanup = TopicWatch.Cleanup.UNKNOWN;
+  private TopicFacts.Cleanup cleanup = TopicFacts.Cleanup.UNKNOWN;
   private Duration tombstoneLife = Duration.ZERO;
   private long askedAt = System.nanoTime() - MEMORY_NANOS;
 
-  Holes(TopicWatch watch, LogSampler sampler) {
+  Holes(TopicFacts watch, LogSampler sampler) {
     this.watch = watch;
     this.sampler = sampler;
   }
@@ -31,12 +31,12 @@ final class Holes {
   boolean isCompaction(int partition, long from, long to) {
     refresh();
     // Every commit leaves a hole, and a look at each would slow the reading.
-    if (cleanup == TopicWatch.Cleanup.DELETE && transactional.get(partition)) {
+    if (cleanup == TopicFacts.Cleanup.DELETE && transactional.get(partition)) {
       return false;
     }
     // Compaction keeps a producer's last batch even when it is empty, and that looks like a marker.
     if (!sampler.holdsAll(partition, from, to)
-        || (cleanup == TopicWatch.Cleanup.COMPACT
+        || (cleanup == TopicFacts.Cleanup.COMPACT
             && !transactional.get(partition)
             && !watch.hasTransactions(partition))) {
       return true;

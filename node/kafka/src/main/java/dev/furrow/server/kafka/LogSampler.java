@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,8 +27,7 @@ final class LogSampler implements AutoCloseable {
   private static final int LONGEST_LOOK_BACK = 64;
 
   private final Assignment assignment;
-  private final Topic topic;
-  private final Clients clients;
+  private final Supplier<Consumer<ByteBuffer, ByteBuffer>> connect;
 
   /** Most topics never need one. */
   private @Nullable Consumer<ByteBuffer, ByteBuffer> consumer;
@@ -38,10 +38,9 @@ final class LogSampler implements AutoCloseable {
   private record Batch(
       @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> firstRecord, int records, long nextOffset) {}
 
-  LogSampler(Assignment assignment, Topic topic, Clients clients) {
-    this.topic = topic;
+  LogSampler(Assignment assignment, Supplier<Consumer<ByteBuffer, ByteBuffer>> connect) {
     this.assignment = assignment;
-    this.clients = clients;
+    this.connect = connect;
   }
 
   long oldestOffset(int partition) {
@@ -132,7 +131,7 @@ final class LogSampler implements AutoCloseable {
 
   private Consumer<ByteBuffer, ByteBuffer> consumer() {
     if (consumer == null) {
-      consumer = clients.sampler(topic);
+      consumer = connect.get();
     }
     return consumer;
   }

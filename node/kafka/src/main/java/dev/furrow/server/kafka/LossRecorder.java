@@ -10,6 +10,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.timeline.Timeline;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Turns lost records into gaps. Their event times went with them, so a gap spans all that the
@@ -22,7 +23,11 @@ final class LossRecorder {
   /** A broker's clock is not the cluster's. */
   private static final long LEAST_SLACK = Times.MINUTE;
 
-  private record Subject(Gap.Cause cause, int partition) {}
+  private record Subject(Gap.Cause cause, int partition, boolean leavesLast) {
+    Subject(Loss loss) {
+      this(loss.cause(), loss.partition(), loss.leavesLast());
+    }
+  }
 
   private record Recorded(long resumesAt, long watermark, TimeRange range) {}
 
@@ -50,19 +55,47 @@ final class LossRecorder {
     String detail =
         "partition %d of %s lacks records before offset %d, and others may too"
             .formatted(loss.partition(), assignment.kafka().topic(), loss.resumesAt());
-    Command open =
-        new Command.OpenGap(
-            assignment.table().id(), key, loss.cause(), range, loss.watermark(), detail);
-    Futures.await(timeline.submit(Actor.CLUSTER, null, open));
-    recorded.put(
-        new Subject(loss.cause(), loss.partition()),
-        new Recorded(loss.resumesAt(), loss.watermark(), range));
+    BiConsumer<String, TimeRange> open =
+        (name, times) ->
+            Futures.await(
+                timeline.submit(
+                    Actor.CLUSTER,
+                    null,
+                    new Command.OpenGap(
+                        assignment.table().id(),
+                        name,
+                        loss.cause(),
+                        times,
+                        loss.watermark(),
+                        detail)));
+    if (!loss.leavesLast() && mayHaveDeletions()) {
+      long oldest =
+          RejectGap.oldestRow(timeline.catalog().history(assignment.table().id()), timeline.time());
+      if (oldest < range.from()) {
+        open.accept(Gap.UNTRACED + "older " + key, new TimeRange(oldest, range.from()));
+      }
+    }
+    open.accept(loss.leavesLast() ? prefixOfThinning() + key : key, range);
+    recorded.put(new Subject(loss), new Recorded(loss.resumesAt(), loss.watermark(), range));
+  }
+
+  private boolean mayHaveDeletions() {
+    Table table = assignment.table();
+    return table.hasFixedEntity()
+        || (table.kind() == Table.Kind.STORED_VIEW && assignment.kafka().keyedByEntity());
+  }
+
+  /**
+   * A key's last record need not be its latest by event time, unless it replaces all the others.
+   */
+  private String prefixOfThinning() {
+    return Gap.UNTRACED;
   }
 
   /** Whether the stream never claimed those times, or another shard's feed found the same. */
   synchronized boolean isMoot(Loss loss) {
     TimeRange range = eventTimes(loss);
-    Recorded known = recorded.get(new Subject(loss.cause(), loss.partition()));
+    Recorded known = recorded.get(new Subject(loss));
     if (known == null || loss.watermark() < known.watermark()) {
       return range.from() >= range.to();
     }

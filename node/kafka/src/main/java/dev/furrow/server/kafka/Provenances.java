@@ -1,8 +1,13 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.Provenance.Clock;
+import dev.furrow.core.rows.Provenance.KeyRole;
 import dev.furrow.core.rows.Provenance.Kind;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.Stamp;
@@ -11,6 +16,23 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Gives rows the {@link Provenance} of their records, for a reader and a replay alike. */
 final class Provenances {
+  /** What a record says of its row. */
+  enum Form {
+    ROW,
+    /** It has {@code _deleted}. */
+    RETRACTION,
+    /** It has {@code __deleted}. */
+    DELETION,
+    TOMBSTONE;
+
+    static Form of(Row row, boolean saidDeleted) {
+      if (saidDeleted) {
+        return DELETION;
+      }
+      return row.isRetraction() ? RETRACTION : ROW;
+    }
+  }
+
   private Provenances() {}
 
   /**
@@ -34,25 +56,76 @@ final class Provenances {
 
   /** A source's event needs none, unless it is a change feed's. */
   static boolean isNeeded(Table table, Row row) {
-    return table.kind() == Table.Kind.STORED_VIEW || row.provenance() != null;
+    return table.kind() == Table.Kind.STORED_VIEW
+        || row.provenance() != null
+        || table.hasFixedEntity();
   }
 
   /**
-   * @param isDeletion whether it is a tombstone, or says {@code __deleted}
+   * Adds what the record's timestamp is worth, and what the definition says of its key. Many
+   * producers give a record its row's time, which says nothing of when it was written.
+   */
+  static Provenance judge(
+      Assignment assignment, Provenance record, long timestamp, long rowTime, Form form) {
+    if (!assignment.level().isAtLeast(Level.V0_5) || record.topic() == Provenance.UNKNOWN_TOPIC) {
+      return record;
+    }
+    boolean isTrusted =
+        timestamp == record.writtenAt()
+            && (form == Form.TOMBSTONE || Math.abs(timestamp - rowTime) >= Times.MILLISECOND);
+    return record.judged(
+        isTrusted ? Clock.TRUSTED : Clock.DOUBTED, roleOfKey(assignment, record, form));
+  }
+
+  private static KeyRole roleOfKey(Assignment assignment, Provenance record, Form form) {
+    Boolean isOfRow = assignment.kafka().keyedByRow();
+    boolean hasKey = record.key() != Provenance.NO_KEY;
+    if (assignment.table().kind() != Table.Kind.STORED_VIEW || form == Form.RETRACTION) {
+      return KeyRole.NONE;
+    }
+    if (isOfRow == null) {
+      return assignment.table().hasFixedEntity() || (hasKey && form != Form.ROW)
+          ? KeyRole.UNKNOWN
+          : KeyRole.NONE;
+    }
+    if (isOfRow) {
+      return hasKey ? KeyRole.ROW : KeyRole.UNKNOWN;
+    }
+    return KeyRole.SHARED;
+  }
+
+  /**
    * @param readAt when the reader met the record
    */
-  static void give(Table table, Row row, Provenance record, boolean isDeletion, long readAt) {
+  static void give(
+      Assignment assignment, Row row, Provenance source, long timestamp, Form form, long readAt) {
+    Table table = assignment.table();
+    Provenance record = judge(assignment, source, timestamp, row.eventTime(), form);
     if (table.kind() != Table.Kind.STORED_VIEW) {
-      row.provenance(record.as(Kind.CHANGE));
-    } else if (!isDeletion) {
+      row.provenance(table.asChange(record, row.provenance() != null, row.isRetraction()));
+    } else if (form == Form.ROW || form == Form.RETRACTION) {
       row.provenance(record);
-    } else if (!isKeyedBy(row.entityHash(), record, table)) {
+    } else if (!isKeyedBy(row.entityHash(), record, table)
+        || !mayTakeEntity(assignment, record, form)) {
       row.provenance(record.as(Kind.ROW_DELETED));
     } else {
-      row.provenance(record.as(Kind.ENTITY_DELETED));
+      KeyRole role = assignment.kafka().keyedByEntity() ? KeyRole.NONE : record.role();
+      row.provenance(record.as(Kind.ENTITY_DELETED).judged(record.clock(), role));
       // An entity is gone at once, though the row that its record names is dated ahead.
       row.time(row.eventTime() > readAt ? record.writtenAt() : row.eventTime());
     }
+  }
+
+  /**
+   * A row's id may spell its entity by chance, and a database may have many rows under that key.
+   */
+  private static boolean mayTakeEntity(Assignment assignment, Provenance record, Form form) {
+    KafkaSettings kafka = assignment.kafka();
+    return !record.isJudged()
+        || form == Form.TOMBSTONE
+        || (kafka.keyedByRow() == null
+            ? !assignment.table().hasFixedEntity()
+            : kafka.keyedByRow() && kafka.keyedByEntity());
   }
 
   /** Earlier releases kept less of a reject's key, or nothing. */

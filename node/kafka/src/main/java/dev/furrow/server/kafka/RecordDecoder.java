@@ -10,6 +10,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
@@ -56,6 +57,9 @@ final class RecordDecoder implements AutoCloseable {
   private final RecordFormat keyAlone;
   private final RejectTracer tracer;
 
+  /** The parts of the key that even a record which is skipped must name. */
+  private final BitSet namedParts = new BitSet();
+
   /** The one that gave the last row. */
   private RecordFormat last;
 
@@ -83,6 +87,14 @@ final class RecordDecoder implements AutoCloseable {
     if (kafka.skipWithoutKey()) {
       List.of(whole, identity, keyAlone).forEach(format -> format.reader().allowRowsWithoutKey());
     }
+    TableSchema schema = assignment.table().schema();
+    for (int part = 0; part < schema.keyColumns().size(); part++) {
+      String column = schema.keyColumns().get(part);
+      boolean isOptional =
+          kafka.optional().contains(column)
+              || (schema.optional() != null && schema.optional().contains(column));
+      namedParts.set(part, !isOptional && assignment.level().isAtLeast(Level.V0_5));
+    }
     tracer = new RejectTracer(assignment, scope -> new RecordFormat(assignment, scope, registry));
     last = whole;
   }
@@ -94,9 +106,20 @@ final class RecordDecoder implements AutoCloseable {
       throw FurrowException.refused(table.name() + " has no Kafka topic, so it has no rejects");
     }
     return new RecordDecoder(
-        new Assignment(table, stream.kafka(), stream.watermark(), List.of(), false, false),
+        new Assignment(
+            table,
+            stream.kafka(),
+            stream.watermark(),
+            List.of(),
+            false,
+            false,
+            timeline.catalog().cluster().level()),
         Secrets.ofNode(dataFolder).resolve(table.team(), stream.kafka().properties()),
         timeline::now);
+  }
+
+  Assignment assignment() {
+    return assignment;
   }
 
   RejectTracer tracer() {
@@ -144,6 +167,29 @@ final class RecordDecoder implements AutoCloseable {
       throw FurrowException.badInput(
           "the record is over the limit of %d MiB".formatted(LARGEST_RECORD >> 20));
     }
+    Row row = rowOrDeletion(value, now);
+    if (isSkipped()) {
+      requireKeyNamed(value);
+    }
+    return row;
+  }
+
+  /** A key that is renamed or misspelt must not pass for null. */
+  private void requireKeyNamed(ByteBuffer value) {
+    var _ = keyAlone.read(value);
+    for (int part : namedParts.stream().toArray()) {
+      if (!keyAlone.named().get(part)) {
+        TableSchema schema = assignment.table().schema();
+        String column = schema.keyColumns().get(part);
+        throw FurrowException.badInput(
+            (marksDeletion(value) ? Reject.DELETION : "")
+                + "the row does not name its key '%s'. Send it, if only as null, or add `optional: [%2$s]` or `renamed: {NEW_NAME: %2$s}` to `kafka`. Then replay"
+                    .formatted(String.join(".", schema.stepsTo(column)), column));
+      }
+    }
+  }
+
+  private Row rowOrDeletion(ByteBuffer value, long now) {
     try {
       Row row = read(whole, value, now);
       requireFixedEntity(whole.reader());
@@ -239,19 +285,6 @@ final class RecordDecoder implements AutoCloseable {
   /** Whether the last row was one that Debezium marked as deleted. */
   boolean saidDeleted() {
     return last.reader().isDeletedUpstream();
-  }
-
-  /** Whether the value is a valid row of that kind. */
-  boolean saysDeleted(@Nullable ByteBuffer value, long now) {
-    try {
-      var _ = row(value, now);
-      return saidDeleted();
-    } catch (FurrowException e) {
-      if (e.code() != ErrorCode.BAD_INPUT) {
-        throw e;
-      }
-      return false;
-    }
   }
 
   /** A deletion needs no fields. */

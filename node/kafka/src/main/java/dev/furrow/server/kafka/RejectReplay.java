@@ -110,7 +110,12 @@ final class RejectReplay {
       fields.check(row, reject.time());
       if (Provenances.isNeeded(table, row)) {
         Provenances.give(
-            table, row, reject.provenance(), decoder.saidDeleted(), reject.firstFiledAt());
+            decoder.assignment(),
+            row,
+            reject.provenance(),
+            reject.time(),
+            Provenances.Form.of(row, decoder.saidDeleted()),
+            reject.firstFiledAt());
       }
       valid.add(reject, row);
       return Fate.CONFLICTING;

@@ -5,6 +5,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
@@ -48,7 +49,7 @@ final class RejectTracer {
     EntityKey entity = named.entityKey();
     RowReader flags = format(Scope.FLAGS).reader();
     boolean isDeletion = read(Scope.FLAGS, value) == null || flags.isDeletion();
-    if ((flags.isDeletedUpstream() && format(Scope.ENTITY).reader().hasZeroKey())
+    if ((flags.isDeletedUpstream() && format(Scope.ENTITY).reader().mayHaveMadeUpKey())
         || (flags.isUpdate() && !table.hasFixedEntity())) {
       return null;
     }
@@ -57,8 +58,19 @@ final class RejectTracer {
     boolean isTimely = timed != null && isValid(timed.eventTime(), readAt);
     long latest = readAt + Times.of(table.schema().maxFuture());
     long earliest = Times.BEGINNING;
+    Provenance record =
+        Provenances.judge(
+            assignment,
+            reject.provenance(),
+            reject.time(),
+            timed == null ? reject.time() : timed.eventTime(),
+            Provenances.Form.ROW);
+    boolean mayMove =
+        record.role().mayNameRow()
+            || (table.schema().hasIds()
+                && table.asChange(record, flags.hasUpstreamFlag(), false) != null);
     // A deletion, or a change feed's new version of an event, may be meant for a row of any time.
-    if (!isDeletion && !(flags.hasUpstreamFlag() && table.schema().hasIds())) {
+    if (!isDeletion && !mayMove) {
       if (timed != null && isTimely) {
         earliest = timed.eventTime();
         latest = earliest;
@@ -74,8 +86,9 @@ final class RejectTracer {
         timed == null ? latest : Math.max(latest, timed.eventTime()),
         isDeletion,
         whole == null || isDeletion ? null : RejectMark.Identity.of(whole),
-        reject.provenance().writtenAt(),
-        Times.NEVER);
+        record.writtenAt(),
+        Times.NEVER,
+        record.isJudged() ? record : null);
   }
 
   private boolean isValid(long eventTime, long now) {

@@ -12,6 +12,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.Note;
+import dev.furrow.store.Rivals;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
@@ -37,7 +38,7 @@ final class ReplayLookup {
     ABSENT,
     SAME,
     OTHER,
-    /** It is from an earlier record of the row's partition. */
+    /** It is from a record that is known to be earlier. */
     EARLIER,
     /** The shard has had this record or a later one, and will only note its place. */
     LATER
@@ -54,7 +55,17 @@ final class ReplayLookup {
   private record Standings(List<Standing> all) {}
 
   /** What a shard has of one row: its streamed versions, oldest first, and their records. */
-  private record Held(List<RowVersion> versions, List<Note> notes) {}
+  private record Held(List<RowVersion> versions, List<Note> notes) {
+    /** Whether the newest is a change that came from no topic. */
+    boolean endsPosted() {
+      return !versions.isEmpty()
+          && notes.stream()
+              .anyMatch(
+                  note ->
+                      note.provenance().isPosted()
+                          && note.acceptedAt() == versions.getLast().acceptedAt());
+    }
+  }
 
   /** Rows that share one are looked up together, since thousands may share a time. */
   private record Span(EntityKey entity, TimeRange times) {}
@@ -132,6 +143,7 @@ final class ReplayLookup {
       // The stream's version may follow the replay's in the same cut.
       boolean isReplayed =
           note != null
+              && !held.endsPosted()
               && note.storedAt() == acceptedAt
               && versions.stream().filter(one -> one.acceptedAt() == acceptedAt).count() == 1;
       return new Standing(match(row, held), acceptedAt, isReplayed, note);
@@ -139,20 +151,41 @@ final class ReplayLookup {
 
     private Match match(int row, Held held) {
       Provenance record = rows.provenance(row);
-      if (record != null && held.notes().stream().anyMatch(note -> note.covers(record))) {
+      if (record != null && isOvertaken(row, record, held)) {
         return Match.LATER;
       }
       if (held.versions().isEmpty()) {
         return record != null && mayPrecedeOldDeletion(row, record) ? Match.OTHER : Match.ABSENT;
       }
-      if (record != null && follows(record, held)) {
+      if (record != null
+          && verdict(row, record, held.notes()) == Rivals.Verdict.NEWEST
+          && isNoted(held)) {
         return Match.EARLIER;
       }
       if (differs(held.versions().getLast(), rows, row)) {
         return Match.OTHER;
       }
       // A record does more than give values: it may delete, bring back or move.
-      return record != null ? Match.ABSENT : Match.SAME;
+      return record != null && !held.endsPosted() ? Match.ABSENT : Match.SAME;
+    }
+
+    /** By the topic's own records. At level 4 a shard knows only the order within a partition. */
+    private boolean isOvertaken(int row, Provenance record, Held held) {
+      List<Note> rivals =
+          held.notes().stream()
+              .filter(
+                  note ->
+                      record.isJudged()
+                          ? !note.provenance().isPosted()
+                          : record.sharesPartitionWith(note.provenance()))
+              .toList();
+      return verdict(row, record, rivals) == Rivals.Verdict.OVERTAKEN;
+    }
+
+    private Rivals.Verdict verdict(int row, Provenance record, List<Note> rivals) {
+      return Rivals.of(rivals)
+          .judge(
+              new Note(rows.eventTime(row), RowId.of(rows, row), sight.acceptedBy() + 1, record));
     }
 
     /** Releases before 0.3.0 kept no reject's key, and stored a deletion as any row of nulls. */
@@ -206,16 +239,15 @@ final class ReplayLookup {
     }
   }
 
-  /** Whether all that the row got in its last instant came from earlier records. */
-  private static boolean follows(Provenance record, Held held) {
+  /** Whether all that the row got in its last instant has a provenance. */
+  private static boolean isNoted(Held held) {
     long last = held.versions().getLast().acceptedAt();
     List<Note> notes = held.notes().stream().filter(note -> note.acceptedAt() == last).toList();
     long versions =
         held.versions().stream()
             .filter(one -> one.acceptedAt() == last && !one.retraction())
             .count();
-    return notes.size() >= Math.max(1, versions)
-        && notes.stream().allMatch(note -> record.follows(note.provenance()));
+    return notes.size() >= Math.max(1, versions);
   }
 
   private static boolean differs(RowVersion stored, RowBatch rows, int row) {

@@ -19,6 +19,7 @@ import dev.furrow.server.node.Rerouting;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,6 +41,9 @@ final class ReplayPage {
     final List<Integer> rows = new ArrayList<>();
     Reject latest;
     int row;
+
+    /** Whether the caller has given it the last word. */
+    boolean overwrites;
 
     Candidate(Reject first, int row) {
       latest = first;
@@ -190,10 +194,12 @@ final class ReplayPage {
     for (int i = 0; i < own.size(); i++) {
       Candidate candidate = own.get(i);
       ReplayLookup.Standing standing = standings.get(i);
+      candidate.overwrites = false;
       if (standing.match() == ReplayLookup.Match.LATER) {
         due.add(candidate);
         done.add(candidate);
       } else if (standing.match() != ReplayLookup.Match.EARLIER
+          && !isJudged(all, candidate.row)
           && standing.note() != null
           && !standing.note().isBefore(candidate.latest, oneLog)) {
         done.add(candidate);
@@ -207,6 +213,8 @@ final class ReplayPage {
         due.add(candidate);
         done.add(candidate);
         notes.add(note(all, candidate, ReplayNote.WITH_ROW));
+        candidate.overwrites =
+            standing.match() == ReplayLookup.Match.OTHER && !standing.isReplayed();
       }
     }
     ShardWrite.Replay replay = new ShardWrite.Replay(time, notes.build());
@@ -248,18 +256,41 @@ final class ReplayPage {
    */
   private RowBatch recordsOf(RowBatch all, List<Candidate> due) {
     RowBatch.Builder batch = RowBatch.builder(table.schema());
+    BitSet reposted = new BitSet();
     for (Candidate one : due) {
       for (int row : one.rows) {
         if (row != one.row
-            && table.kind() == Table.Kind.STORED_VIEW
             && all.provenance(row) instanceof Provenance record
-            && (record.isDeletion() || one.latest.provenance().follows(record))) {
+            && (record.isJudged()
+                || (table.kind() == Table.Kind.STORED_VIEW
+                    && (record.isDeletion() || one.latest.provenance().follows(record))))) {
           batch.add(all, row);
         }
       }
       batch.add(all, one.row);
+      if (one.overwrites && isJudged(all, one.row)) {
+        reposted.set(batch.size());
+        batch.add(all, one.row);
+      }
     }
-    return batch.build();
+    RowBatch built = batch.build();
+    return reposted.isEmpty()
+        ? built
+        : built.withProvenances(
+            row ->
+                reposted.get(row)
+                    ? asPosted(requireNonNull(built.provenance(row)))
+                    : built.provenance(row));
+  }
+
+  /** A record that overwrites is stored once more, as if the caller had posted its row. */
+  private static @Nullable Provenance asPosted(Provenance record) {
+    return record.isOfSource() ? Provenance.POSTED_NOW.as(record.kind()) : null;
+  }
+
+  /** Whether the shard compares it with its row's other records. */
+  private static boolean isJudged(RowBatch all, int row) {
+    return all.provenance(row) instanceof Provenance record && record.isJudged();
   }
 
   private Row note(RowBatch all, Candidate candidate, long storedAt) {

@@ -327,7 +327,8 @@ final class Session implements AutoCloseable {
     if (nearest != null && (nearest.distanceTo(feed) < NEAR || cursors.size() == MOST_CURSORS)) {
       return nearest;
     }
-    cursors.add(new Cursor(context, clients.consumer(context.topic()), map));
+    PinnedConsumer consumer = clients.consumer(context.topic());
+    cursors.add(new Cursor(context, consumer, consumer.fetches(), map));
     return cursors.getLast();
   }
 

@@ -132,7 +132,7 @@ final class TopicReader {
                     next, clients, brokers, timeline, status, relayedUnder(next.rule()));
             RecordDecoder decoder =
                 new RecordDecoder(next, properties, () -> Present.confirmed(timeline));
-            LogSampler sampler = new LogSampler(next, watch.topic(), clients)) {
+            LogSampler sampler = new LogSampler(next, () -> clients.sampler(watch.topic()))) {
           read(next, clients, watch, decoder, sampler);
         }
         // New feeds have yet to prove prompt, so a run of moves would pass for a slow link.
@@ -166,7 +166,7 @@ final class TopicReader {
             assignment, watch, decoder, sampler, new Holes(watch, sampler), destination, status);
     try {
       while (recipients != null) {
-        recipients = runSession(context, clients, recipients);
+        recipients = runSession(context, watch, clients, recipients);
       }
     } catch (Storing.StrayException _) {
       // The next assignment reads that record again.
@@ -175,9 +175,9 @@ final class TopicReader {
 
   /** Returns {@link Session#next}. */
   private @Nullable Recipients runSession(
-      Cursor.Context context, Clients clients, Recipients recipients) {
+      Cursor.Context context, TopicWatch watch, Clients clients, Recipients recipients) {
     Assignment assignment = context.assignment();
-    TopicWatch watch = context.watch();
+
     Destination destination = context.destination();
     if (recipients != Recipients.HOMES
         && !assignment.onTrial()

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps asking the broker about a topic, beside the reading: what partitions it has, and where they
  * end. A consumer's own lag figure will not do, since it stays at zero when the broker is cut off.
  */
-final class TopicWatch implements AutoCloseable {
+final class TopicWatch implements TopicFacts, AutoCloseable {
   /** The admin client says what is wrong, once the brokers have not named the topic for so long. */
   private static final long DOUBT_NANOS = Duration.ofMillis(1_500).toNanos();
 
@@ -89,13 +89,6 @@ final class TopicWatch implements AutoCloseable {
    */
   record Start(Position position, long time, boolean isOldest) {}
 
-  /** A topic's {@code cleanup.policy}, which the account may not be allowed to see. */
-  enum Cleanup {
-    DELETE,
-    COMPACT,
-    UNKNOWN
-  }
-
   /**
    * Waits for the broker's first description of the topic.
    *
@@ -125,7 +118,8 @@ final class TopicWatch implements AutoCloseable {
     promises = isCaughtUp() ? () -> new long[] {timeline.time()} : relayed;
   }
 
-  Topic topic() {
+  @Override
+  public Topic topic() {
     return topic;
   }
 
@@ -133,26 +127,25 @@ final class TopicWatch implements AutoCloseable {
     return brokers.areInReach();
   }
 
-  Confirmations confirmations() {
+  @Override
+  public Confirmations confirmations() {
     return confirmations;
   }
 
-  /**
-   * Brokers before Kafka 3.1 fetch by name, so what a consumer shows counts only while this holds.
-   */
-  boolean isSameTopic() {
+  @Override
+  public boolean isSameTopic() {
     return System.nanoTime() - identifiedAt < IDENTITY_NANOS;
   }
 
-  /** Waits for the broker. To a consumer, a recreated topic looks like a truncated one. */
-  void requireSameTopic() {
+  @Override
+  public void requireSameTopic() {
     if (!Futures.await(describe()).topicId().equals(topic.id())) {
       throw PinnedConsumer.recreated();
     }
   }
 
-  /** Waits for the broker. */
-  Cleanup cleanup() {
+  @Override
+  public Cleanup cleanup() {
     String policy = setting("cleanup.policy");
     if (policy == null) {
       return Cleanup.UNKNOWN;
@@ -160,8 +153,8 @@ final class TopicWatch implements AutoCloseable {
     return policy.contains("compact") ? Cleanup.COMPACT : Cleanup.DELETE;
   }
 
-  /** How long compaction keeps a tombstone; Kafka's default if the broker does not say. Waits. */
-  Duration tombstoneLife() {
+  @Override
+  public Duration tombstoneLife() {
     String millis = setting("delete.retention.ms");
     return millis == null ? Duration.ofDays(1) : Duration.ofMillis(Long.parseLong(millis));
   }
@@ -178,8 +171,8 @@ final class TopicWatch implements AutoCloseable {
     }
   }
 
-  /** Whether the broker remembers a producer that has ended a transaction there; waits. */
-  boolean hasTransactions(int partition) {
+  @Override
+  public boolean hasTransactions(int partition) {
     TopicPartition at = assignment.topicPartition(partition);
     try {
       return Futures.await(admin.describeProducers(List.of(at)).partitionResult(at))
@@ -191,8 +184,8 @@ final class TopicWatch implements AutoCloseable {
     }
   }
 
-  /** A time by which the partition had reached this offset, or {@link Times#NEVER}. */
-  long reachedBy(int partition, long offset) {
+  @Override
+  public long reachedBy(int partition, long offset) {
     long seenAt = sightings.reachedBy(partition, offset);
     long createdAt = assignment.table().createdAt();
     return seenAt < createdAt + LossRecorder.MOMENT ? Math.min(seenAt, createdAt) : seenAt;
@@ -227,8 +220,8 @@ final class TopicWatch implements AutoCloseable {
     return goesOn;
   }
 
-  /** Whether it has nothing to do before the next probes. */
-  boolean isSettled() {
+  @Override
+  public boolean isSettled() {
     return unanswered() == null && unproven.isEmpty();
   }
 
@@ -343,8 +336,8 @@ final class TopicWatch implements AutoCloseable {
     return answer;
   }
 
-  /** Where a partition starts, with the epoch that a consumer's own lookup leaves out; waits. */
-  Position oldest(int partition) {
+  @Override
+  public Position oldest(int partition) {
     ListOffsetsResult found = listOffsets(List.of(partition), OffsetSpec.earliest());
     return Position.of(Futures.await(found.partitionResult(assignment.topicPartition(partition))));
   }
@@ -365,8 +358,8 @@ final class TopicWatch implements AutoCloseable {
     return OffsetSpec.forTimestamp(Math.max(0, micros / Times.MILLISECOND));
   }
 
-  /** When the next probes should have their answers. Their marks are then in time for a beat. */
-  long answerTimeAfter(long now) {
+  @Override
+  public long answerTimeAfter(long now) {
     return beforeProbedBeat(now, StreamBeat.PERIOD_NANOS / 2);
   }
 

@@ -801,6 +801,8 @@ class DeletionsTest {
   void aDeletionWithDebeziumsPlaceholderForItsEntityMarksTheValue(String name, String fields) {
     try (TestTopic topic = KAFKA.topic(name, 1);
         Limits limits = reading(topic, "")) {
+      limits.expectPlaceholders(topic.stream("caught_up", ""));
+      limits.awaitCaughtUp();
       topic.sendKeyed("Struct{id=1}", Limits.row(7, hourAgo, "'note':'new','amount':5000"));
       topic.sendKeyed("Struct{id=1}", Limits.row(0, hourAgo, fields + ",'__deleted':'true'"));
       limits.awaitCaughtUp();

@@ -68,7 +68,10 @@ class HarmlessRecordsTest {
                           .formatted(
                               key,
                               topic.stream(
-                                  "event_time", "skip_without_key: " + key.contains("device")),
+                                  "event_time",
+                                  key.contains("device")
+                                      ? "skip_without_key: true, optional: [device]"
+                                      : ""),
                               key.equals("device") ? "cores: long" : "")
                           .replace("NAME", name)));
       String auth = "{'id':%d,'at':'%s','card':7,'cores':%s}".replace('\'', '"');

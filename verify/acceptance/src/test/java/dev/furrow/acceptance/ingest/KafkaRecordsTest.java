@@ -116,7 +116,8 @@ class KafkaRecordsTest {
   @Test
   void debeziumsDeletionRetractsAnEvent() {
     try (TestTopic topic = new TestTopic(broker, "captured", 1);
-        Accounts accounts = new Accounts(CLUSTER, topic.name, topic.changeFeed())) {
+        Accounts accounts =
+            new Accounts(CLUSTER, topic.name, topic.changeFeed() + ", whole_deletions: true")) {
       Event kept = new Event(0, 2, event.time(), 100);
       topic.sendKeyed("1", marked(event, false));
       topic.sendKeyed("1", marked(event, true));
@@ -133,7 +134,11 @@ class KafkaRecordsTest {
   void debeziumsDeletionLeavesAViewNoOlderValue() {
     try (TestTopic topic = new TestTopic(broker, "limits", 1);
         FurrowClient client = connect()) {
-      defineView(client, topic, "features: {amount: double}, fixed_entity: true", "");
+      defineView(
+          client,
+          topic,
+          "features: {amount: double}, fixed_entity: true, whole_deletions: true",
+          "");
       topic.sendKeyed("0", marked(new Event(0, 0, event.time() - 1, 100), false));
       topic.sendKeyed("0", marked(event, false));
       topic.sendKeyed("0", marked(event, true));

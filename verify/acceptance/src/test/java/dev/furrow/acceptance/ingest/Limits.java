@@ -21,6 +21,7 @@ final class Limits implements AutoCloseable {
   final String target;
   private final String name;
   private final String completeFrom;
+  private boolean hasWholeDeletions = true;
 
   /** {@code stream} is the view's YAML for its watermark and topic, on one line. */
   Limits(TestCluster cluster, String name, long completeFrom, String stream) {
@@ -37,12 +38,18 @@ final class Limits implements AutoCloseable {
         .replace('\'', '"');
   }
 
+  /** Borrower 0 is a real one until this is called. */
+  void expectPlaceholders(String stream) {
+    hasWholeDeletions = false;
+    define(stream);
+  }
+
   void define(String stream) {
     client.apply(
         Map.of(
             "view.yaml",
-            "views: [{name: %s, version: 1, team: cards, entity: borrower, time: at, feed: stream, complete_from: %s, features: {note: string, amount: long}, optional: [note], %s}]"
-                .formatted(name, completeFrom, stream)));
+            "views: [{name: %s, version: 1, team: cards, entity: borrower, time: at, feed: stream, complete_from: %s, features: {note: string, amount: long}, optional: [note], whole_deletions: %s, %s}]"
+                .formatted(name, completeFrom, hasWholeDeletions, stream)));
   }
 
   Reading.Value amount() {

@@ -34,7 +34,7 @@ class RejectMarksTest {
   @Test
   void aRejectMarksOnlyItsEntityAndOnlyWindowsThatCanHoldIt() {
     try (TestTopic topic = KAFKA.topic("own", 1);
-        Accounts accounts = KAFKA.readingChanges(topic)) {
+        Accounts accounts = KAFKA.reading(topic)) {
       accounts.register("strict");
       accounts.awaitCaughtUp();
       topic.send(0, badAmount(event(1)));
@@ -42,7 +42,8 @@ class RejectMarksTest {
       topic.send(0, zoneless(new Event(3, 0, hourAgo - Times.DAY, 100)));
       topic.send(0, badAmount(new Event(4, 0, hourAgo - Times.DAY, 100)).replace("\"id\":0,", ""));
       topic.send(
-          0, with(badAmount(new Event(5, 0, hourAgo - Times.DAY, 100)), "\"__deleted\":false"));
+          0,
+          with(new Event(5, 0, hourAgo - Times.DAY, 100).json().replace("\"id\":0,", ""), DELETED));
       topic.send(0, new Event(6, 0, hourAgo + 365 * Times.DAY, 100).json());
       accounts.awaitCaughtUp();
 
@@ -92,9 +93,16 @@ class RejectMarksTest {
           .forEach(borrower -> topic.send(0, with(badAmount(event(borrower)), flag)));
       accounts.awaitCaughtUp();
       topic.send(0, with(event(0).json(), flag));
-      accounts.client.post("/v1/sources/changed/events", Json.MAPPER.readTree(event(1).json()));
+      Load patch = accounts.client.begin(LoadRequest.patch(accounts.name));
+      patch.stage(lines(event(1).json()));
+      patch.publish();
       accounts.awaitCaughtUp();
       assertThat(accounts.marked(2)).containsExactly(1);
+
+      topic.send(0, with(badAmount(new Event(2, 0, hourAgo - Times.DAY, 100)), flag));
+      topic.send(0, badAmount(new Event(3, 0, hourAgo - Times.DAY, 100)));
+      accounts.awaitCaughtUp();
+      assertThat(accounts.marked(4)).as("either may have left the window").containsExactly(1, 2, 3);
     }
   }
 

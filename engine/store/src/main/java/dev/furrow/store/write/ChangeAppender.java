@@ -1,0 +1,211 @@
+package dev.furrow.store.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.Provenance.Kind;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.Note;
+import dev.furrow.store.Rivals;
+import dev.furrow.store.Rivals.Verdict;
+import dev.furrow.store.block.RowId;
+import dev.furrow.store.read.IdFinder;
+import dev.furrow.store.read.IdFinder.Places;
+import dev.furrow.store.read.MovedRows;
+import dev.furrow.store.read.MovedRows.Move;
+import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.Table;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Stores one write of a source's change feed.
+ *
+ * <p>A change first retracts its id at every other time, so that no read, summary or checkpoint
+ * needs to know of change feeds. No streamed row beats a batch, so each move is noted too, for
+ * {@link MovedRows}.
+ */
+final class ChangeAppender {
+  private record Identity(EntityKey entity, RowId id) {}
+
+  /** What the shard has had of one event. */
+  private static final class Event {
+    final Places places;
+    final Rivals changes = new Rivals();
+
+    /** For each time that a record has named, the retractions of that time alone. */
+    final Map<Long, Rivals> times = new TreeMap<>();
+
+    /** Whether a doubt may have been noted and not ended. */
+    boolean mayBeInDoubt;
+
+    Event(Places places, List<Note> notes) {
+      this.places = places;
+      notes.forEach(this::add);
+      mayBeInDoubt =
+          notes.stream()
+                  .map(Note::provenance)
+                  .map(one -> List.of(one.topic(), one.partition()))
+                  .distinct()
+                  .count()
+              > 1;
+    }
+
+    Rivals retractionsAt(long time) {
+      return times.computeIfAbsent(time, _ -> new Rivals());
+    }
+
+    void add(Note note) {
+      Rivals retractions = retractionsAt(note.time());
+      (note.provenance().kind() == Kind.RETRACTION ? retractions : changes).add(note);
+    }
+  }
+
+  private final NotedWrite write;
+  private final Table table;
+  private final RowBatch rows;
+  private final IdFinder finder;
+
+  ChangeAppender(NotedWrite write, IdFinder finder) {
+    this.write = write;
+    this.finder = finder;
+    table = write.table;
+    rows = write.rows;
+  }
+
+  /**
+   * @param isReplay only then did level 4 ask whether the shard had later records
+   */
+  void stream(boolean isJudged, boolean isReplay) {
+    Map<Identity, Event> events = new HashMap<>();
+    Map<Identity, List<Note>> known = new HashMap<>();
+    idsOf(row -> rows.provenance(row) != null)
+        .forEach(
+            (entity, ids) -> {
+              Map<RowId, List<Note>> notes = isJudged || isReplay ? changes(entity, ids) : Map.of();
+              finder
+                  .places(table, entity, ids)
+                  .forEach(
+                      (id, places) -> {
+                        List<Note> own = notes.getOrDefault(id, List.of());
+                        known.put(new Identity(entity, id), own);
+                        events.put(new Identity(entity, id), new Event(places, own));
+                      });
+            });
+    for (int row = 0; row < rows.size(); row++) {
+      Identity identity = new Identity(rows.entity(row), RowId.of(rows, row));
+      Event event = events.get(identity);
+      if (rows.provenance(row) instanceof Provenance record) {
+        if (isJudged) {
+          apply(row, write.noteOf(row, record), requireNonNull(event));
+        } else if (requireNonNull(known.get(identity)).stream()
+            .noneMatch(note -> note.covers(record))) {
+          replace(row, requireNonNull(event).places);
+        }
+        write.note(Companion.CHANGES, row, rows.eventTime(row), record.cells());
+      } else {
+        write.stored.add(rows, row);
+        if (isJudged && event != null && !rows.isRetraction(row)) {
+          event.places.streamed().add(rows.eventTime(row));
+        }
+      }
+    }
+  }
+
+  private void apply(int row, Note note, Event event) {
+    Verdict verdict = event.changes.judge(note);
+    Verdict againstRetractions = event.retractionsAt(note.time()).judge(note);
+    event.add(note);
+    if (verdict == Verdict.OVERTAKEN) {
+      return;
+    }
+    boolean isChange = note.provenance().kind() == Kind.CHANGE;
+    if (isChange) {
+      replace(row, event.places);
+    }
+    if (!isChange || againstRetractions == Verdict.OVERTAKEN) {
+      write.stored.add(write.retraction(row, note.time()));
+      event.places.streamed().remove(note.time());
+    }
+    if (verdict == Verdict.IN_DOUBT || (isChange && againstRetractions == Verdict.IN_DOUBT)) {
+      event.times.keySet().forEach(time -> write.doubt(row, time));
+      event.mayBeInDoubt = true;
+    } else if (isChange && event.mayBeInDoubt && write.has(Companion.DOUBTED)) {
+      event.times.keySet().forEach(time -> write.endNote(Companion.DOUBTED, row, time));
+      event.mayBeInDoubt = false;
+    }
+  }
+
+  /** Notes those of a load's rows that the change feed has moved already. */
+  void checkStaged() {
+    Map<EntityKey, Map<RowId, List<Note>>> known = new HashMap<>();
+    Map<EntityKey, Map<RowId, Places>> places = new HashMap<>();
+    idsOf(_ -> true).forEach((entity, ids) -> known.put(entity, changes(entity, ids)));
+    for (int row = 0; row < rows.size(); row++) {
+      EntityKey entity = rows.entity(row);
+      RowId id = RowId.of(rows, row);
+      long time = rows.eventTime(row);
+      Map<RowId, List<Note>> changes = requireNonNull(known.get(entity));
+      if (changes.getOrDefault(id, List.of()).stream().anyMatch(note -> note.time() != time)) {
+        Map<RowId, Places> byId =
+            places.computeIfAbsent(entity, _ -> finder.places(table, entity, changes.keySet()));
+        if (!requireNonNull(byId.get(id)).streamed().contains(time)) {
+          write.note(Companion.MOVED, row, time, Move.FROM.cell);
+        }
+      }
+    }
+  }
+
+  private void replace(int row, Places places) {
+    long time = rows.eventTime(row);
+    boolean isMove =
+        Stream.concat(places.streamed().stream(), places.published().stream())
+            .anyMatch(other -> other != time);
+    for (long other : places.streamed()) {
+      if (other != time) {
+        write.stored.add(write.retraction(row, other));
+        write.endNote(Companion.MOVED, row, other);
+      }
+    }
+    write.stored.add(rows, row);
+    if (isMove && !rows.isRetraction(row)) {
+      write.note(Companion.MOVED, row, time, Move.TO.cell);
+    } else if (isMove
+        || (rows.isRetraction(row) && write.has(Companion.MOVED))
+        || (places.streamed().isEmpty() && places.batched().contains(time))) {
+      write.endNote(Companion.MOVED, row, time);
+    }
+    for (long other : places.batched()) {
+      if (other != time) {
+        write.note(Companion.MOVED, row, other, Move.FROM.cell);
+      }
+    }
+    places.streamed().clear();
+    if (!rows.isRetraction(row)) {
+      places.streamed().add(time);
+    }
+  }
+
+  private Map<RowId, List<Note>> changes(EntityKey entity, Set<RowId> ids) {
+    return finder.notes(table.companion(Companion.CHANGES), entity, ids).stream()
+        .collect(Collectors.groupingBy(Note::id));
+  }
+
+  private Map<EntityKey, Set<RowId>> idsOf(IntPredicate wanted) {
+    Map<EntityKey, Set<RowId>> ids = new HashMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      if (wanted.test(row)) {
+        ids.computeIfAbsent(rows.entity(row), _ -> new HashSet<>()).add(RowId.of(rows, row));
+      }
+    }
+    return ids;
+  }
+}

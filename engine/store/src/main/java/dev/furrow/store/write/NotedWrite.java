@@ -1,0 +1,84 @@
+package dev.furrow.store.write;
+
+import dev.furrow.core.FieldType;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.Note;
+import dev.furrow.store.block.RowId;
+import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Tables;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** What one write comes to: the rows to store, and the notes on them for each {@link Companion}. */
+final class NotedWrite {
+  final Table table;
+  final RowBatch rows;
+  final long acceptedAt;
+  final RowBatch.Builder stored;
+  private final Map<Companion, RowBatch.Builder> notes = new EnumMap<>(Companion.class);
+
+  NotedWrite(Table table, RowBatch rows, long acceptedAt) {
+    this.table = table;
+    this.rows = rows;
+    this.acceptedAt = acceptedAt;
+    stored = new RowBatch.Builder(rows.types());
+  }
+
+  Note noteOf(int row, Provenance record) {
+    return new Note(rows.eventTime(row), RowId.of(rows, row), acceptedAt, record);
+  }
+
+  /** A row's entity and id at a time, as a retraction. */
+  Row retraction(int row, long time) {
+    return identity(row, time, rows.fieldCount()).retract();
+  }
+
+  void note(Companion kind, int row, long time, long... cells) {
+    Row note = identity(row, time, cells.length);
+    for (int cell = 0; cell < cells.length; cell++) {
+      note.set(cell, cells[cell]);
+    }
+    builder(kind, cells.length).add(note);
+  }
+
+  void doubt(int row, long time) {
+    note(Companion.DOUBTED, row, time, 0);
+  }
+
+  /** Ends any earlier note of one cell. */
+  void endNote(Companion kind, int row, long time) {
+    builder(kind, 1).add(identity(row, time, 1).retract());
+  }
+
+  boolean has(Companion kind) {
+    return table.has(kind) || notes.containsKey(kind);
+  }
+
+  void appendTo(Tables tables, Appender appender) {
+    if (stored.size() > 0) {
+      appender.append(table, LoadState.STREAMED, stored.build(), acceptedAt);
+    }
+    notes.forEach(
+        (kind, batch) ->
+            appender.append(
+                tables.getOrCreate(kind.idFor(table.id())),
+                LoadState.STREAMED,
+                batch.build(),
+                acceptedAt));
+  }
+
+  private Row identity(int row, long time, int fields) {
+    Row copy = new Row(fields).entity(rows.entity(row)).time(time);
+    return rows.hasTextId(row) ? copy.id(rows.idText(row)) : copy.id(rows.numericId(row));
+  }
+
+  private RowBatch.Builder builder(Companion kind, int cells) {
+    return notes.computeIfAbsent(
+        kind, _ -> new RowBatch.Builder(Collections.nCopies(cells, FieldType.LONG)));
+  }
+}
