@@ -138,7 +138,7 @@ paths:
     post:
       operationId: scrubArchive
       tags: [Cluster]
-      summary: Read every archived file now, and mend those that a node still has
+      summary: Read every archived file and restore point now, and mend those that a node still has
       security: [{token: [administrator]}]
       responses:
         '200':
@@ -150,7 +150,7 @@ paths:
                 required: [files, lost]
                 properties:
                   files: {type: integer}
-                  lost: {type: array, items: {type: string}, description: The SHA-256 of each that is still lost or damaged.}
+                  lost: {type: array, items: {type: string}, description: The SHA-256 of each file and the key of each record that is still lost or damaged.}
   /v1/erasures:
     post:
       operationId: erase

@@ -35,7 +35,8 @@ final class ArchiveCommand extends Subcommand {
 
   @Command(
       name = "scrub",
-      description = "Read every archived file now, and mend those that a node still has.")
+      description =
+          "Read every archived file and restore point now, and mend those that a node still has.")
   void scrub() {
     JsonNode found =
         Futures.await(
@@ -47,7 +48,7 @@ final class ArchiveCommand extends Subcommand {
     output().result(found);
     if (!found.path("lost").isEmpty()) {
       throw FurrowException.refused(
-          "the archive has lost or damaged files; put files/SHA256/ of each back from a copy of the archive");
+          "the archive has lost or damaged files; put each object, or files/SHA256/, back from a copy of the archive");
     }
   }
 }

@@ -209,15 +209,8 @@ public final class ArchiveRestore {
   }
 
   private void requireFiles(List<Backup.File> files) {
-    Lookahead.inOrder(
-        files.stream().filter(file -> !filesSeen.contains(file.sha256())).toList(),
-        _ -> 0,
-        file -> {
-          if (!Archive.lists(store, file.sha256(), file.bytes())) {
-            throw new LostObjectException("files/" + file.sha256() + "/");
-          }
-          return file.sha256();
-        },
-        filesSeen::add);
+    lineage.objects.requireFiles(
+        files.stream().filter(file -> !filesSeen.contains(file.sha256())).toList());
+    files.forEach(file -> filesSeen.add(file.sha256()));
   }
 }

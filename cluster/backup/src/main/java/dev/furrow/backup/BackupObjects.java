@@ -1,8 +1,10 @@
 package dev.furrow.backup;
 
+import dev.furrow.archive.Archive;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Json;
+import dev.furrow.core.backup.Backup;
 import dev.furrow.registry.Registry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -12,9 +14,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -238,16 +242,37 @@ final class BackupObjects {
     }
   }
 
-  /** Their bytes are not read. */
-  void requireLogs(Set<String> keys) {
-    Set<String> missing = new TreeSet<>(keys);
-    keys.stream()
+  /**
+   * Their bytes are not read.
+   *
+   * @param sizes the least that each must have
+   */
+  void requireLogs(Map<String, Long> sizes) {
+    Set<String> missing = new TreeSet<>(sizes.keySet());
+    Consumer<ObjectStore.Listed> tick =
+        object -> {
+          if (object.bytes() >= sizes.getOrDefault(object.key(), 0L)) {
+            missing.remove(object.key());
+          }
+        };
+    sizes.keySet().stream()
         .map(key -> key.substring(0, key.lastIndexOf('/') + 1))
         .distinct()
-        .forEach(folder -> store.list(folder, object -> missing.remove(object.key())));
+        .forEach(folder -> store.list(folder, tick));
     if (!missing.isEmpty()) {
       throw new LostObjectException(missing.iterator().next());
     }
+  }
+
+  /** Likewise. */
+  void requireFiles(List<Backup.File> files) {
+    Lookahead.runAll(
+        files,
+        file -> {
+          if (!Archive.lists(store, file.sha256(), file.bytes())) {
+            throw new LostObjectException("files/" + file.sha256() + "/");
+          }
+        });
   }
 
   /** Null if an object is lost or damaged. An archive that is away still throws. */

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,34 +117,77 @@ public final class Bases {
 
   private Base upload(int shard, ShardStore store, @Nullable Base previous) throws IOException {
     Base.Contents earlier = contentsOf(previous);
+    Map<String, String> digests = new HashMap<>();
+    earlier.files().forEach(file -> digests.put(file.name(), file.sha256()));
     Futures.await(store.save());
+    while (true) {
+      try (Snapshot snapshot = store.snapshot()) {
+        Set<String> unverified = new HashSet<>();
+        for (Path file : snapshot.files().subList(0, snapshot.files().size() - 1)) {
+          String name = file.getFileName().toString();
+          if (snapshot.sha256(file) == null && !digests.containsKey(name)) {
+            digests.put(name, FileDigests.of(file));
+            unverified.add(name);
+          }
+        }
+        if (unverified.isEmpty()) {
+          return upload(shard, snapshot, describe(snapshot, digests), previous, earlier);
+        }
+        // A digest that is taken now vouches for any damage. Files that the store has let go
+        // meanwhile escape its scrub, and so are not in the next snapshot.
+        store.scrub(unverified::contains);
+      }
+    }
+  }
+
+  private Base upload(
+      int shard,
+      Snapshot snapshot,
+      Base.Contents contents,
+      @Nullable Base previous,
+      Base.Contents earlier) {
+    Progress progress = snapshot.progress();
+    Base base =
+        new Base(
+            UUID.randomUUID().toString(),
+            shard,
+            progress.position(),
+            progress.time(),
+            time.getAsLong());
+    archive.hold(Pruner.ROOTS + base.name(), contents.digests());
+    boolean trusted =
+        previous != null
+            && previous.time() / Rounds.LENGTH == base.time() / Rounds.LENGTH
+            && archive.held(Pruner.ROOTS + previous.name()) != null;
+    Set<String> there = trusted ? earlier.digests() : Set.of();
+    for (int i = 0; i < contents.files().size(); i++) {
+      Backup.File file = contents.files().get(i);
+      if ((!trusted && isTurnToRead(file.sha256(), base.time()))
+          || !Archive.lists(archive.objects(), file.sha256(), file.bytes())) {
+        archive.secure(file.sha256(), snapshot.files().get(i));
+      } else if (!there.contains(file.sha256())) {
+        archive.upload(file.sha256(), snapshot.files().get(i));
+      }
+    }
+    objects.putContents(base, contents);
+    return base;
+  }
+
+  /** Uploads those of some lost or damaged files that a store still has. */
+  public static void mend(List<Backup.File> lost, ShardStore store, Archive archive)
+      throws IOException {
+    Set<String> names = lost.stream().map(Backup.File::name).collect(Collectors.toSet());
+    Set<String> digests = lost.stream().map(Backup.File::sha256).collect(Collectors.toSet());
     try (Snapshot snapshot = store.snapshot()) {
-      Progress progress = snapshot.progress();
-      Base base =
-          new Base(
-              UUID.randomUUID().toString(),
-              shard,
-              progress.position(),
-              progress.time(),
-              time.getAsLong());
-      Base.Contents contents = describe(snapshot, earlier);
-      archive.hold(Pruner.ROOTS + base.name(), contents.digests());
-      // Once a round each file is looked for again, in case the archive has lost it.
-      boolean trusted =
-          previous != null
-              && previous.time() / Rounds.LENGTH == base.time() / Rounds.LENGTH
-              && archive.held(Pruner.ROOTS + previous.name()) != null;
-      Set<String> there = trusted ? earlier.digests() : Set.of();
-      for (int i = 0; i < contents.files().size(); i++) {
-        String sha256 = contents.files().get(i).sha256();
-        if (!trusted && isTurnToRead(sha256, base.time())) {
-          archive.secure(sha256, snapshot.files().get(i));
-        } else if (!there.contains(sha256)) {
-          archive.upload(sha256, snapshot.files().get(i));
+      for (Path file : snapshot.files()) {
+        String sha256 = snapshot.sha256(file);
+        if (sha256 == null && names.contains(file.getFileName().toString())) {
+          sha256 = FileDigests.of(file);
+        }
+        if (sha256 != null && digests.contains(sha256)) {
+          archive.secure(sha256, file);
         }
       }
-      objects.putContents(base, contents);
-      return base;
     }
   }
 
@@ -160,10 +205,8 @@ public final class Bases {
             BackupObjects.unlessLost(() -> objects.contentsOf(base)), none);
   }
 
-  private static Base.Contents describe(Snapshot snapshot, Base.Contents earlier)
+  private static Base.Contents describe(Snapshot snapshot, Map<String, String> known)
       throws IOException {
-    Map<String, String> known = new HashMap<>();
-    earlier.files().forEach(file -> known.put(file.name(), file.sha256()));
     known.remove(snapshot.files().getLast().getFileName().toString());
     List<Backup.File> files = new ArrayList<>();
     for (Path file : snapshot.files()) {

@@ -80,7 +80,7 @@ final class Lineage {
   /** A writer may die before a chapter's first point, but no log is shipped until after it. */
   private static boolean showsPointAfter(long time, Chapter chapter, BackupObjects objects) {
     return chapter.start() > time
-        && (objects.hasLogs(chapter)
+        && ((objects.hasLogs(chapter) && objects.pointsOf(chapter).isEmpty())
             || (unlessLost(() -> objects.pointBefore(chapter)) instanceof Point.Id before
                 && before.time() > time));
   }

@@ -80,6 +80,8 @@ public final class Shipper {
     }
     if (size > 0) {
       archive.objects().putIfAbsent(key, file);
+      Stretch.verify(
+          parts.stream().flatMap(part -> part.stretches().stream()).toList(), archive.objects());
     }
     return new Shipment(parts, size >= OBJECT_BYTES, bases.problem(order.tracks()));
   }

@@ -29,12 +29,41 @@ record Stretch(
 
   List<Entry> read(ObjectStore objects) {
     byte[] bytes = objects.read(object, offset, length, InputStream::readAllBytes);
-    if (bytes == null || bytes.length != length || Bytes.checksum(bytes) != checksum) {
+    if (bytes == null || !matches(bytes)) {
       throw new LostObjectException(object);
     }
     Bytes.Reader in = new Bytes.Reader(bytes);
     return LongStream.rangeClosed(after + 1, through)
         .mapToObj(position -> new Entry(position, in.int64(), in.sized()))
         .toList();
+  }
+
+  /** Reads one object in a single pass. Its stretches must be in their order. */
+  static void verify(List<Stretch> ofOneObject, ObjectStore objects) {
+    String key = ofOneObject.getFirst().object;
+    ObjectStore.Reading<Boolean> isIntact =
+        in -> {
+          long at = 0;
+          for (Stretch stretch : ofOneObject) {
+            at += in.readNBytes(Math.toIntExact(stretch.offset - at)).length;
+            byte[] bytes = in.readNBytes(stretch.length);
+            if (!stretch.matches(bytes)) {
+              return false;
+            }
+            at += bytes.length;
+          }
+          return true;
+        };
+    if (!Boolean.TRUE.equals(objects.read(key, 0, ofOneObject.getLast().end(), isIntact))) {
+      throw new LostObjectException(key);
+    }
+  }
+
+  long end() {
+    return offset + length;
+  }
+
+  private boolean matches(byte[] bytes) {
+    return bytes.length == length && Bytes.checksum(bytes) == checksum;
   }
 }

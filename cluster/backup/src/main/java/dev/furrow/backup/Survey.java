@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.ShardMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Finds each shard's base and position at an instant, and sees that the archive has all of it. */
@@ -32,7 +30,7 @@ final class Survey {
     Map<Integer, Base> bases = bases();
     Map<Integer, Long> positions = new HashMap<>();
     bases.forEach((shard, base) -> positions.put(shard, base.position()));
-    Set<String> logs = new HashSet<>();
+    Map<String, Long> logs = new HashMap<>();
     long oldest = bases.values().stream().mapToLong(Base::time).min().orElseThrow();
     lineage.forEachAfter(
         oldest,
@@ -47,7 +45,7 @@ final class Survey {
                       "entry %d of shard %d".formatted(reached + 1, shard));
                 }
                 positions.put(shard, positionAtTheInstant(stretch));
-                logs.add(stretch.object());
+                logs.merge(stretch.object(), stretch.end(), Math::max);
               }
             }
           }

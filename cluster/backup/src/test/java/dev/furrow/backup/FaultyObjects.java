@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,6 +20,7 @@ final class FaultyObjects implements ObjectStore {
   final List<Runnable> latePuts = new ArrayList<>();
   double failing;
   boolean away;
+  boolean cutsLogs;
   int puts;
   private final Random random;
 
@@ -44,7 +46,9 @@ final class FaultyObjects implements ObjectStore {
   @Override
   public boolean putIfAbsent(String key, Path file) {
     try {
-      return putIfAbsent(key, Files.readAllBytes(file));
+      byte[] bytes = Files.readAllBytes(file);
+      int cut = cutsLogs && key.startsWith("backup/logs/") ? 1 : 0;
+      return putIfAbsent(key, Arrays.copyOf(bytes, bytes.length - cut));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -24,6 +24,7 @@ import dev.furrow.replication.Seed;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,13 +32,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,6 +105,7 @@ class RestoreSimulationTest {
       playWithFaults(80, /* losesLogs= */ true);
       collectGarbage();
       assertThat(scrubEveryChapter(new PointScrub(leader, cluster.id))).isNull();
+      assertThat(scrubFully(new PointScrub(leader, cluster.id))).isEmpty();
 
       Path identity = prepare(null);
       assertSeeds(identity);
@@ -304,6 +309,107 @@ class RestoreSimulationTest {
       }
       cluster.objects.objects.put(object.getKey(), object.getValue());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lost", "truncated", "flipped"})
+  void aFullScrubMendsOrNamesEveryObjectThatARestoreNeeds(String how) throws IOException {
+    found(16);
+    cluster.write(0, LoadState.STREAMED);
+    Futures.await(cluster.store(0).flush());
+    play(45);
+    settle();
+    long time = leader.through();
+    var sound = new TreeMap<>(cluster.objects.objects);
+    Set<String> kindsNamed = new TreeSet<>();
+    int mended = 0;
+
+    for (String key : sound.keySet()) {
+      spoil(key, how);
+      Set<String> before = Set.copyOf(cluster.objects.keys("files/"));
+      PointScrub scrub = new PointScrub(leader, cluster.id);
+      if (scrubFully(scrub).isEmpty()) {
+        mended += before.containsAll(cluster.objects.keys("files/")) ? 0 : 1;
+        assertRestores(time);
+      } else {
+        assertThat(scrub.problem()).contains("has lost");
+        kindsNamed.add(key.replace("backup/", "").split("/", 2)[0]);
+      }
+      cluster.objects.objects.clear();
+      cluster.objects.objects.putAll(sound);
+    }
+
+    assertThat(kindsNamed)
+        .containsExactly("bases", "chapters", "files", "logs", "points", "registry");
+    assertThat(mended).isPositive();
+  }
+
+  private List<String> scrubFully(PointScrub scrub) {
+    var found = new FullScrub(cluster.archive, cluster.id, this::mend).run();
+    return scrub.adopt(found, cluster.objects, cluster.time());
+  }
+
+  private void mend(List<Backup.File> files) {
+    try {
+      for (int shard = 0; shard < SHARDS; shard++) {
+        Bases.mend(files, cluster.store(shard), cluster.archive);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"files/,lost", "files/,truncated", "backup/logs/,truncated"})
+  void theLeaderFindsAShortObjectUnaskedAndRecordsAfresh(String kind, String how)
+      throws IOException {
+    found(17);
+    cluster.write(0, LoadState.STREAMED);
+    Futures.await(cluster.store(0).flush());
+    play(45);
+    writeAPoint();
+    cluster.objects.keys(kind).forEach(key -> spoil(key, how));
+    PointScrub scrub = new PointScrub(leader, cluster.id);
+    assertThatThrownBy(() -> prepare(null)).hasMessageContaining("has lost");
+
+    scrub.step(cluster.objects, cluster.time(), window);
+    play(24);
+    settle();
+
+    assertThat(scrub.problem()).contains("has lost");
+    assertRestores(leader.through());
+  }
+
+  @Test
+  void noPointNamesALogThatTheArchiveDoesNotGiveBack() throws IOException {
+    found(18);
+    cluster.objects.cutsLogs = true;
+    writeAPoint();
+    long written = cluster.time();
+    cluster.objects.cutsLogs = false;
+    settle();
+
+    assertRestores(written);
+  }
+
+  @Test
+  void aDamagedSpillIsNotUploaded() throws IOException {
+    found(19);
+    writeAPoint();
+    Futures.await(cluster.store(0).save());
+    try (var files = Files.list(folder.resolve("original/0"))) {
+      Path spill = files.filter(file -> file.toString().endsWith(".spill")).findAny().orElseThrow();
+      byte[] bytes = Files.readAllBytes(spill);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(spill, bytes);
+    }
+    Bases bases =
+        new Bases(cluster.archive, cluster.id, cluster::store, cluster::time, Runnable::run);
+    List<Track> tracks = List.of(new Track(0, 0, 0, 0, null));
+
+    bases.newest(tracks.getFirst(), new Order(null, cluster.time(), Times.HOUR, 0, tracks));
+
+    assertThat(bases.problem(tracks)).contains("can't be uploaded", ".spill");
   }
 
   private void spoil(String key, String how) {

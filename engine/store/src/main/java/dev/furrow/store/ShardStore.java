@@ -173,7 +173,12 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    *
    * @throws CorruptStoreException after telling the listener
    */
-  void scrub();
+  default void scrub() {
+    scrub(_ -> true);
+  }
+
+  /** The same, but it may skip the files with other names. */
+  void scrub(Predicate<String> names);
 
   /**
    * Takes rows out of all its files, local and archived, with the texts that no row has any more.

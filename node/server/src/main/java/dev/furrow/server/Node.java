@@ -406,7 +406,7 @@ final class Node implements AutoCloseable {
     serve(new UpgradeRoutes(timeline, changes));
     serve(new SplitRoutes(timeline, changes));
 
-    serve(new ArchiveRoutes(timeline, changes, calls, archiveKeeper));
+    serve(new ArchiveRoutes(timeline, changes, calls, archiveKeeper, backup));
     serve(
         new ClusterRoutes(
             self, transport, timeline, shards, changes, rehearsals, backup, archiveKeeper::report));

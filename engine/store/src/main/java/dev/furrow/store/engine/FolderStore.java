@@ -485,8 +485,8 @@ public final class FolderStore implements ShardStore {
   }
 
   @Override
-  public void scrub() {
-    jobs.run(segments::scrub);
+  public void scrub(Predicate<String> names) {
+    jobs.run(() -> segments.scrub(names));
   }
 
   @Override

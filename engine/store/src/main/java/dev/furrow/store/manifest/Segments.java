@@ -185,8 +185,13 @@ public final class Segments {
 
   /** Gives a visitor the tails' saved rows in order, each batch with its table's id. */
   public void readSpills(ObjIntConsumer<SpilledBatch> visitor) throws IOException {
+    readSpills(_ -> true, visitor);
+  }
+
+  private void readSpills(Predicate<String> names, ObjIntConsumer<SpilledBatch> visitor)
+      throws IOException {
     for (SpillFile spill : manifest.spills()) {
-      try (ByteSource file = openIfListed(spill)) {
+      try (ByteSource file = names.test(spill.fileName()) ? openIfListed(spill) : null) {
         if (file != null) {
           spill.read(file, health, visitor);
         }
@@ -567,7 +572,7 @@ public final class Segments {
     }
   }
 
-  public void scrub() throws IOException {
+  public void scrub(Predicate<String> names) throws IOException {
     synchronized (this) {
       for (SegmentInfo entry : folder.readManifest().segments()) {
         if (!entry.isArchived()) {
@@ -578,9 +583,11 @@ public final class Segments {
         var _ = dictionaries.read(entry);
       }
     }
-    readSpills((_, _) -> {});
+    readSpills(names, (_, _) -> {});
     for (SegmentFile segment : tables.segments()) {
-      scrub(tables.get(segment.tableId()), segment);
+      if (names.test(segment.info().location())) {
+        scrub(tables.get(segment.tableId()), segment);
+      }
     }
     for (Table table : tables.all()) {
       try (ByteSource file = holdCarried(table)) {

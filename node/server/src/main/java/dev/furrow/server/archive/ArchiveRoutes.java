@@ -2,6 +2,7 @@ package dev.furrow.server.archive;
 
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
@@ -19,6 +20,8 @@ import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a running cluster its archive, and scrubs it on demand. */
@@ -27,9 +30,16 @@ public final class ArchiveRoutes implements RouteGroup {
 
   private final Timeline timeline;
   private final Changes changes;
+  private final ContinuousBackup backup;
   private final ShardCall<byte[], byte[]> scrub;
 
-  public ArchiveRoutes(Timeline timeline, Changes changes, ShardCalls calls, ArchiveKeeper keeper) {
+  public ArchiveRoutes(
+      Timeline timeline,
+      Changes changes,
+      ShardCalls calls,
+      ArchiveKeeper keeper,
+      ContinuousBackup backup) {
+    this.backup = backup;
     scrub =
         calls.async(
             "scrub-archive",
@@ -49,13 +59,19 @@ public final class ArchiveRoutes implements RouteGroup {
     if (timeline.currentCatalog().archive() == null) {
       throw FurrowException.refused("the cluster has no archive; see `furrow archive set`");
     }
+    var points = CompletableFuture.supplyAsync(backup::scrub, Thread::startVirtualThread);
     List<Scrubbed> shards =
         scrub.onAll(timeline.time(), new byte[0]).stream()
             .map(answer -> Json.read(answer, Scrubbed.class))
             .toList();
     return new Scrubbed(
         shards.stream().mapToLong(Scrubbed::files).sum(),
-        shards.stream().flatMap(shard -> shard.lost().stream()).distinct().sorted().toList());
+        Stream.concat(
+                shards.stream().flatMap(shard -> shard.lost().stream()),
+                Futures.await(points).stream())
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   private Object set(Request request) {

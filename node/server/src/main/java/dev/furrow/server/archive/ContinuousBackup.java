@@ -21,6 +21,7 @@ import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,6 +53,7 @@ public final class ContinuousBackup implements AutoCloseable {
   private final NodeArchive archive;
   private final ExecutorService uploads =
       Executors.newFixedThreadPool(2, Niceness.yieldingThreads("backup"));
+  private final BackupScrub fullScrub;
   private final Periodic recording;
   private final Periodic pruning;
   private volatile @Nullable Turn turn;
@@ -83,6 +85,13 @@ public final class ContinuousBackup implements AutoCloseable {
             "furrow.restore.points.damaged",
             () -> turn instanceof Turn own && own.scrub.problem() != null ? 1 : 0)
         .register(metrics);
+    fullScrub =
+        new BackupScrub(
+            transport,
+            timeline,
+            shards,
+            this::connection,
+            () -> turn instanceof Turn own ? own.scrub : null);
     recording = new Periodic("restore-points", BEAT, this::record);
     pruning = new Periodic("pruner", BEAT, this::tendIfDue);
   }
@@ -109,6 +118,11 @@ public final class ContinuousBackup implements AutoCloseable {
         through == 0 ? null : Times.format(through),
         age(own) / Times.MILLISECOND,
         own.writer.problem() instanceof String text ? text : own.scrub.problem());
+  }
+
+  /** Reads all that the restore points need, and returns what stays lost or damaged. */
+  List<String> scrub() {
+    return fullScrub.run();
   }
 
   private long age(Turn own) {
