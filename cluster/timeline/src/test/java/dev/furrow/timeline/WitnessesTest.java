@@ -263,6 +263,9 @@ class WitnessesTest {
       cluster.startAll().awaitOpenGates();
       awaitKnownToAll(cluster, "n4", true);
       cluster.node("n1").noteInTheEnd("kept");
+      String led = cluster.leader().name;
+      MEMBERS.stream().filter(name -> !name.equals(led)).forEach(cluster::stop);
+      Thread.sleep(500);
       cluster.stopAll();
 
       MEMBERS.forEach(cluster::start);
@@ -274,7 +277,8 @@ class WitnessesTest {
       }
       boolean isVouched = spare.equals("is vouched away");
       if (isVouched) {
-        vouchForAll(cluster, MEMBERS);
+        // The last leader often has the longest log, and so must be the one to be elected.
+        vouchForAll(cluster, MEMBERS.stream().filter(name -> !name.equals(led)).toList());
       } else {
         cluster.start("n4");
       }

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * files/SHA/CLUSTER.UUID           an object with that content; no name is used twice
  * roots/CLUSTER/NAME               a root: the files that a store, restore point or lease needs
  * condemned/SHA/CLUSTER.UUID/TIME  the {@link Collector} found the object in no root
+ * uploading/SHA                    a node is uploading it; no safety rests on this
  * </pre>
  *
  * An object is <b>standing</b>, then <b>condemned</b>, then <b>deleted</b>, and never goes back.
@@ -44,6 +46,7 @@ public final class Archive implements AutoCloseable {
   static final String FILES = "files/";
   static final String ROOTS = "roots/";
   static final String CONDEMNED = "condemned/";
+  static final String UPLOADING = "uploading/";
   private static final int KEYS_REMEMBERED = 10_000;
 
   /** A lock for each file, or a base and the shedding of a run could both upload it. */
@@ -126,7 +129,7 @@ public final class Archive implements AutoCloseable {
   public void upload(String sha256, Path file) {
     synchronized (uploading.get(sha256)) {
       if (!has(sha256)) {
-        put(sha256, file);
+        putInTurn(sha256, file, () -> has(sha256));
       }
     }
   }
@@ -137,10 +140,19 @@ public final class Archive implements AutoCloseable {
    */
   public void secure(String sha256, Path file) {
     synchronized (uploading.get(sha256)) {
-      if (standing(sha256).stream().noneMatch(this::isIntact)) {
+      BooleanSupplier isSecure = () -> standing(sha256).stream().anyMatch(this::isIntact);
+      if (!isSecure.getAsBoolean()) {
         List<String> former = objectsOf(sha256);
-        put(sha256, file);
+        putInTurn(sha256, file, isSecure);
         former.stream().filter(this::isDamaged).forEach(objects::delete);
+      }
+    }
+  }
+
+  private void putInTurn(String sha256, Path file, BooleanSupplier isDone) {
+    try (var _ = UploadTurn.take(objects, UPLOADING + sha256, file.toFile().length())) {
+      if (!isDone.getAsBoolean()) {
+        put(sha256, file);
       }
     }
   }

@@ -54,6 +54,7 @@ public final class Collector {
             objects.putIfAbsent(CONDEMNED + key.substring(FILES.length()) + "/" + now, new byte[0]);
           }
         });
+    objects.keys(Archive.UPLOADING).forEach(objects::delete);
     objects.discardUnfinished(Duration.ofDays(1));
     return deleted;
   }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -86,10 +87,25 @@ final class S3Objects implements ObjectStore {
           body);
       return true;
     } catch (SdkException | UncheckedIOException e) {
-      if (e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED) {
+      if ((e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED)
+          || (e instanceof ApiCallTimeoutException && isSurelyTaken(key))) {
         return false;
       }
       throw failure(e);
+    }
+  }
+
+  /** SeaweedFS tells a key's losers one at a time, after ever longer pauses. */
+  private boolean isSurelyTaken(String key) {
+    try {
+      client.headObject(
+          head ->
+              head.bucket(bucket)
+                  .key(prefix + key)
+                  .overrideConfiguration(call -> call.apiCallTimeout(TO_CONNECT)));
+      return true;
+    } catch (SdkException _) {
+      return false;
     }
   }
 

@@ -3,10 +3,15 @@ package dev.furrow.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.testing.S3Server;
+import dev.furrow.testing.TestPorts;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,6 +22,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,10 +47,14 @@ class ObjectStoreTest {
   }
 
   private static ObjectStore s3(String url, String secret) {
+    return s3(server.endpoint(), url, secret);
+  }
+
+  private static ObjectStore s3(URI endpoint, String url, String secret) {
     return new S3Objects(
         new ArchiveUrl(url),
         S3Client.builder()
-            .endpointOverride(server.endpoint())
+            .endpointOverride(endpoint)
             .region(Region.of(S3Server.REGION))
             .credentialsProvider(() -> AwsBasicCredentials.create(S3Server.ACCESS_KEY, secret)));
   }
@@ -64,8 +74,7 @@ class ObjectStoreTest {
   @ParameterizedTest
   @MethodSource("stores")
   void oneOfManyPutsWins(ObjectStore store) {
-    // SeaweedFS has a key's losers wait longer each, so that a seventh would time out.
-    int racers = store instanceof FolderObjects ? 8 : 4;
+    int racers = 8;
     List<List<Boolean>> races =
         atOnce(
             5,
@@ -76,6 +85,30 @@ class ObjectStoreTest {
     for (int key = 0; key < races.size(); key++) {
       assertThat(races.get(key)).containsOnlyOnce(true);
       assertThat(store.get("race/" + key)).containsExactly(races.get(key).indexOf(true));
+    }
+  }
+
+  @Test
+  void aLoserThatIsKeptWaitingLearnsThatTheKeyIsTaken() throws IOException {
+    HttpServer queueing =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), TestPorts.claim()), 0);
+    queueing.createContext(
+        "/",
+        call -> {
+          if (call.getRequestMethod().equals("HEAD")) {
+            call.sendResponseHeaders(200, -1);
+          }
+        });
+    queueing.start();
+    try (ObjectStore store =
+        s3(
+            URI.create("http://127.0.0.1:" + queueing.getAddress().getPort()),
+            server.url("queueing"),
+            S3Server.SECRET_KEY)) {
+      assertThat(store.putIfAbsent("key", new byte[1])).isFalse();
+    } finally {
+      queueing.stop(0);
     }
   }
 

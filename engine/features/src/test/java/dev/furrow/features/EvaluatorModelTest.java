@@ -204,11 +204,11 @@ class EvaluatorModelTest {
 
   /** Every key is busy, and every read moves a live fold, however far and in either direction. */
   @ParameterizedTest
-  @MethodSource("fewSeeds")
+  @MethodSource("seeds")
   void everyReadFromALiveFoldEqualsTheModel(int seed, @TempDir Path folder) {
     random = new Random(4000 + seed);
     lending = seed % 2 == 0 ? new RandomLending(random) : new RandomLending(random).mostlyNarrow();
-    busy = seed % 4 == 0;
+    busy = seed % 3 == 0;
     BusyKeys keys =
         new BusyKeys(
             new BusyKeys.Limits(0, 0, 365 * Times.DAY, 1 << 28, new LiveFold.Sizes(8, 8, 1 << 26)));

@@ -120,9 +120,7 @@ class ArchiveTest {
     awaitArchivedByEveryNode();
     List<String> files =
         S3.keys("history/files/").stream().map(key -> key.split("/", -1)[2]).toList();
-    assertThat(files).isNotEmpty();
-    // Nodes share no lock, so a rare file is stored twice: see UploadRaceTest.
-    assertThat(files.size() - files.stream().distinct().count()).isLessThanOrEqualTo(2);
+    assertThat(files).isNotEmpty().doesNotHaveDuplicates();
     assertThat(CLUSTER.cli().text("status")).contains(S3.url("history"));
     assertScoresOfNow();
     assertThat(reads()).isZero();

@@ -106,10 +106,16 @@ record Gatekeeper(
     gate.ownLogEndsAt(standing.last());
     running.heed(witnesses.testimonies());
     gate.hearOfCommitted(witnesses.floor());
-    gate.awaitWitnesses(down && aboutToOpen ? witnesses.missing(reports) : List.of());
+    List<String> missing = down && aboutToOpen ? witnesses.missing(reports) : List.of();
+    gate.awaitWitnesses(missing.isEmpty() || mostDoWithoutThem(standing) ? List.of() : missing);
     // Other nodes' logs set no floor: a newcomer's may be longest, though nobody may vote for it.
     DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
     gate.hear(DiskReport.answersOf(awaited, reports, history));
+  }
+
+  /** They would be serving by now, unless this member has the longest log. */
+  private boolean mostDoWithoutThem(Standing standing) {
+    return 2 * inquiries.countPastTheirGates(standing.voters()) > standing.voters().size();
   }
 
   /** Returns whether the majority is lost. */

@@ -1,5 +1,6 @@
 package dev.furrow.timeline.member;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.furrow.core.FurrowException;
@@ -81,6 +82,23 @@ final class Inquiries {
       var _ = node.peers().call(contact, Messages.INQUIRE, question, TIMEOUT).thenApply(this::read);
     }
     return reports;
+  }
+
+  /** How many of these voters say that they are past their gates. */
+  long countPastTheirGates(List<Voter> voters) {
+    Map<Voter, CompletableFuture<byte[]>> calls = new HashMap<>();
+    for (Voter voter : voters) {
+      calls.put(
+          voter, node.peers().call(voter.node(), Messages.PAST_GATE, Transport.EMPTY, TIMEOUT));
+    }
+    return voters.stream()
+        .filter(
+            voter -> {
+              byte[] bytes =
+                  requireNonNull(calls.get(voter)).exceptionally(_ -> Transport.EMPTY).join();
+              return bytes.length > 0 && Messages.decode(bytes, Voter.class).equals(voter);
+            })
+        .count();
   }
 
   private Answer read(byte[] bytes) {

@@ -118,6 +118,13 @@ public final class Member implements AutoCloseable {
     transport.on(
         Messages.INQUIRE, (from, body) -> inquiries.answer(from, body, this::report, raftCalls));
     transport.on(
+        Messages.PAST_GATE,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                replica instanceof RegistryReplica running && running.group().gate().isOpen()
+                    ? Messages.encode(running.group().self())
+                    : Transport.EMPTY));
+    transport.on(
         Messages.ENLIST,
         (_, body) -> loop.call(() -> Messages.encode(enlist(Messages.decode(body, Seat.class)))));
     transport.on(

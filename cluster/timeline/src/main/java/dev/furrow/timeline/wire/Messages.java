@@ -14,6 +14,9 @@ public final class Messages {
   /** From a starting member: what does your disk hold? */
   public static final MessageType INQUIRE = new MessageType(2, CONTROL);
 
+  /** From a member that waits for a witness: which voter are you, if you are past your gate? */
+  public static final MessageType PAST_GATE = new MessageType(16, CONTROL);
+
   /** From the leader: become a member. */
   public static final MessageType ENLIST = new MessageType(3, CONTROL);
 

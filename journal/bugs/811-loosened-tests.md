@@ -1,0 +1,11 @@
+# Tests that had been loosened
+
+**Who found them.** A reader of the history (a model).
+
+| Test | Had become | Now | What the product needed |
+|---|---|---|---|
+| `ArchiveTest` | Two files might be stored twice. | None may. | [Turns at an upload](805-two-uploads-leave-two-objects.md) |
+| `ObjectStoreTest` | Four racers for a key in S3 | Eight, for each of five keys | SeaweedFS tells the losers one at a time, after ever longer pauses, which is why it failed now and then. A put that times out now looks whether its key is taken. |
+| `WitnessesTest` | An operator vouched for all three members. | For the two that did not lead, and so have the shorter logs | The member with the longest log still waited for the witness, and nobody else could be elected, which is why it failed now and then. It now stops waiting once most members are past their gates. |
+| `EvaluatorModelTest` | Two seeds for live folds | Six, with a third of them busy | Nothing |
+| `WorkersTest` | Watched for 3 s | Also for a minute, in a JVM that is told of two cores | Nothing |
