@@ -9,3 +9,4 @@
 | `WitnessesTest` | An operator vouched for all three members. | For the two that did not lead, and so have the shorter logs | The member with the longest log still waited for the witness, and nobody else could be elected, which is why it failed now and then. It now stops waiting once most members are past their gates. |
 | `EvaluatorModelTest` | Two seeds for live folds | Six, with a third of them busy | Nothing |
 | `WorkersTest` | Watched for 3 s | Also for a minute, in a JVM that is told of two cores | Nothing |
+| `GovernanceTest` | Any number of disclosures for a call | `DisclosureCountTest` wants exactly one, for the same nine calls, with one copy. | Nothing. The test was wrong for three copies: a slow one is raced, each that answers gives out values of its own instant, and logs that. |

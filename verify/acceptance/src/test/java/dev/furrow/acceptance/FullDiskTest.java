@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,6 +75,45 @@ class FullDiskTest {
         assertThat(post(cluster, "/v1/nightly", "{}").statusCode()).isEqualTo(200);
         awaitDisk(client, "ample");
         patch.stage(rows);
+      } finally {
+        cluster.stop();
+      }
+    } finally {
+      succeeds("umount", disk.toString());
+    }
+  }
+
+  @Test
+  void refusedRowsMoveNoShardsWatermark(@TempDir Path disk) throws Exception {
+    assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk.toString()));
+    try {
+      LocalCluster.Options options =
+          LocalCluster.Options.defaults().nodes(1).shards(4).jvmOptions(List.of("-Xmx256m"));
+      LocalCluster cluster = LocalCluster.start(disk.resolve("cluster"), options);
+      try (FurrowClient client = FurrowClient.connect(cluster.urls().getFirst(), cluster.token())) {
+        new Owner(client)
+            .apply(
+                """
+                sources:
+                  - {name: logins, team: cards, entity: borrower, id: id, time: at, watermark: event_time,
+                     complete_from: 2020-01-01T00:00:00Z, fields: {device: string}}
+                """);
+        String path = "/v1/sources/logins/events";
+        String row =
+            "{\"borrower\": %d, \"id\": 1, \"at\": \"%d-01-01T00:00:00Z\", \"device\": \"a\"}";
+        assertThat(post(cluster, path, row.formatted(0, 2021)).statusCode()).isEqualTo(200);
+        Callable<String> watermark =
+            () -> client.get("/v1/tables/logins").path("watermark").asString();
+        await().until(watermark, time -> time.startsWith("2021"));
+        fill(disk.resolve("filler"), 40 << 20);
+        awaitDisk(client, "full");
+
+        for (int borrower = 10; borrower < 40; borrower++) {
+          String later = row.formatted(borrower, 2022).replace(":00Z", ":" + borrower + "Z");
+          assertThat(post(cluster, path, later).statusCode()).isEqualTo(503);
+        }
+
+        await().during(Duration.ofSeconds(2)).until(watermark, time -> time.startsWith("2021"));
       } finally {
         cluster.stop();
       }

@@ -1,10 +1,12 @@
 package dev.furrow.server.ingest;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.definitions.Watermark;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -34,6 +36,7 @@ import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -193,11 +196,6 @@ public final class IngestRoutes implements RouteGroup {
     Map<Integer, CompletableFuture<Receipt>> writes =
         ShardWrites.stream(
             timeline, shards, table.schema(), asChanges(table, rows), marks, deadline);
-    Map<Integer, CompletableFuture<Receipt>> others = Map.of();
-    if (watermark > spread.getOrDefault(table.id(), Times.BEGINNING) + SPREAD_STEP) {
-      spread.merge(table.id(), watermark, Math::max);
-      others = markShards(table, marks, writes.keySet());
-    }
     Receipt receipt = ShardWrites.await(timeline, writes.values(), deadline);
     if (!receipt.applied()) {
       throw new FurrowException(
@@ -210,6 +208,12 @@ public final class IngestRoutes implements RouteGroup {
         .counter("furrow.ingest.rows", "table", table.name(), "via", "http")
         .increment(rows.size());
 
+    // Only now, since rows that are refused must move no watermark.
+    Map<Integer, CompletableFuture<Receipt>> others = Map.of();
+    if (watermark > spread.getOrDefault(table.id(), Times.BEGINNING) + SPREAD_STEP) {
+      spread.merge(table.id(), watermark, Math::max);
+      others = markShards(table, marks, withFullShards(writes.keySet()));
+    }
     // A shard that holds none of the rows must not fail the write by being down.
     Propagation.awaitBriefly(others.values());
     long shownAt = acceptedAt;
@@ -242,6 +246,16 @@ public final class IngestRoutes implements RouteGroup {
         row ->
             table.asChange(
                 Provenance.POSTED_NOW, rows.provenance(row) != null, rows.isRetraction(row)));
+  }
+
+  /** Other shards' rows don't show that one is complete which is refusing its own. */
+  private Set<Integer> withFullShards(Set<Integer> written) {
+    Catalog catalog = timeline.catalog();
+    Set<Integer> all = new HashSet<>(written);
+    catalog.placements().stream()
+        .filter(placement -> catalog.lacksRoom(placement, DiskRoom.LOW))
+        .forEach(placement -> all.add(placement.shard()));
+    return all;
   }
 
   /** Rows sent over HTTP say nothing about a topic, nor about what a producer still holds. */

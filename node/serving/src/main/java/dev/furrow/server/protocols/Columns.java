@@ -103,8 +103,9 @@ final class Columns {
   }
 
   /**
-   * Each row is read at an instant of its own, and a call must look as if it had resolved the alias
-   * once: the alias at one of those instants has to give every row the version that it got.
+   * Until level 5 each row is read at an instant of its own, and a call must look as if it had
+   * resolved the alias once: the alias at one of those instants has to give every row the version
+   * that it got.
    */
   static void requireOneResolution(Alias alias, List<EntityKey> keys, List<JsonNode> answers) {
     boolean fits =

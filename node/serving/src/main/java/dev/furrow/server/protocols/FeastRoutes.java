@@ -21,6 +21,7 @@ import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.serving.Instants;
 import dev.furrow.server.serving.Reading;
 import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
@@ -104,6 +105,7 @@ public final class FeastRoutes implements RouteGroup {
         fullNames
             ? features.stream().map(feature -> feature.replace(":", "__")).toList()
             : asked.stream().map(FeatureRef::feature).toList();
+    long instant = Instants.sharedBy(timeline, rows.size());
     return Columns.lookUp(
         workers,
         rows,
@@ -119,7 +121,8 @@ public final class FeastRoutes implements RouteGroup {
                     Times.NEVER,
                     row,
                     null,
-                    null)),
+                    null),
+                instant),
         readings ->
             FeastAnswer.ofReadings(keys, rows, names, i -> !refs.contains(asked.get(i)), readings));
   }
@@ -145,6 +148,7 @@ public final class FeastRoutes implements RouteGroup {
     String entity = Columns.keyColumn(catalog, named, Alias.CHAMPION, version, columns);
     List<String> others = Columns.otherTypes(catalog, entity, columns);
     List<String> keys = keyColumns(entity, version.spec().refs());
+    long instant = Instants.sharedBy(timeline, rows.size());
     return Columns.lookUp(
         workers,
         rows,
@@ -162,7 +166,8 @@ public final class FeastRoutes implements RouteGroup {
                         Times.NEVER,
                         false)
                     .with(Columns.keysOf(row, others))
-                    .among(rows.size())),
+                    .among(rows.size()),
+                instant),
         scores -> {
           Alias alias = timeline.catalog().model(model).alias(Alias.CHAMPION);
           Columns.requireOneResolution(

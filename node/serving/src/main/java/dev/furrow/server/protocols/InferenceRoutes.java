@@ -27,6 +27,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.serving.Instants;
 import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
 import dev.furrow.timeline.Timeline;
@@ -224,6 +225,7 @@ public final class InferenceRoutes implements RouteGroup {
     List<ObjectNode> rows = ColumnBodies.toRows(columns, Columns.MAX_LOOKUPS);
     List<EntityKey> keys = rows.stream().map(row -> EntityKey.of(row.get(entity))).toList();
     requireNamedVersion(request, model.alias(alias).moveAt(asked.asOf()), keys);
+    long instant = Instants.sharedBy(timeline, rows.size());
     return Columns.lookUp(
         workers,
         rows,
@@ -242,7 +244,8 @@ public final class InferenceRoutes implements RouteGroup {
           return scoring.score(
               model.name(),
               request.actor(),
-              one.with(Columns.keysOf(row, others)).heldAs(floatTypes).among(rows.size()));
+              one.with(Columns.keysOf(row, others)).heldAs(floatTypes).among(rows.size()),
+              instant);
         },
         answers -> {
           Columns.requireOneResolution(

@@ -3,6 +3,7 @@ package dev.furrow.server.serving;
 import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.store.ShardStore;
@@ -48,6 +49,25 @@ public final class Instants {
                       "as_of is not committed yet; the newest instant is " + Times.format(newest))
                   : FurrowException.unavailable("this node had yet to hear of as_of; try again");
             });
+  }
+
+  /**
+   * The instant for all of a live call's entities, so that a load or a move shows for all or none.
+   * {@link Times#NEVER} leaves it to the copy that answers.
+   */
+  public static long sharedBy(Timeline timeline, int entities) {
+    long time = timeline.time();
+    return entities > 1 && timeline.catalog().cluster().level().isAtLeast(Level.V0_5)
+        ? time
+        : Times.NEVER;
+  }
+
+  static long toRead(Timeline timeline, ShardStore store, long asked, long shared) {
+    if (shared == Times.NEVER) {
+      return toRead(timeline, store, asked);
+    }
+    requireStillFresh(timeline, store, shared);
+    return shared;
   }
 
   public static long toRead(Timeline timeline, ShardStore store, long asked) {

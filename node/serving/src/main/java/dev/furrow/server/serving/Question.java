@@ -23,22 +23,28 @@ import org.jspecify.annotations.Nullable;
  * A scoring request with the model, token and Accept header that it came with.
  *
  * @param recipient the token's holder; null if the answer goes nowhere
+ * @param sharedInstant see {@link Instants#sharedBy}
  */
 public record Question(
     String model,
     String caller,
     ScoreRequest request,
     @Nullable String accept,
-    @Nullable Actor recipient) {
+    @Nullable Actor recipient,
+    long sharedInstant) {
   private static final int MAX_REFUSAL_LENGTH = 1_000;
 
   Question(String model, Actor recipient, ScoreRequest request, @Nullable String accept) {
-    this(model, recipient.name(), request, accept, recipient);
+    this(model, recipient.name(), request, accept, recipient, Times.NEVER);
   }
 
   /** One whose answer goes nowhere. */
   public Question(String model, String caller, ScoreRequest request, @Nullable String accept) {
-    this(model, caller, request, accept, null);
+    this(model, caller, request, accept, null, Times.NEVER);
+  }
+
+  Question sharing(long instant) {
+    return new Question(model, caller, request, accept, recipient, instant);
   }
 
   /** For another node, with the body that the request was read from, if any. */

@@ -42,6 +42,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,10 @@ public final class Reading implements RouteGroup {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded,
       List<Value> values) {}
 
-  private record Order(Actor recipient, Query query) {}
+  private record Order(
+      Actor recipient,
+      Query query,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long sharedInstant) {}
 
   private record Read(ShardStore store, Order order, FedPlan fed, boolean refusesLag) {
     Plan plan() {
@@ -154,9 +158,9 @@ public final class Reading implements RouteGroup {
         && plans.getIfPresent(query.features()) instanceof FedPlan fed
         && !fed.plan().hasParts()) {
       Plan plan = fed.plan();
-      Gatherer.Ask ask = choose(store, query);
+      Read read = new Read(store, new Order(recipient, query, null), fed, false);
+      Gatherer.Ask ask = choose(store, read.order());
       ask.requireKeys(plan);
-      Read read = new Read(store, new Order(recipient, query), fed, false);
       evaluators.adoptThread();
       return ownDisk
           .race(
@@ -202,7 +206,7 @@ public final class Reading implements RouteGroup {
   private CompletableFuture<byte[]> begin(
       Evaluator evaluator, ShardStore store, Order order, boolean refusesLag, Ticket ticket) {
     Query query = order.query();
-    Gatherer.Ask ask = choose(store, query);
+    Gatherer.Ask ask = choose(store, order);
     FedPlan fed = plans.get(query.features(), this::compile);
     Plan plan = fed.plan();
     ask.requireKeys(plan);
@@ -215,7 +219,7 @@ public final class Reading implements RouteGroup {
         : gatherer
             .caughtUp(query.entity(), store)
             .thenComposeAsync(
-                _ -> gatherAndAnswer(read, choose(store, query), ticket),
+                _ -> gatherAndAnswer(read, choose(store, order), ticket),
                 evaluators.threadsForForwarded(ticket));
   }
 
@@ -236,9 +240,14 @@ public final class Reading implements RouteGroup {
   /**
    * Completes with the answer in JSON, or refuses the lag that a model would by default. Never
    * blocks.
+   *
+   * @param sharedInstant see {@link Instants#sharedBy}
    */
-  public CompletableFuture<byte[]> readFresh(Actor recipient, Query query) {
-    return read(recipient, query, onAnyFreshCopy);
+  public CompletableFuture<byte[]> readFresh(Actor recipient, Query query, long sharedInstant) {
+    return sharedInstant == Times.NEVER
+        ? read(recipient, query, onAnyFreshCopy)
+        : onAnyFreshCopy.on(
+            query.entity(), sharedInstant, Json.bytes(new Order(recipient, query, sharedInstant)));
   }
 
   private CompletableFuture<byte[]> read(
@@ -246,7 +255,7 @@ public final class Reading implements RouteGroup {
     return Instants.unlessUncommitted(
         timeline,
         query.asOf(),
-        time -> call.on(query.entity(), time, Json.bytes(new Order(recipient, query))));
+        time -> call.on(query.entity(), time, Json.bytes(new Order(recipient, query, null))));
   }
 
   /** A time that is far from the clocks must not pass for now. */
@@ -281,8 +290,10 @@ public final class Reading implements RouteGroup {
         : new FurrowException(ErrorCode.STALE, "this copy is not known to be current" + advice);
   }
 
-  private Gatherer.Ask choose(ShardStore store, Query query) {
-    long asOf = Instants.toRead(timeline, store, query.asOf());
+  private Gatherer.Ask choose(ShardStore store, Order order) {
+    Query query = order.query();
+    long shared = Objects.requireNonNullElse(order.sharedInstant(), Times.NEVER);
+    long asOf = Instants.toRead(timeline, store, query.asOf(), shared);
     long eventTime = query.eventTime() == Times.NEVER ? asOf : query.eventTime();
     if (query.eventTime() == Times.NEVER && query.asOf() == Times.NEVER) {
       requireThePresent(asOf);

@@ -5,6 +5,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a scoring request to a copy of its entity's shard, has it answered there, and logs it. */
@@ -60,6 +62,7 @@ public final class Scoring implements RouteGroup {
   private final ShardedLog<Decision> log;
   private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
+  private final ShardCall<byte[], byte[]> atSharedInstant;
   private final OwnDisk ownDisk;
   private final Holders holders = new Holders();
   private final RecentCalls recentCalls = new RecentCalls();
@@ -89,7 +92,21 @@ public final class Scoring implements RouteGroup {
     this.disclosures = disclosures;
     ownDisk = calls.ownDisk();
     forwardedInAll = metrics.counter("furrow.forwarded.scores");
-    onAnyCopy = calls.cancellable("score", ShardCalls.Pace.INTERACTIVE, this::answerForwarded);
+    onAnyCopy =
+        calls.cancellable(
+            "score",
+            ShardCalls.Pace.INTERACTIVE,
+            (shard, store, body, ticket) ->
+                answerForwarded(shard, store, () -> Question.decode(body), ticket));
+    atSharedInstant =
+        calls.cancellable(
+            "score-at",
+            ShardCalls.Pace.INTERACTIVE,
+            (shard, store, body, ticket) -> {
+              Bytes.Reader in = new Bytes.Reader(body);
+              return answerForwarded(
+                  shard, store, () -> Question.decode(in.sized()).sharing(in.int64()), ticket);
+            });
   }
 
   @Override
@@ -99,9 +116,15 @@ public final class Scoring implements RouteGroup {
         .bodyLimit(MAX_BODY_BYTES);
   }
 
-  /** Completes with the answer in JSON. Never blocks. */
-  public CompletableFuture<byte[]> score(String model, Actor caller, ScoreRequest request) {
-    return score(new Question(model, caller, request, null), null);
+  /**
+   * Completes with the answer in JSON. Never blocks.
+   *
+   * @param sharedInstant see {@link Instants#sharedBy}; a replay has its own
+   */
+  public CompletableFuture<byte[]> score(
+      String model, Actor caller, ScoreRequest request, long sharedInstant) {
+    Question question = new Question(model, caller, request, null);
+    return score(request.isReplay() ? question : question.sharing(sharedInstant), null);
   }
 
   public RecentCalls recentCalls() {
@@ -144,6 +167,9 @@ public final class Scoring implements RouteGroup {
   }
 
   private CompletableFuture<byte[]> route(Question question, byte @Nullable [] body) {
+    if (question.sharedInstant() != Times.NEVER) {
+      return route(question, body, question.sharedInstant());
+    }
     return Instants.unlessUncommitted(
         timeline, question.request().asOf(), time -> route(question, body, time));
   }
@@ -159,9 +185,20 @@ public final class Scoring implements RouteGroup {
       return ownDisk.race(
           Ticket.current(),
           attempt -> answerHere(shard, local, question, attempt),
-          () -> counted(onAnyCopy.elsewhere(shard, time, question.encode(body))));
+          () -> counted(callFor(question).elsewhere(shard, time, encode(question, body))));
     }
-    return counted(onAnyCopy.on(question.request().entity(), time, question.encode(body)));
+    return counted(callFor(question).on(question.request().entity(), time, encode(question, body)));
+  }
+
+  private ShardCall<byte[], byte[]> callFor(Question question) {
+    return question.sharedInstant() == Times.NEVER ? onAnyCopy : atSharedInstant;
+  }
+
+  private static byte[] encode(Question question, byte @Nullable [] body) {
+    byte[] encoded = question.encode(body);
+    return question.sharedInstant() == Times.NEVER
+        ? encoded
+        : new Bytes.Writer().sized(encoded).int64(question.sharedInstant()).toArray();
   }
 
   private CompletableFuture<byte[]> counted(CompletableFuture<byte[]> answer) {
@@ -172,10 +209,10 @@ public final class Scoring implements RouteGroup {
 
   /** Not on the peers' event loop, where scoring would hold up replication and heartbeats. */
   private CompletableFuture<byte[]> answerForwarded(
-      int shard, ShardStore store, byte[] body, Ticket ticket) {
-    return CompletableFuture.completedFuture(body)
+      int shard, ShardStore store, Supplier<Question> question, Ticket ticket) {
+    return CompletableFuture.completedFuture(question)
         .thenComposeAsync(
-            _ -> answerHere(shard, store, Question.decode(body), ticket),
+            _ -> answerHere(shard, store, question.get(), ticket),
             evaluators.threadsForForwarded(ticket));
   }
 
@@ -204,7 +241,8 @@ public final class Scoring implements RouteGroup {
   private CompletableFuture<byte[]> answer(
       ShardStore store, Question question, Ticket ticket, boolean isCaughtUp) {
     ticket.check();
-    long asOf = Instants.toRead(timeline, store, question.request().asOf());
+    long asOf =
+        Instants.toRead(timeline, store, question.request().asOf(), question.sharedInstant());
     Catalog catalog = timeline.catalog();
     Function<Holder, CompletableFuture<byte[]>> answerBy =
         holder -> {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.client.Body;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +92,33 @@ class ProtocolCallersTest extends ModelFixture {
     assertThat(scoreOf(infer("digits", "FP32", "1234567.89", "")))
         .as("digits that no float has")
         .isEqualTo(1234567.89);
+  }
+
+  @Test
+  void allEntitiesOfACallAreReadAtOneInstant() {
+    owner.promote("many", model("spend@v1:n"));
+    List<Integer> keys = IntStream.range(0, 1_000).boxed().toList();
+    String feast = "{\"entities\": {\"borrower\": %s}, %s}";
+    String tensors = "{\"inputs\": [{\"name\": \"borrower\", \"data\": %s}]}".formatted(keys);
+    Object row = Map.of("borrower", 1, "id", 1, "at", "2021-01-01T00:00:00Z", "amount", 1);
+    for (int round = 0; round < 10; round++) {
+      // A write makes time move on while the calls run.
+      var write = owner.client().writeAsync("payments", Body.json(List.of(row)));
+      assertOneTime(post("/v2/models/many/infer", tensors).at("/outputs/1/data"));
+      for (String what :
+          List.of(
+              "\"feature_service\": \"many\"",
+              "\"features\": [\"spend@v1:n\", \"spend@v1:is_degraded\"]")) {
+        JsonNode results = post("/get-online-features", feast.formatted(keys, what)).get("results");
+        assertOneTime(results.get(results.size() - 1).get("event_timestamps"));
+      }
+      write.join();
+    }
+  }
+
+  private static void assertOneTime(JsonNode times) {
+    assertThat(times).hasSize(1_000);
+    assertThat(times.valueStream().distinct()).as("the call's instants").hasSize(1);
   }
 
   private static double scoreOf(JsonNode inferred) {
