@@ -29,9 +29,19 @@ public final class Feeds {
    * @param micros {@code Long.MAX_VALUE} if the feed has never delivered
    * @param late the age of a batch table that has no max lag and has missed a load, or else 0. Its
    *     team set no limit, so that marks an answer but refuses none.
+   * @param stream the stream that is furthest behind, from release 0.5.0 on; or else empty
+   * @param streamMicros by how much
    */
-  public record Lag(String table, long micros, boolean clocksLeapt, long late) {
+  public record Lag(
+      String table, long micros, boolean clocksLeapt, long late, String stream, long streamMicros) {
     public static final Lag NONE = new Lag("", 0, false, 0);
+
+    private static final int CLOCKS_LEAPT = 1;
+    private static final int HAS_STREAM = 2;
+
+    private Lag(String table, long micros, boolean clocksLeapt, long late) {
+      this(table, micros, clocksLeapt, late, "", 0);
+    }
 
     public String describe() {
       if (table.isEmpty()) {
@@ -44,11 +54,18 @@ public final class Feeds {
 
     /** That of the feeds of both. */
     public Lag worse(Lag other) {
-      if (other.micros <= micros && other.late <= late) {
+      if (other.micros <= micros && other.late <= late && other.streamMicros <= streamMicros) {
         return this;
       }
       Lag worst = other.micros > micros ? other : this;
-      return new Lag(worst.table, worst.micros, worst.clocksLeapt, Math.max(late, other.late));
+      Lag slowest = other.streamMicros > streamMicros ? other : this;
+      return new Lag(
+          worst.table,
+          worst.micros,
+          worst.clocksLeapt,
+          Math.max(late, other.late),
+          slowest.stream,
+          slowest.streamMicros);
     }
 
     /** How far the same feeds are behind an earlier event time. */
@@ -57,19 +74,31 @@ public final class Feeds {
       return new Lag(table, rest, clocksLeapt, Math.max(0, late - ago));
     }
 
+    /**
+     * That of values which are read so long {@code ago}. A stream's counts in full, since what it
+     * has yet to deliver may be late rows, corrections and deletions of any time.
+     */
+    public Lag ago(long ago) {
+      return new Lag(stream, streamMicros, false, 0).worse(less(ago));
+    }
+
     public void writeTo(Bytes.Writer out) {
-      out.string(table).varint(micros).int8(clocksLeapt ? 1 : 0).varint(late);
+      int flags = (clocksLeapt ? CLOCKS_LEAPT : 0) | (streamMicros > 0 ? HAS_STREAM : 0);
+      out.string(table).varint(micros).int8(flags).varint(late);
+      if (streamMicros > 0) {
+        out.string(stream).varint(streamMicros);
+      }
     }
 
     public static Lag readFrom(Bytes.Reader in) {
-      return new Lag(in.string(), in.varint(), in.int8() != 0, in.varint());
-    }
-
-    private Lag with(Table feed, long lag, long lateBy) {
-      if (lag > micros) {
-        return new Lag(feed.name(), lag, false, Math.max(late, lateBy));
-      }
-      return lateBy > late ? new Lag(table, micros, clocksLeapt, lateBy) : this;
+      String table = in.string();
+      long micros = in.varint();
+      int flags = in.int8();
+      long late = in.varint();
+      boolean clocksLeapt = (flags & CLOCKS_LEAPT) != 0;
+      return (flags & HAS_STREAM) == 0
+          ? new Lag(table, micros, clocksLeapt, late)
+          : new Lag(table, micros, clocksLeapt, late, in.string(), in.varint());
     }
   }
 
@@ -143,7 +172,7 @@ public final class Feeds {
       if (own == null) {
         Extent extent = catalog.history(tableIds[feed]).at(asOf);
         long watermark = watermark(catalog, extent.table(), store, entity, asOf, lasting);
-        own = judge(Lag.NONE, catalog, feed, extent, extent.lag(watermark, asOf), asOf);
+        own = judge(catalog, feed, extent, extent.lag(watermark, asOf), asOf, asOf);
         if (moment != null && extent.table().stream() == null) {
           moment.keep(tableIds[feed], own);
         }
@@ -188,15 +217,17 @@ public final class Feeds {
       long age = served.lag(watermark, time);
       if (!upgraded) {
         age = Math.min(age, sinceLaterImport(history, time, snapshot));
-        worst = judge(worst, catalog, feed, served, age, time);
+        worst = worst.worse(judge(catalog, feed, served, age, time, snapshot));
         continue;
       }
       if (evaluator.tookAsServed(tableIds[feed])) {
-        worst = judge(worst, catalog, feed, served, age, time);
+        worst = worst.worse(judge(catalog, feed, served, age, time, snapshot));
       }
       if (evaluator.tookSimulated(tableIds[feed])) {
         Extent simulated = history.simulated(time, snapshot);
-        worst = judge(worst, catalog, feed, simulated, simulated.lag(watermark, time), time);
+        worst =
+            worst.worse(
+                judge(catalog, feed, simulated, simulated.lag(watermark, time), time, snapshot));
       }
     }
     return worst;
@@ -229,8 +260,8 @@ public final class Feeds {
     return lasting ? Math.min(watermark, asOf - ShardStore.LEAST_KEPT_LAG) : watermark;
   }
 
-  /** Adds a feed whose watermark is {@code age} behind. */
-  private Lag judge(Lag worst, Catalog catalog, int feed, Extent extent, long age, long asOf) {
+  /** That of a feed whose watermark is {@code age} behind, by the rules of {@code knownAt}. */
+  private Lag judge(Catalog catalog, int feed, Extent extent, long age, long asOf, long knownAt) {
     ClockHistory clock = catalog.cluster().clock();
     Table table = extent.table();
     long real = clock.realLag(age, asOf);
@@ -241,7 +272,13 @@ public final class Feeds {
       // A stopped view is not current, whatever its watermark claims.
       lag = Math.max(lag, clock.realLag(catalog.view(view).stoppedFor(asOf), asOf));
     }
-    return worst.with(table, lag, extent.isLate(real, asOf) ? real : 0);
+    long late = extent.isLate(real, asOf) ? real : 0;
+    if (lag == 0 && late == 0) {
+      return Lag.NONE;
+    }
+    return streams && catalog.cluster().follows(Level.V0_5, knownAt)
+        ? new Lag(table.name(), lag, false, late, table.name(), lag)
+        : new Lag(table.name(), lag, false, late);
   }
 
   /** What a snapshot from before the upgrade took for the lag. */

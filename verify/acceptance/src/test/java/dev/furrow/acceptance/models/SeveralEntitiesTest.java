@@ -486,7 +486,7 @@ class SeveralEntitiesTest {
             ReadRequest.of(EntityKey.of(1), List.of("card@v1:sum", ref))
                 .withEntity("device_id", EntityKey.of(3));
     assertThat(client.read(read.apply("device@v1:n")).lagMs()).isGreaterThan(3_000_000);
-    assertThat(client.read(read.apply("device@v1:n ago 1d")).lagMs()).isLessThan(60_000);
+    assertThat(client.read(read.apply("device@v1:n ago 1d")).lagMs()).isGreaterThan(3_000_000);
     for (String ref : List.of("device@v1:n ago 3d", "card@v1:sum via device@v1:card")) {
       assertThat(client.read(read.apply(ref)).get(ref).status())
           .isEqualTo(Reading.Status.NOT_AVAILABLE);
