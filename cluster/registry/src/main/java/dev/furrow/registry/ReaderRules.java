@@ -16,8 +16,12 @@ import dev.furrow.core.ViewId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -112,25 +116,32 @@ final class ReaderRules {
     }
     List<String> cutOff =
         after.models().stream()
-            .flatMap(model -> cutOff(deliberation.catalog, after, model))
+            .collect(Collectors.groupingBy(Model::team, TreeMap::new, Collectors.toList()))
+            .entrySet()
+            .stream()
+            .flatMap(team -> cutOff(deliberation.catalog, after, team.getKey(), team.getValue()))
             .toList();
     Deliberation.failFor(ErrorCode.REFUSED, "nothing was applied", cutOff);
   }
 
-  private static Stream<String> cutOff(Catalog before, Catalog after, Model model) {
-    return AliasRules.inUse(model)
-        .flatMap(
-            version -> {
-              List<FeatureRef> refs = model.version(version).spec().refs();
-              List<String> lost =
-                  new ArrayList<>(Restrictions.on(after, refs).against(model.team()).targets());
-              lost.removeAll(Restrictions.on(before, refs).against(model.team()).targets());
-              return lost.stream()
-                  .map(
-                      target ->
-                          "team %s must stay in the `readers` of %s, since %s version %d pins it and is serving or a rollback target (or it runs `furrow withdraw`)"
-                              .formatted(model.team(), target, model.name(), version));
-            });
+  private static Stream<String> cutOff(
+      Catalog before, Catalog after, String team, List<Model> models) {
+    Map<String, String> versionByTarget = new LinkedHashMap<>();
+    Set<ViewId> seen = new HashSet<>();
+    for (PinsInUse.Pin pin : PinsInUse.of(after, models)) {
+      ViewId view = pin.feature().ref().view();
+      if (seen.add(view)) {
+        List<String> lost =
+            new ArrayList<>(Restrictions.onOwn(after, view).against(team).targets());
+        lost.removeAll(Restrictions.onOwn(before, view).against(team).targets());
+        lost.forEach(target -> versionByTarget.putIfAbsent(target, pin.version()));
+      }
+    }
+    return versionByTarget.entrySet().stream()
+        .map(
+            lost ->
+                "team %s must stay in the `readers` of %s, since %s pins it and is serving or a rollback target (or it runs `furrow withdraw`)"
+                    .formatted(team, lost.getKey(), lost.getValue()));
   }
 
   /** The actor needs the right too, or it could build under another team's name. */

@@ -3,7 +3,6 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.definitions.Annotation;
-import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
@@ -102,19 +101,23 @@ final class Retirement {
       }
     }
     if (retiresAny) {
-      after.models().stream().flatMap(model -> pins(after, model)).forEach(problems::add);
+      PinsInUse.of(after, after.models()).stream()
+          .flatMap(pin -> pins(after, pin))
+          .distinct()
+          .forEach(problems::add);
     }
     Deliberation.failFor(ErrorCode.REFUSED, "nothing was applied", problems);
   }
 
-  private static Stream<String> pins(Catalog catalog, Model model) {
-    return AliasRules.inUse(model)
-        .flatMap(
-            version ->
-                retiredBehind(catalog, model.version(version).spec().refs())
-                    .map(
-                        target ->
-                            "%s can't be retired, since %s version %d pins it and is serving or a rollback target"
-                                .formatted(target, model.name(), version)));
+  private static Stream<String> pins(Catalog catalog, PinsInUse.Pin pin) {
+    View view = pin.feature().view();
+    return Stream.concat(
+            Stream.of(view.id().toString()),
+            Stream.ofNullable(catalog.findTable(view.tableId())).map(Table::name))
+        .filter(catalog::isRetired)
+        .map(
+            target ->
+                "%s can't be retired, since %s pins it and is serving or a rollback target"
+                    .formatted(target, pin.version()));
   }
 }

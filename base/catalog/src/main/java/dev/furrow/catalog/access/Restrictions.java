@@ -6,6 +6,7 @@ import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.ViewId;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,15 +27,18 @@ public record Restrictions(List<Rule> rules) {
 
   /** A feature inherits those of all that it is computed from. */
   public static Restrictions on(Catalog catalog, List<FeatureRef> refs) {
+    return of(views(catalog, refs).flatMap(view -> onOwn(catalog, view.id()).rules.stream()));
+  }
+
+  /** Those of a view and its table, without those of the views that it is derived from. */
+  public static Restrictions onOwn(Catalog catalog, ViewId id) {
+    View view = catalog.view(id);
     return of(
-        views(catalog, refs)
-            .flatMap(
-                view ->
-                    Stream.concat(
-                        ruleOf(catalog, view),
-                        view.tableId() == View.NO_TABLE
-                            ? Stream.empty()
-                            : ruleOf(catalog, catalog.table(view.tableId())))));
+        Stream.concat(
+            ruleOf(catalog, view),
+            view.tableId() == View.NO_TABLE
+                ? Stream.empty()
+                : ruleOf(catalog, catalog.table(view.tableId()))));
   }
 
   public static Restrictions on(Catalog catalog, Table table) {
